@@ -17,6 +17,14 @@ const INVALID_CERTIFICATE_PENALTY_MS: u64 = 10_000;
 /// Encoded size of a single transfer in a batch; converts request rates to byte rates.
 const TRANSFER_BYTES: u64 = 139;
 
+/// Returns the ordering rate of `parameters` in payload bytes.
+pub(crate) fn compute_bytes_per_second(parameters: &Parameters) -> u64 {
+    parameters
+        .max_requests_per_second
+        .saturating_mul(TRANSFER_BYTES)
+        .max(1)
+}
+
 /// The identity and settings of this operator, which outlive an epoch.
 pub struct LocalOperator {
     pub registry_id: RegistryId,
@@ -97,11 +105,7 @@ impl Context {
 
     /// Returns the payload bytes that blocks may order per second.
     pub fn get_bytes_per_second(&self) -> u64 {
-        self.local
-            .parameters
-            .max_requests_per_second
-            .saturating_mul(TRANSFER_BYTES)
-            .max(1)
+        compute_bytes_per_second(&self.local.parameters)
     }
 
     pub fn build_message(&self, body: Body) -> Message {

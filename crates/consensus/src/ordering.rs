@@ -1,5 +1,4 @@
-//! Which batches a block may contain, which ones a leader chooses, and when a leader has omitted
-//! a lane for too long.
+//! Which batches a block may contain, and which ones a leader chooses.
 
 use std::{
     cmp::Reverse,
@@ -45,7 +44,7 @@ pub(crate) fn compute_allowance(context: &Context, elapsed_ms: u64) -> usize {
 
 /// Returns the bytes that the batch in `slot` takes from its lane's share. The minimum keeps the
 /// small batches of a third of the lanes, bursts included, below `MAX_BLOCK_BATCHES`.
-fn compute_charge(context: &Context, slot: &Slot) -> usize {
+pub(crate) fn compute_charge(context: &Context, slot: &Slot) -> usize {
     let round_bytes = compute_allowance(context, context.local.parameters.round_interval_ms);
     slot.get_byte_count()
         .max(round_bytes / SHARED_BATCHES_PER_ROUND)
@@ -280,69 +279,5 @@ impl Selector {
         }
         self.excess_bytes = byte_count.saturating_sub(allowance);
         references
-    }
-}
-
-/// Detects a leader that gives a lane less than its equal share of the ordering rate.
-pub(crate) struct OmissionMonitor {
-    /// For each lane, when an equal share would have finished its committed batches.
-    finish_ms: Vec<u64>,
-    /// Charged bytes of each lane's last committed batch.
-    last_bytes: Vec<usize>,
-}
-
-impl OmissionMonitor {
-    pub fn new(now_ms: u64, member_count: usize) -> Self {
-        Self {
-            finish_ms: vec![now_ms; member_count],
-            last_bytes: vec![0; member_count],
-        }
-    }
-
-    /// Forgets waiting time for which the current leader is not responsible.
-    pub fn reset_deadlines(&mut self, now_ms: u64) {
-        self.finish_ms.fill(now_ms);
-    }
-
-    /// Returns when an honest leader orders `head` at the latest. Beyond its lane's equal share, it
-    /// may wait for one batch of every lane.
-    fn compute_deadline_ms(&self, context: &Context, lane: usize, head: &Slot) -> u64 {
-        let due_ms = self.compute_due_ms(context, lane, head);
-        let finish_ms = due_ms + compute_service_ms(context, compute_charge(context, head));
-        if finish_ms < head.available_ms + EqualShare::BURST_MS {
-            return due_ms;
-        }
-        let cycle_bytes: usize = self.last_bytes.iter().sum();
-        due_ms + cycle_bytes as u64 * 1_000 / context.get_bytes_per_second()
-    }
-
-    /// Returns when an equal share would order `head`: after the lane's previous batch is served.
-    fn compute_due_ms(&self, context: &Context, lane: usize, head: &Slot) -> u64 {
-        let service_ms = compute_service_ms(context, self.last_bytes[lane]);
-        head.available_ms.max(self.finish_ms[lane] + service_ms)
-    }
-
-    /// Records the commit of the batch in `slot` of `lane`.
-    pub fn record_commit(&mut self, context: &Context, now_ms: u64, lane: usize, slot: &Slot) {
-        self.finish_ms[lane] = self.compute_due_ms(context, lane, slot).min(now_ms);
-        self.last_bytes[lane] = compute_charge(context, slot);
-    }
-
-    /// Returns a lane whose next batch is overdue by more than `timeout_ms`.
-    pub fn find_omitted_lane(
-        &mut self,
-        context: &Context,
-        now_ms: u64,
-        lanes: &Lanes,
-        timeout_ms: u64,
-    ) -> Option<usize> {
-        lanes.lanes.iter().enumerate().position(|(index, lane)| {
-            if lane.was_forked_recently(now_ms) {
-                self.finish_ms[index] = now_ms;
-            }
-            lane.get_head().is_some_and(|head| {
-                now_ms > self.compute_deadline_ms(context, index, head) + timeout_ms
-            })
-        })
     }
 }

@@ -19,6 +19,7 @@ pub(crate) enum ComplaintReason {
     /// No block has committed with a timestamp after the end of the last period.
     LatePeriod,
     OmittedLane(OperatorId),
+    OmittedMostLanes,
     OmittedFinalBlock,
     WithheldSignatures,
 }

@@ -21,8 +21,6 @@ const MAX_CLOCK_LEAD_MS: u64 = 500;
 const MAX_AGE_TIMEOUTS: u64 = 4;
 /// Time for a batch that is in flight to arrive before it is requested from the leader.
 const FETCH_DELAY_MS: u64 = 50;
-/// The same during congestion: longer than a round that does not need this vote.
-const CONGESTED_FETCH_DELAY_MS: u64 = 150;
 const FETCH_INTERVAL_MS: u64 = 150;
 /// Votes per second beyond twice the leader's pace, and their burst; a faster leader waits.
 const EXTRA_VOTES: u64 = 10;
@@ -89,14 +87,9 @@ impl Voter {
         }
     }
 
-    pub fn set_candidate(&mut self, now_ms: u64, candidate: Candidate, lanes: &Lanes) {
+    pub fn set_candidate(&mut self, now_ms: u64, candidate: Candidate) {
         self.candidate = Some(candidate);
-        let delay_ms = if lanes.intake.is_congested(now_ms) {
-            CONGESTED_FETCH_DELAY_MS
-        } else {
-            FETCH_DELAY_MS
-        };
-        self.fetch_ms = Some(now_ms + delay_ms);
+        self.fetch_ms = Some(now_ms + FETCH_DELAY_MS);
     }
 
     pub fn is_undecided(&self) -> bool {

@@ -1,22 +1,12 @@
 //! Handlers of peer messages.
 
-use vidalia_types::{Batch, BlsSignature, Now, OperatorId, VoteData};
+use vidalia_types::{BlsSignature, Now, OperatorId, VoteData};
 
 use super::{Consensus, MAX_UNEXECUTED_BLOCKS};
 use crate::{
-    Action, Body, ForkEvidence, Message, ProbeReply, Progress, Proposal, Statement,
+    Body, ForkEvidence, Message, ProbeReply, Progress, Proposal, Statement,
     voter::{Candidate, Voter},
 };
-
-/// What a received batch costs its sender.
-enum Charge {
-    /// A reply to a query, or a batch that is only late.
-    None,
-    /// Any other new batch.
-    Lane,
-    /// An unsolicited or repeated batch, or one beyond a limit.
-    Waste,
-}
 
 impl Consensus {
     /// Handles `message` from the authenticated peer `from`. Invalid messages are dropped.
@@ -34,7 +24,7 @@ impl Consensus {
         match message.body {
             Body::Proposal(_) | Body::Block(_)
                 if self.get_backlog_blocks() >= MAX_UNEXECUTED_BLOCKS => {}
-            Body::Batch(batch) => self.handle_batch(now, sender, batch),
+            Body::Batch(batch) => self.handle_batch(now_ms, sender, batch),
             Body::BatchRequest(queries) => {
                 self.repair.serve_batches(
                     &mut self.context,
@@ -94,74 +84,6 @@ impl Consensus {
         for leader in self.leader.iter_mut().chain(&mut self.deposed_leader) {
             leader.record_vote(sender, &data, signature);
         }
-    }
-
-    /// Queues `batch` for verification, and pauses a `sender` that exceeds its share.
-    fn handle_batch(&mut self, now: Now, sender: usize, batch: Batch) {
-        let (now_ms, byte_count) = (now.monotonic_ms, batch.payload.len());
-        let charge = self.accept_batch(now_ms, sender, batch);
-        let intake = &mut self.lanes.intake;
-        let duration_ms = match charge {
-            Charge::None => return,
-            Charge::Lane => match intake.record_batch(&self.context, now_ms, sender, byte_count) {
-                0 => return,
-                duration_ms => duration_ms,
-            },
-            Charge::Waste => intake.record_waste(&self.context, now_ms, byte_count),
-        };
-        let peer = self.context.get_operator(sender);
-        self.context
-            .actions
-            .push(Action::Throttle { peer, duration_ms });
-    }
-
-    fn accept_batch(&mut self, now_ms: u64, sender: usize, batch: Batch) -> Charge {
-        let header = batch.header;
-        let Some(lane) = self
-            .context
-            .committee
-            .find_index(header.lane)
-            .filter(|_| header.epoch == self.context.committee.epoch)
-        else {
-            return Charge::Waste;
-        };
-        let is_first_copy =
-            sender == lane && self.lanes.lanes[lane].record_broadcast(header.sequence);
-        let is_reply = !is_first_copy && self.repair.try_record_reply(sender, lane);
-        let (if_queued, if_dropped) = if is_reply {
-            (Charge::None, Charge::None)
-        } else {
-            (Charge::Lane, Charge::Waste)
-        };
-        if sender != lane && !self.repair.is_solicited(now_ms, sender, lane) {
-            return if_dropped;
-        }
-        let digest = header.compute_digest(&self.context.local.registry_id);
-        let state = &self.lanes.lanes[lane];
-        let is_held = self
-            .lanes
-            .find_batch(lane, header.sequence, &digest)
-            .is_some();
-        if is_first_copy && (is_held || header.sequence <= state.committed_sequence) {
-            return Charge::None;
-        }
-        let is_new_fork =
-            state.get_slot(header.sequence).is_some() && state.is_new_fork(now_ms, header.sequence);
-        let is_needed = is_new_fork
-            || self.lanes.has_room(lane, header.sequence)
-            || self.lanes.is_required(&digest);
-        let max_bytes = self.lanes.window_bytes;
-        let is_queued = !is_held
-            && is_needed
-            && self.verifier.try_enqueue_batch(
-                &self.context,
-                now_ms,
-                sender,
-                digest,
-                batch,
-                max_bytes,
-            );
-        if is_queued { if_queued } else { if_dropped }
     }
 
     /// Passes new evidence to the leader, which broadcasts it before it slows the lane down.
@@ -263,6 +185,7 @@ impl Consensus {
             .schedule_cut(now_ms + u64::from(batch_delay_ms));
         self.lanes
             .set_required(block.batches.iter().map(|reference| reference.digest));
+        self.release_required_batches(now_ms);
         let hash = block.compute_hash(&self.context.local.registry_id);
         self.handle_block(now, block.clone());
         self.timeouts.record_proposal();
@@ -274,7 +197,7 @@ impl Consensus {
             needs_report,
             received_ms: now_ms,
         };
-        self.voter.set_candidate(now_ms, candidate, &self.lanes);
+        self.voter.set_candidate(now_ms, candidate);
     }
 
     fn answer_probe(&mut self, sender: usize, nonce: u128) {

@@ -1,5 +1,6 @@
 //! Composes lanes, voter, leader, pacemaker and probe for one epoch.
 
+mod batches;
 mod certificates;
 mod messages;
 mod takeover;
@@ -14,12 +15,12 @@ use vidalia_types::{
 };
 
 use crate::{
-    Action, Body, LocalOperator, Progress, VerifiedBatches, VotedBlock,
+    Action, Body, LocalOperator, Progress, VotedBlock,
     chain::Chain,
     context::Context,
-    lanes::{Lanes, OwnLane, Repair, Verifier},
+    lanes::{Intake, Lanes, OwnLane, Repair, Verifier},
     leader::{Leader, ProposalInputs},
-    ordering::OmissionMonitor,
+    omission::OmissionMonitor,
     pacemaker::Pacemaker,
     peers::Peers,
     probe::{Probe, VoteEvidence},
@@ -82,6 +83,7 @@ pub struct Consensus {
     chain: Chain,
     lanes: Lanes,
     own_lane: OwnLane,
+    intake: Intake,
     verifier: Verifier,
     repair: Repair,
     peers: Peers,
@@ -150,6 +152,7 @@ impl Consensus {
                         LANE_RESTART_DELAY_MS
                     },
             ),
+            intake: Intake::default(),
             verifier: Verifier::default(),
             repair: Repair::new(&lanes),
             peers: Peers::new(now_ms, member_count),
@@ -242,7 +245,8 @@ impl Consensus {
 
     /// Queues an encoded `request`, whose length and signature are valid, for the own lane.
     pub fn submit_request(&mut self, request: &[u8]) {
-        self.own_lane.enqueue_request(&self.lanes, request);
+        self.own_lane
+            .enqueue_request(&self.context, &self.lanes, request);
     }
 
     /// Returns the bytes of requests that the own lane can admit now.
@@ -250,8 +254,8 @@ impl Consensus {
         let own = self.context.own_member.filter(|_| self.is_voting());
         own.map_or(0, |own| {
             self.own_lane.compute_budget(
-                &self.context,
-                &self.lanes,
+                self.get_in_flight(),
+                &self.intake,
                 own,
                 now.monotonic_ms,
                 self.commit_run_ms.clone(),
@@ -275,25 +279,6 @@ impl Consensus {
             split_payload(payload)
                 .flatten()
                 .for_each(|request| next.submit_request(request));
-        }
-    }
-
-    pub fn handle_verified_batches(&mut self, now: Now, result: VerifiedBatches) {
-        for (sender, batch) in self
-            .verifier
-            .finish_job(&self.context, now.monotonic_ms, result)
-        {
-            let lane = self
-                .context
-                .committee
-                .find_index(batch.get_batch().header.lane)
-                .expect("the owner's signature is verified");
-            if sender != lane {
-                self.repair.record_delivery(sender);
-            }
-            if let Some(evidence) = self.lanes.insert_batch(now.monotonic_ms, lane, batch) {
-                self.handle_fork_evidence(now, &evidence, true);
-            }
         }
     }
 
@@ -387,6 +372,7 @@ impl Consensus {
         }
         if !self.has_ended() {
             self.advance_voter(now);
+            self.release_batches(now_ms);
             self.verifier.try_start_jobs(
                 &mut self.context,
                 now_ms,
@@ -446,7 +432,7 @@ impl Consensus {
         self.repair.scan_lanes(
             &mut self.context,
             now_ms,
-            (&self.lanes, &self.verifier),
+            (&self.lanes, &self.intake, &self.verifier),
             &self.peers,
             self.chain.committed.height,
         );

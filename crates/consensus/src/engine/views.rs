@@ -174,6 +174,11 @@ impl Consensus {
             now_ms > ready_ms.max(self.view_start_ms) + FINAL_BLOCK_TIMEOUTS * timeout_ms
         }) {
             Some(ComplaintReason::OmittedFinalBlock)
+        } else if self
+            .omissions
+            .are_most_lanes_omitted(now_ms, &self.lanes, timeout_ms)
+        {
+            Some(ComplaintReason::OmittedMostLanes)
         } else {
             let lane = self.omissions.find_omitted_lane(
                 &self.context,

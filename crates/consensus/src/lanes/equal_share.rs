@@ -5,7 +5,7 @@
 use crate::context::Context;
 
 /// Returns the time in which an equal share of the ordering rate carries `byte_count` bytes.
-pub(super) fn compute_share_microseconds(context: &Context, byte_count: usize) -> u64 {
+fn compute_share_microseconds(context: &Context, byte_count: usize) -> u64 {
     (byte_count * context.get_member_count()) as u64 * 1_000_000 / context.get_bytes_per_second()
 }
 
@@ -25,28 +25,10 @@ impl EqualShare {
     /// A lane may use its share of this much time at once.
     pub const BURST_MS: u64 = 500;
 
-    /// Returns `paid_at_microseconds` after `byte_count` more bytes.
-    pub fn compute_paid_at(&self, context: &Context, now_ms: u64, byte_count: usize) -> u64 {
-        self.paid_at_microseconds.max(1_000 * now_ms)
-            + compute_share_microseconds(context, byte_count)
-    }
-
-    /// Takes `byte_count` bytes, and returns the debt in milliseconds, capped at `max_debt_ms`.
-    pub fn charge_bytes(
-        &mut self,
-        context: &Context,
-        now_ms: u64,
-        byte_count: usize,
-        max_debt_ms: u64,
-    ) -> u64 {
-        let paid_at = self.compute_paid_at(context, now_ms, byte_count);
-        self.paid_at_microseconds = paid_at.min(1_000 * (now_ms + max_debt_ms));
-        self.paid_at_microseconds / 1_000 - now_ms
-    }
-
     /// Takes `byte_count` bytes if the share covers all of them.
     pub fn try_take_bytes(&mut self, context: &Context, now_ms: u64, byte_count: usize) -> bool {
-        let paid_at = self.compute_paid_at(context, now_ms, byte_count);
+        let paid_at = self.paid_at_microseconds.max(1_000 * now_ms)
+            + compute_share_microseconds(context, byte_count);
         let is_covered = paid_at <= 1_000 * (now_ms + Self::BURST_MS);
         if is_covered {
             self.paid_at_microseconds = paid_at;

@@ -1,99 +1,144 @@
-//! Limits the batches that an operator reads, because receiving and verifying a flood costs more
-//! than ordering it.
+//! Flow control of lanes: limits the bytes *in flight*, from the start of their verification until
+//! their commit.
 //!
-//! A lane may exceed its equal share of the ordering rate only while all lanes together use less
-//! than half of that rate. Batches that this operator has requested are not counted.
+//! A lane may exceed its *quota* only while all lanes together use less than half of theirs. Its
+//! later batches wait here unverified. Commits release them, so a flood advances only as fast as the
+//! committee commits, whatever its capacity, and each lane gets an equal part of that capacity.
 
-use super::equal_share::{EqualShare, compute_service_ms, compute_share_microseconds};
-use crate::context::Context;
+use std::collections::BTreeMap;
 
-/// All lanes together may use half the ordering rate of this much time at once.
-const TOTAL_BURST_MS: u64 = 400;
-/// How long congestion lasts after an equal share would have carried the batch that caused it.
-const CONGESTION_MS: u64 = 300;
-/// The equal share of this much time that an owner may admit at once during congestion.
-const OWNER_BURST_MS: u64 = 800;
-/// The same for a receiver; larger, so that jitter does not pause an honest owner.
-const RECEIVER_BURST_MS: u64 = 1_200;
-/// Longest pause of a peer's lane traffic for one batch.
-const MAX_PAUSE_MS: u64 = 2_000;
+use vidalia_types::{Batch, BatchDigest, Parameters, limits::MAX_BATCH_BYTES, split_payload};
 
-/// Returns the longest pause that a batch of `byte_count` bytes can add.
-pub(crate) fn compute_pause_ms(context: &Context, byte_count: usize) -> u64 {
-    MAX_PAUSE_MS.min(compute_service_ms(context, byte_count))
+use super::{Lanes, Verifier};
+use crate::context::{Context, compute_bytes_per_second};
+
+/// A lane's quota is its equal share of the ordering rate for this many round intervals.
+const QUOTA_ROUNDS: u64 = 5;
+/// The same for a batch of several requests, by which a lane can exceed its quota.
+const BATCH_ROUNDS: u64 = 2;
+/// Quotas that an owner may have uncommitted, so that its next batches wait at every receiver.
+const OWNER_QUOTAS: usize = 2;
+
+fn compute_share_bytes(parameters: &Parameters, member_count: usize, round_count: u64) -> usize {
+    let duration_ms = round_count * parameters.round_interval_ms;
+    (compute_bytes_per_second(parameters).saturating_mul(duration_ms) / 1_000) as usize
+        / member_count
 }
 
-/// Returns whether a batch of `byte_count` bytes exceeds the burst of a lane, which then gets none.
-pub(crate) fn is_large_batch(context: &Context, byte_count: usize) -> bool {
-    compute_share_microseconds(context, byte_count) > 1_000 * RECEIVER_BURST_MS
+/// Returns the largest payload of a batch with more than one request.
+pub fn compute_batch_limit(parameters: &Parameters, member_count: usize) -> usize {
+    compute_share_bytes(parameters, member_count, BATCH_ROUNDS).min(MAX_BATCH_BYTES)
 }
 
-/// Leaky-bucket meters of all lanes together, and of each lane.
+/// Returns whether `batch` has one request, or is within `compute_batch_limit`.
+pub(crate) fn is_within_batch_limit(context: &Context, batch: &Batch) -> bool {
+    let has_one_request = split_payload(&batch.payload).nth(1).is_none();
+    batch.payload.len()
+        <= if has_one_request {
+            MAX_BATCH_BYTES
+        } else {
+            compute_batch_limit(&context.local.parameters, context.get_member_count())
+        }
+}
+
+pub(super) fn compute_quota(context: &Context) -> usize {
+    let member_count = context.get_member_count();
+    compute_share_bytes(&context.local.parameters, member_count, QUOTA_ROUNDS).max(1)
+}
+
+/// A view of the bytes in flight.
+#[derive(Clone, Copy)]
+pub(crate) struct InFlight<'a> {
+    pub context: &'a Context,
+    pub lanes: &'a Lanes,
+    pub verifier: &'a Verifier,
+}
+
+impl InFlight<'_> {
+    fn get_lane_bytes(self, lane: usize) -> usize {
+        let owner = self.context.get_operator(lane);
+        self.lanes.lanes[lane].byte_count + self.verifier.get_lane_bytes(owner)
+    }
+
+    /// Returns whether `added_bytes` more leave at least half of all quotas unused.
+    pub fn has_idle_capacity(self, added_bytes: usize) -> bool {
+        let total_bytes = self.lanes.byte_count + self.verifier.pending_bytes + added_bytes;
+        total_bytes < compute_quota(self.context) * self.context.get_member_count() / 2
+    }
+
+    /// Returns whether the verification of the batch at `sequence` of `lane` may start.
+    pub fn may_verify(self, lane: usize, sequence: u64) -> bool {
+        sequence <= self.lanes.lanes[lane].committed_sequence + 1
+            || self.get_lane_bytes(lane) < compute_quota(self.context)
+            || self.has_idle_capacity(0)
+    }
+
+    /// Returns whether the owner of `lane` may admit requests after `waiting_bytes`.
+    pub fn may_admit(self, lane: usize, waiting_bytes: usize) -> bool {
+        self.get_lane_bytes(lane) + waiting_bytes < OWNER_QUOTAS * compute_quota(self.context)
+            || self.has_idle_capacity(waiting_bytes)
+    }
+}
+
+/// The batches that wait for room in flight. Each came from its lane's owner, so that no other
+/// operator can fill a lane's queue.
+#[derive(Default)]
 pub(crate) struct Intake {
-    /// The time in microseconds at which the meter of all lanes is empty.
-    total_empty_at: u64,
-    lane_shares: Vec<EqualShare>,
-    congested_until_ms: u64,
+    /// By lane and sequence. No queue is empty.
+    queues: BTreeMap<usize, BTreeMap<u64, (BatchDigest, Batch)>>,
 }
 
 impl Intake {
-    pub fn new(member_count: usize) -> Self {
-        Self {
-            total_empty_at: 0,
-            lane_shares: vec![EqualShare::default(); member_count],
-            congested_until_ms: 0,
-        }
+    pub fn get_waiting_bytes(&self, lane: usize) -> usize {
+        let entries = self.queues.get(&lane).into_iter().flatten();
+        entries.map(|(_, (_, batch))| batch.payload.len()).sum()
     }
 
-    pub fn is_congested(&self, now_ms: u64) -> bool {
-        now_ms < self.congested_until_ms
+    pub fn contains_batch(&self, lane: usize, sequence: u64) -> bool {
+        (self.queues.get(&lane)).is_some_and(|queue| queue.contains_key(&sequence))
     }
 
-    fn charge_total(&mut self, context: &Context, now_ms: u64, byte_count: usize) {
-        let cost = 2 * byte_count as u64 * 1_000_000 / context.get_bytes_per_second();
-        let full_at = 1_000 * (now_ms + TOTAL_BURST_MS);
-        self.total_empty_at = full_at.min(self.total_empty_at.max(1_000 * now_ms) + cost);
-        if self.total_empty_at == full_at {
-            let end_ms = now_ms + compute_pause_ms(context, byte_count) + CONGESTION_MS;
-            self.congested_until_ms = self.congested_until_ms.max(end_ms);
-        }
-    }
-
-    /// Records a new batch from the owner of `lane`, and returns how long that owner is not read.
-    pub fn record_batch(
+    /// Queues `batch`, unless its sequence or `max_bytes` of `lane` are queued already.
+    pub fn try_defer_batch(
         &mut self,
-        context: &Context,
-        now_ms: u64,
         lane: usize,
-        byte_count: usize,
-    ) -> u64 {
-        self.charge_total(context, now_ms, byte_count);
-        if !self.is_congested(now_ms) {
-            return 0;
-        }
-        let max_debt_ms = RECEIVER_BURST_MS + MAX_PAUSE_MS;
-        let debt_ms = self.lane_shares[lane].charge_bytes(context, now_ms, byte_count, max_debt_ms);
-        if is_large_batch(context, byte_count) {
-            return compute_pause_ms(context, byte_count);
-        }
-        debt_ms.saturating_sub(RECEIVER_BURST_MS)
-    }
-
-    /// Records a useless batch, and returns how long its sender is not read.
-    pub fn record_waste(&mut self, context: &Context, now_ms: u64, byte_count: usize) -> u64 {
-        self.charge_total(context, now_ms, byte_count);
-        compute_pause_ms(context, byte_count)
-    }
-
-    /// Returns whether the owner of `lane` may admit more than `queued_bytes` for its next batches.
-    pub fn has_room(
-        &self,
-        context: &Context,
-        now_ms: u64,
-        lane: usize,
-        queued_bytes: usize,
+        digest: BatchDigest,
+        batch: Batch,
+        max_bytes: usize,
     ) -> bool {
-        let empty_at = self.lane_shares[lane].compute_paid_at(context, now_ms, queued_bytes);
-        !self.is_congested(now_ms) || empty_at < 1_000 * (now_ms + OWNER_BURST_MS)
+        let sequence = batch.header.sequence;
+        let has_room =
+            !self.contains_batch(lane, sequence) && self.get_waiting_bytes(lane) < max_bytes;
+        if has_room {
+            let queue = self.queues.entry(lane).or_default();
+            queue.insert(sequence, (digest, batch));
+        }
+        has_room
+    }
+
+    /// Removes the next batch that may be verified, from the lane with the fewest bytes in flight.
+    pub fn take_next_batch(
+        &mut self,
+        in_flight: InFlight<'_>,
+    ) -> Option<(usize, BatchDigest, Batch)> {
+        let lane = (self.queues.iter())
+            .filter_map(|(lane, queue)| Some((*lane, *queue.first_key_value()?.0)))
+            .filter(|(lane, sequence)| in_flight.may_verify(*lane, *sequence))
+            .min_by_key(|(lane, _)| in_flight.get_lane_bytes(*lane))?
+            .0;
+        let (_, (digest, batch)) = self.queues.get_mut(&lane)?.pop_first()?;
+        self.queues.retain(|_, queue| !queue.is_empty());
+        Some((lane, digest, batch))
+    }
+
+    /// Removes the batches that the current proposal names.
+    pub fn take_required_batches(&mut self, lanes: &Lanes) -> Vec<(usize, BatchDigest, Batch)> {
+        let mut required = Vec::new();
+        self.queues.retain(|lane, queue| {
+            let entries = queue.extract_if(.., |_, (digest, _)| lanes.is_required(digest));
+            required.extend(entries.map(|(_, (digest, batch))| (*lane, digest, batch)));
+            !queue.is_empty()
+        });
+        required
     }
 }

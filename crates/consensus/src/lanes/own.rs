@@ -5,10 +5,10 @@ use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchHeader, Epoch, OperatorId, ParsedBatch, RegistryId,
-    append_request, hash_parts, limits::MAX_BATCH_BYTES,
+    append_request, hash_parts,
 };
 
-use super::{Lanes, store::WINDOW_BATCHES};
+use super::{InFlight, Intake, Lanes, compute_batch_limit, store::WINDOW_BATCHES};
 use crate::{Body, context::Context};
 
 /// Requests are refused while an own batch has been passed over by commits for this long.
@@ -63,10 +63,13 @@ impl OwnLane {
     }
 
     /// Queues a `request` with a valid signature, or drops it if a window's worth is queued.
-    pub fn enqueue_request(&mut self, lanes: &Lanes, request: &[u8]) {
-        if self.payloads.back().is_none_or(|payload| {
-            payload.len() + size_of::<u32>() + request.len() > MAX_BATCH_BYTES
-        }) {
+    pub fn enqueue_request(&mut self, context: &Context, lanes: &Lanes, request: &[u8]) {
+        let max_bytes = compute_batch_limit(&context.local.parameters, context.get_member_count());
+        if self
+            .payloads
+            .back()
+            .is_none_or(|payload| payload.len() + size_of::<u32>() + request.len() > max_bytes)
+        {
             if self.get_queued_bytes() >= lanes.window_bytes {
                 return;
             }
@@ -82,20 +85,20 @@ impl OwnLane {
     /// `commit_run_ms`, the latest commits without a stall, so a leader change causes no refusal.
     pub fn compute_budget(
         &self,
-        context: &Context,
-        lanes: &Lanes,
+        in_flight: InFlight<'_>,
+        intake: &Intake,
         own: usize,
         now_ms: u64,
         commit_run_ms: RangeInclusive<u64>,
     ) -> usize {
+        let lanes = in_flight.lanes;
         let (lane, (first_ms, last_ms)) = (&lanes.lanes[own], commit_run_ms.into_inner());
         let is_delayed = lane.get_head().is_some_and(|head| {
             last_ms > head.available_ms.max(first_ms) + MAX_QUEUEING_MS
                 || now_ms > head.available_ms + MAX_WAITING_MS
         });
-        let has_room = lanes
-            .intake
-            .has_room(context, now_ms, own, self.get_queued_bytes());
+        let has_room =
+            in_flight.may_admit(own, self.get_queued_bytes() + intake.get_waiting_bytes(own));
         if is_delayed || !has_room || lane.is_forked(now_ms) {
             return 0;
         }
@@ -151,9 +154,7 @@ impl OwnLane {
             let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())
                 .expect("admitted requests are well-formed");
             lanes.insert_batch(now_ms, own, Arc::new(parsed));
-            lanes
-                .intake
-                .record_batch(context, now_ms, own, batch.payload.len());
+
             context.broadcast_message(Body::Batch(batch));
         }
         is_due

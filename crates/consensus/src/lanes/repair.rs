@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
 
-use super::{Lanes, Verifier};
+use super::{InFlight, Intake, Lanes, Verifier, intake::compute_quota};
 use crate::{BatchQuery, Body, PeerSelector, chain::Chain, context::Context, peers::Peers};
 
 /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
@@ -108,7 +108,7 @@ impl Repair {
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        (lanes, verifier): (&Lanes, &Verifier),
+        (lanes, intake, verifier): (&Lanes, &Intake, &Verifier),
         peers: &Peers,
         committed_height: Height,
     ) {
@@ -122,7 +122,6 @@ impl Repair {
                 progress.committed_height.0 <= committed_height.0 + MAX_HEIGHT_LEAD
             })
             .collect();
-        let is_congested = lanes.intake.is_congested(now_ms);
         let mut requests = BTreeMap::<usize, Vec<BatchQuery>>::new();
         for (index, lane) in lanes.lanes.iter().enumerate() {
             let sequence = lane.held_sequence + 1;
@@ -132,10 +131,13 @@ impl Repair {
                     .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
                     .filter(|(_, held)| *held >= sequence)
             };
-            // A lane that has had its share is probably paused, with the batch in its socket.
-            let is_early = is_congested && now_ms < lane.compute_due_ms(context);
+            let in_flight = InFlight {
+                context,
+                lanes,
+                verifier,
+            };
             if claims().next().is_none()
-                || is_early
+                || !in_flight.may_verify(index, sequence)
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {
@@ -154,10 +156,12 @@ impl Repair {
             {
                 continue;
             }
-            let max_batch_count = if is_congested && lane.has_large_batch(context) {
-                1
-            } else {
+            let max_batch_count = if in_flight.has_idle_capacity(0) {
                 MAX_BATCHES_PER_LANE
+            } else {
+                // Relayed batches beyond the quota are dropped.
+                let count = compute_quota(context).div_ceil(lane.last_held_bytes.max(1));
+                MAX_BATCHES_PER_LANE.min(count as u64)
             };
             for peer in self.select_holders(
                 context,
@@ -166,7 +170,9 @@ impl Repair {
                 claims().map(|(peer, _)| peer),
             ) {
                 let missing = (sequence..sequence + max_batch_count).filter(|sequence| {
-                    lanes.has_room(index, *sequence) && !is_pending(index, *sequence)
+                    lanes.has_room(index, *sequence)
+                        && !is_pending(index, *sequence)
+                        && !intake.contains_batch(index, *sequence)
                 });
                 let queries = missing.map(|sequence| BatchQuery {
                     lane: owner,

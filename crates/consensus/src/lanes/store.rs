@@ -1,7 +1,7 @@
 //! The verified, unordered batches of every lane.
 //!
 //! A lane holds one batch per sequence within a window above its last committed sequence. The
-//! window bounds the memory and the signature checks that a faulty owner can cause.
+//! window bounds the memory that a faulty owner can cause.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +10,7 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
-use super::intake::{Intake, compute_pause_ms, is_large_batch};
+use super::intake::compute_quota;
 use crate::{ForkEvidence, context::Context};
 
 /// Most unordered batches of one lane.
@@ -42,8 +42,8 @@ pub(crate) struct Lane {
     pub held_sequence: u64,
     pub byte_count: usize,
     slots: BTreeMap<u64, Slot>,
-    /// When `held_sequence` last advanced, and the payload bytes of that batch.
-    last_held: (u64, usize),
+    /// Payload bytes of the batch by which `held_sequence` last advanced.
+    pub last_held_bytes: usize,
     /// When `committed_sequence` last advanced.
     pub committed_ms: u64,
     /// The highest sequence that the owner has sent to this operator.
@@ -72,14 +72,9 @@ impl Lane {
         is_new
     }
 
-    /// Returns when the batch after `held_sequence` is due at an equal share of the ordering rate.
-    pub fn compute_due_ms(&self, context: &Context) -> u64 {
-        self.last_held.0 + compute_pause_ms(context, self.last_held.1)
-    }
-
     pub fn has_large_batch(&self, context: &Context) -> bool {
         self.iterate_slots()
-            .any(|slot| is_large_batch(context, slot.get_byte_count()))
+            .any(|slot| slot.get_byte_count() > compute_quota(context))
     }
 
     /// Returns the next batch to commit.
@@ -129,7 +124,7 @@ impl Lane {
         self.held_sequence = self.held_sequence.max(self.committed_sequence);
         while let Some(slot) = self.slots.get_mut(&(self.held_sequence + 1)) {
             slot.available_ms = now_ms;
-            self.last_held = (now_ms, slot.get_byte_count());
+            self.last_held_bytes = slot.get_byte_count();
             self.held_sequence += 1;
         }
     }
@@ -139,7 +134,8 @@ pub(crate) struct Lanes {
     /// In committee order.
     pub lanes: Vec<Lane>,
     pub window_bytes: usize,
-    pub intake: Intake,
+    /// The sum of `byte_count` over `lanes`.
+    pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
     required: BTreeMap<BatchDigest, Option<Arc<ParsedBatch>>>,
 }
@@ -162,7 +158,7 @@ impl Lanes {
                 })
                 .collect(),
             window_bytes: (TOTAL_WINDOW_BYTES / context.get_member_count()).max(MIN_WINDOW_BYTES),
-            intake: Intake::new(context.get_member_count()),
+            byte_count: 0,
             required: BTreeMap::new(),
         }
     }
@@ -224,6 +220,7 @@ impl Lanes {
                 },
             );
             lane.byte_count += slot.get_byte_count();
+            self.byte_count += slot.get_byte_count();
             lane.slots.insert(header.sequence, slot);
             lane.advance_held_sequence(now_ms);
             return None;
@@ -278,7 +275,9 @@ impl Lanes {
         lane.committed_sequence += 1;
         lane.committed_ms = now_ms;
         let slot = lane.slots.remove(&lane.committed_sequence);
-        lane.byte_count -= slot.as_ref().map_or(0, Slot::get_byte_count);
+        let byte_count = slot.as_ref().map_or(0, Slot::get_byte_count);
+        lane.byte_count -= byte_count;
+        self.byte_count -= byte_count;
         lane.advance_held_sequence(now_ms);
         slot
     }

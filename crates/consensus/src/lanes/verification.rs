@@ -43,6 +43,15 @@ struct Group {
     batches: Vec<Batch>,
 }
 
+/// The parameters of one job.
+struct Check {
+    committee: Arc<Committee>,
+    /// An operator outside the committee checks only the owners' signatures. It neither votes nor
+    /// serves lanes, and executes only batches that a quorum has verified.
+    is_member: bool,
+    seed: [u8; 32],
+}
+
 struct Verdict {
     sender: usize,
     digests: Vec<BatchDigest>,
@@ -63,6 +72,9 @@ pub(crate) struct Verifier {
     /// sender's equal share.
     queue: BTreeMap<(u64, usize), (BatchDigest, Batch, bool)>,
     virtual_time: u64,
+    /// Payload bytes that wait for a verdict, in total and by lane.
+    pub pending_bytes: usize,
+    lane_bytes: BTreeMap<OperatorId, usize>,
     queued_bytes: usize,
     first_queued_ms: u64,
     running_job_count: usize,
@@ -97,6 +109,8 @@ impl Verifier {
             self.first_queued_ms = now_ms;
         }
         self.queued_bytes += batch.payload.len();
+        self.pending_bytes += batch.payload.len();
+        *self.lane_bytes.entry(batch.header.lane).or_default() += batch.payload.len();
         let byte_count = size_of::<Batch>() + batch.payload.len();
         state.virtual_finish = state.virtual_finish.max(self.virtual_time) + byte_count as u64;
         let is_excess = !state
@@ -105,6 +119,11 @@ impl Verifier {
         self.queue
             .insert((state.virtual_finish, sender), (digest, batch, is_excess));
         true
+    }
+
+    /// Returns the payload bytes of `lane` that wait for a verdict, from all senders.
+    pub fn get_lane_bytes(&self, lane: OperatorId) -> usize {
+        self.lane_bytes.get(&lane).copied().unwrap_or(0)
     }
 
     /// Returns whether a batch with `digest` from `sender` waits for a verdict.
@@ -188,13 +207,14 @@ impl Verifier {
 
     fn start_job(&mut self, context: &mut Context, groups: Vec<Group>) {
         self.running_job_count += 1;
-        let (registry_id, committee, seed) = (
-            context.local.registry_id,
-            context.committee.clone(),
-            context.rng.random(),
-        );
+        let registry_id = context.local.registry_id;
+        let check = Check {
+            committee: context.committee.clone(),
+            is_member: context.committee.find_index(context.local.id).is_some(),
+            seed: context.rng.random(),
+        };
         let job = Job::new(Queue::Verify, "verify_batches", move || {
-            verify_groups(&registry_id, &committee, groups, seed)
+            verify_groups(&registry_id, &check, groups)
         });
         context.actions.push(Action::Run(job));
     }
@@ -218,7 +238,13 @@ impl Verifier {
         } in result.verdicts
         {
             let state = self.senders.entry(sender).or_default();
-            state.pending.retain(|digest, _| !digests.contains(digest));
+            for (header, size) in digests
+                .iter()
+                .filter_map(|digest| state.pending.remove(digest))
+            {
+                self.pending_bytes -= size;
+                *self.lane_bytes.entry(header.lane).or_default() -= size;
+            }
             if let Some(batches) = batches {
                 valid.extend(batches.into_iter().map(|batch| (sender, batch)));
             } else {
@@ -231,12 +257,7 @@ impl Verifier {
 }
 
 /// Checks all groups in one combined verification, and each group alone only if that fails.
-fn verify_groups(
-    registry_id: &RegistryId,
-    committee: &Committee,
-    groups: Vec<Group>,
-    seed: [u8; 32],
-) -> VerifiedBatches {
+fn verify_groups(registry_id: &RegistryId, check: &Check, groups: Vec<Group>) -> VerifiedBatches {
     let mut parsed: Vec<_> = groups
         .into_iter()
         .map(
@@ -265,29 +286,25 @@ fn verify_groups(
         .iter()
         .filter(|(is_isolated, _)| !is_isolated)
         .flat_map(|(_, verdict)| verdict.batches.iter().flatten());
-    let is_combined_valid = verify_batches(committee, combined, seed);
+    let is_combined_valid = verify_batches(check, combined);
     for (_, verdict) in parsed
         .iter_mut()
         .filter(|(is_isolated, _)| *is_isolated || !is_combined_valid)
     {
         verdict
             .batches
-            .take_if(|batches| !verify_batches(committee, batches.iter(), seed));
+            .take_if(|batches| !verify_batches(check, batches.iter()));
     }
     VerifiedBatches {
-        epoch: committee.epoch,
+        epoch: check.committee.epoch,
         verdicts: parsed.into_iter().map(|(_, verdict)| verdict).collect(),
     }
 }
 
-fn verify_batches<'a>(
-    committee: &Committee,
-    batches: impl Iterator<Item = &'a Arc<ParsedBatch>>,
-    seed: [u8; 32],
-) -> bool {
+fn verify_batches<'a>(check: &Check, batches: impl Iterator<Item = &'a Arc<ParsedBatch>>) -> bool {
     let mut signatures = SignatureBatch::new();
     for batch in batches {
-        let Some(owner) = committee.find_member(batch.get_batch().header.lane) else {
+        let Some(owner) = check.committee.find_member(batch.get_batch().header.lane) else {
             return false;
         };
         signatures.add(
@@ -296,7 +313,7 @@ fn verify_batches<'a>(
             &batch.get_digest().0,
             &batch.get_batch().signature,
         );
-        for (id, request) in batch.iterate_requests() {
+        for (id, request) in batch.iterate_requests().take_while(|_| check.is_member) {
             signatures.add(
                 &request.get_public_key(),
                 REQUEST_NAMESPACE,
@@ -305,5 +322,5 @@ fn verify_batches<'a>(
             );
         }
     }
-    signatures.verify(seed)
+    signatures.verify(check.seed)
 }

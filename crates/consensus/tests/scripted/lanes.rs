@@ -3,7 +3,7 @@ use vidalia_types::*;
 
 use crate::harness::*;
 
-fn take_queries(harness: &mut Harness) -> Vec<BatchQuery> {
+pub fn take_queries(harness: &mut Harness) -> Vec<BatchQuery> {
     harness
         .take_sent(|body| {
             if let Body::BatchRequest(queries) = body {
@@ -231,98 +231,4 @@ fn accept_batch_of_leader_whose_relayed_batches_fill_the_queue() {
         harness.deliver_message(0, Body::Batch(batch));
     }
     assert!(harness.throttled_peers.is_empty());
-}
-
-/// Delivers one batch of 150 KB, which is 1.1 s of an equal share among 100 lanes.
-fn deliver_large_batch(harness: &mut Harness, lane: u16, sequence: u64) {
-    let batch = build_batch(lane, sequence, &build_request(0, 150_000));
-    harness.deliver_message(lane, Body::Batch(batch));
-}
-
-#[test]
-fn limit_lanes_to_equal_shares_only_during_congestion() {
-    let mut harness = Harness::start_with_members(0, 100);
-    for sequence in 1..=6 {
-        deliver_large_batch(&mut harness, 1, sequence);
-    }
-    assert!(harness.throttled_peers.is_empty());
-
-    cause_congestion(&mut harness);
-    deliver_large_batch(&mut harness, 34, 2);
-    for sequence in 1..=20 {
-        let batch = build_batch(35, sequence, &build_request(0, 4_000));
-        harness.deliver_message(35, Body::Batch(batch));
-    }
-    assert_eq!(harness.throttled_peers, [34]);
-
-    harness.advance_time(1_500);
-    for sequence in 2..=6 {
-        deliver_large_batch(&mut harness, 33, sequence);
-    }
-    assert_eq!(harness.throttled_peers, [34]);
-}
-
-/// Causes congestion for 1.4 s, with batch 1 of the lanes 2 to 34.
-fn cause_congestion(harness: &mut Harness) {
-    for lane in 2..=34 {
-        deliver_large_batch(harness, lane, 1);
-    }
-}
-
-#[test]
-fn refuse_requests_beyond_own_share_only_during_congestion() {
-    let has_budget =
-        |harness: &Harness| harness.consensus.compute_admission_budget(harness.now) > 0;
-    for is_congested in [false, true] {
-        let mut harness = Harness::start_with_members(1, 100);
-        if is_congested {
-            cause_congestion(&mut harness);
-        }
-        // Each request is 0.72 s of the share, whose burst is 0.8 s.
-        harness.consensus.submit_request(&build_request(0, 100_000));
-        assert!(has_budget(&harness));
-        harness.consensus.submit_request(&build_request(1, 100_000));
-        assert_eq!(has_budget(&harness), !is_congested);
-
-        harness.advance_time(500);
-        let batches = harness.take_sent(|body| matches!(body, Body::Batch(_)).then_some(()));
-        assert_eq!(batches.len(), 1);
-        assert_eq!(has_budget(&harness), !is_congested);
-
-        // The lane reopens before the congestion ends.
-        harness.advance_time(400);
-        assert!(has_budget(&harness));
-        harness.consensus.submit_request(&build_request(2, 100_000));
-        assert_eq!(has_budget(&harness), !is_congested);
-    }
-}
-
-#[test]
-fn fetch_no_batch_before_its_share_is_due_during_congestion() {
-    for (is_congested, expected_ms) in [(false, 100..=300), (true, 1_100..=1_300)] {
-        let mut harness = Harness::start_with_members(99, 100);
-        deliver_large_batch(&mut harness, 1, 1);
-        if is_congested {
-            cause_congestion(&mut harness);
-        }
-        let mut progress = Progress {
-            held_sequences: vec![0; 100],
-            ..Progress::default()
-        };
-        progress.held_sequences[1] = 2;
-        let query = (0..30).find_map(|_| {
-            harness.deliver_message(2, Body::Progress(progress.clone()));
-            harness.advance_time(100);
-            take_queries(&mut harness).into_iter().next()
-        });
-        assert_eq!(
-            query.map(|query| (query.lane.0, query.sequence)),
-            Some((1, 2))
-        );
-        let fetch_ms = harness.now.monotonic_ms;
-        assert!(
-            expected_ms.contains(&fetch_ms),
-            "fetched at {fetch_ms} ms, expected {expected_ms:?}"
-        );
-    }
 }

@@ -94,26 +94,23 @@ fn propose_only_after_quorum_of_new_views_and_valid_votes() {
 fn order_quiet_lane_beside_flood_within_rate() {
     let mut harness = Harness::start_fresh(0);
     let large = build_request(0, 150_000);
-    for sequence in 1..=40 {
-        harness.deliver_message(1, Body::Batch(build_batch(1, sequence, &large)));
+    for (lane, sequence) in (1..=40).flat_map(|sequence| [0, 1, 3].map(|lane| (lane, sequence))) {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
     harness.deliver_message(2, Body::Batch(build_batch(2, 1, &build_request(1, 0))));
     open_view(&mut harness);
     let block = take_proposal(&mut harness).unwrap();
     // Three round intervals at 100,000 requests/s allow 4,170,000 bytes, and the last batch may end beyond.
-    assert_eq!(
-        (count_batches(&block, 1), count_batches(&block, 2)),
-        (28, 1)
-    );
+    assert_eq!((block.batches.len(), count_batches(&block, 2)), (29, 1));
 }
 
 #[test]
 fn order_batches_within_equal_share_before_large_ones() {
     let mut harness = Harness::start_fresh(0);
     let large = build_request(0, 150_000);
-    for sequence in 1..=60 {
-        harness.deliver_message(1, Body::Batch(build_batch(1, sequence, &large)));
-        harness.deliver_message(2, Body::Batch(build_batch(2, sequence, &large)));
+    // Flow control lets 24 batches of the first lane and 12 of the second pass.
+    for (lane, sequence) in (1..=2).flat_map(|lane| (1..=60).map(move |index| (lane, index))) {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
     open_view(&mut harness);
     let block = take_proposal(&mut harness).unwrap();
@@ -140,7 +137,8 @@ fn order_batches_within_equal_share_before_large_ones() {
             .iter()
             .all(|reference| reference.lane.0 == 1)
     );
-    assert_eq!([1, 2].map(|lane| count_batches(&block, lane)), [14, 14]);
+    assert_eq!([1, 2].map(|lane| count_batches(&block, lane)), [16, 12]);
+    assert_eq!([22, 23].map(|index| block.batches[index].lane.0), [1, 2]);
 }
 
 #[test]
@@ -213,7 +211,7 @@ fn order_backlog_from_reports_after_slow_round() {
 fn charge_excess_of_last_batch_to_next_block() {
     let mut harness = Harness::start_fresh(0);
     let large = build_request(0, 190_000);
-    for (lane, sequence) in (1..=50).flat_map(|sequence| [(1, sequence), (2, sequence)]) {
+    for (lane, sequence) in (1..=50).flat_map(|sequence| [1, 2, 3].map(|lane| (lane, sequence))) {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
     open_view(&mut harness);

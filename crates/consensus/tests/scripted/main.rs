@@ -1,6 +1,7 @@
 //! One real operator against peers whose every message the test writes.
 
 mod bounds;
+mod flow_control;
 mod harness;
 mod lanes;
 mod leading;

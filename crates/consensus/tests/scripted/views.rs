@@ -76,6 +76,47 @@ fn complain_about_stale_timestamps() {
 }
 
 #[test]
+fn complain_about_stopped_clock_before_its_timestamps_are_stale() {
+    for (step_ms, expected_complaint) in [(1, true), (80, false)] {
+        let mut harness = Harness::start_fresh(3);
+        let mut block = harness.extend_chain(None, 3, 100);
+        for _ in 0..9 {
+            block = Block {
+                timestamp_ms: block.timestamp_ms + step_ms,
+                ..harness.build_block(Some(&block), 0, block.round.index + 1)
+            };
+            harness.deliver_block(&block, None);
+            harness.advance_time(100);
+        }
+        assert_eq!(harness.has_complained(), expected_complaint);
+    }
+}
+
+#[test]
+fn complain_early_only_if_many_commits_omit_most_lanes() {
+    for (lane_count, block_count, interval_ms, expected_complaint) in [
+        (3, 11, 100, true),
+        (2, 11, 100, false),
+        (3, 7, 200, false),
+        (3, 11, 50, false),
+    ] {
+        let mut harness = Harness::start_fresh(3);
+        for lane in 0..lane_count {
+            harness.deliver_message(
+                lane,
+                Body::Batch(build_batch(lane, 1, &build_request(0, 0))),
+            );
+        }
+        harness.extend_chain(None, block_count, interval_ms);
+        assert_eq!(
+            harness.has_complained(),
+            expected_complaint,
+            "{lane_count} lanes, {block_count} blocks, {interval_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn complain_about_omitted_lane_only_after_timeout() {
     let mut harness = Harness::start_fresh(3);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));

@@ -1,14 +1,12 @@
 //! Faulty lanes.
 
-use std::collections::BTreeMap;
-
-use vidalia_consensus::{Body, sign_batch};
+use vidalia_consensus::{Body, compute_batch_limit, sign_batch};
 use vidalia_crypto::sign_request;
 use vidalia_replica::Input;
 use vidalia_types::{
     AccountId, Batch, Epoch, Now, Operation, ReceiptId, Recipient, RequestBody, Signer,
     VersionedReceipt, append_request,
-    limits::{FORMAT_VERSION, MAX_BATCH_BYTES, MAX_EXPIRY_MS},
+    limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 
 use super::{
@@ -19,10 +17,9 @@ use crate::{Fault, LaneMode};
 
 /// Time between the requests that keep an otherwise idle faulty lane sending batches.
 const FILLER_INTERVAL_MS: u64 = 200;
-/// Flood batches per progress report, of which there are at least four a second.
-const FLOOD_BATCHES_PER_REPORT: u64 = 4;
-/// A flood batch holds the ordering rate of this long, so that one lane offers twice the rate.
-const FLOOD_BATCH_MS: u64 = 125;
+/// Batches of the largest valid size by which a flood stays ahead of verification. That is half of
+/// a receiver's window: a sender that overruns the window is paused, and would cause less work.
+const FLOOD_LEAD_BATCHES: u64 = 32;
 /// One request in this many of a flood is new; the others are copies, which cost no signing.
 const FLOOD_COPY_RATIO: usize = 16;
 /// Offset of a byte of the signature in an encoded request.
@@ -32,8 +29,8 @@ const SIGNATURE_OFFSET: usize = 64;
 pub(super) struct LaneState {
     next_filler_ms: u64,
     nonce: u32,
-    /// Flood batches that the replica does not yet report, so that a repetition is no fork.
-    flood_batches: BTreeMap<(Epoch, u64), Batch>,
+    /// The epoch and sequence of the last flood batch.
+    last_flood_batch: (Epoch, u64),
 }
 
 impl Adversary {
@@ -79,9 +76,17 @@ impl Adversary {
         )
     }
 
+    fn compute_batch_limit(&self) -> usize {
+        let governance = self.frontend.get_governance();
+        let member_count =
+            governance.map_or(1, |governance| governance.get_committee().members.len());
+        compute_batch_limit(&self.parameters, member_count)
+    }
+
     /// Returns the own `batch` with `request` at its end, or alone if that would be too long.
     fn extend_batch(&self, batch: &Batch, request: &[u8]) -> Option<Batch> {
-        let has_room = batch.payload.len() + size_of::<u32>() + request.len() <= MAX_BATCH_BYTES;
+        let has_room =
+            batch.payload.len() + size_of::<u32>() + request.len() <= self.compute_batch_limit();
         let mut payload = if has_room {
             batch.payload.clone()
         } else {
@@ -132,16 +137,16 @@ impl Adversary {
         }
     }
 
-    /// Sends the batches after `held_sequence` to every peer and to the own replica.
+    /// Sends the unsent batches after `held_sequence` to every peer and to the own replica.
     fn flood_lane(&mut self, now: Now, held_sequence: u64) {
-        let mut previous = std::mem::take(&mut self.lane.flood_batches);
-        for offset in 1..=FLOOD_BATCHES_PER_REPORT {
+        for offset in 1..=FLOOD_LEAD_BATCHES {
             let key = (self.epoch, held_sequence.saturating_add(offset));
-            let batch = previous.remove(&key).unwrap_or_else(|| {
-                let payload = self.build_flood_payload(now);
-                self.sign_payload(key.0, key.1, payload)
-            });
-            self.lane.flood_batches.insert(key, batch.clone());
+            if key <= self.lane.last_flood_batch {
+                continue;
+            }
+            self.lane.last_flood_batch = key;
+            let payload = self.build_flood_payload(now);
+            let batch = self.sign_payload(key.0, key.1, payload);
             let message = self.wrap_body(Body::Batch(batch));
             self.send_message(Recipient::All, message.clone());
             self.own_inputs.push(Input::Message {
@@ -152,13 +157,13 @@ impl Adversary {
     }
 
     fn build_flood_payload(&mut self, now: Now) -> Vec<u8> {
-        let request_count = self.parameters.max_requests_per_second * FLOOD_BATCH_MS / 1_000;
+        let max_bytes = self.compute_batch_limit();
         let (mut payload, mut request) = (Vec::new(), Vec::new());
-        for index in 0..request_count.max(1) as usize {
+        for index in 0.. {
             if index % FLOOD_COPY_RATIO == 0 {
                 request = self.sign_fresh_filler(now);
             }
-            if payload.len() + size_of::<u32>() + request.len() > MAX_BATCH_BYTES {
+            if index > 0 && payload.len() + size_of::<u32>() + request.len() > max_bytes {
                 break;
             }
             append_request(&mut payload, &request);

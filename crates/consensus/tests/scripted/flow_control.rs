@@ -1,0 +1,138 @@
+//! The limits on bytes in flight. With 4 members at `RATE`, a quota is 69,500 bytes, all lanes may
+//! exceed theirs below 139,000 bytes, and a batch of several requests has at most 27,800.
+
+use vidalia_consensus::*;
+use vidalia_governance::testing::derive_identity_key;
+use vidalia_types::*;
+
+use crate::{harness::*, lanes::take_queries};
+
+const RATE: u64 = 4_000;
+
+/// Three of these fill a quota, and five the idle capacity.
+fn build_large_batch(lane: u16, sequence: u64) -> Batch {
+    build_batch(lane, sequence, &build_request(0, 30_000))
+}
+
+/// Returns operator 3 after lanes 1 and 2 have each sent 20 batches.
+fn start_flooded() -> Harness {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    for lane in [1, 2] {
+        for sequence in 1..=20 {
+            harness.deliver_message(lane, Body::Batch(build_large_batch(lane, sequence)));
+        }
+    }
+    harness
+}
+
+/// Proposes the first `count` batches of lane 1.
+fn propose_batches(harness: &mut Harness, count: u64) -> Block {
+    let block = Block {
+        batches: (1..=count)
+            .map(|sequence| build_reference(&build_large_batch(1, sequence)))
+            .collect(),
+        ..harness.build_block(None, 0, 1)
+    };
+    harness.deliver_block(&block, None);
+    block
+}
+
+#[test]
+fn verify_beyond_quota_only_while_capacity_is_idle() {
+    let mut harness = start_flooded();
+    for sequence in 1..=10 {
+        harness.deliver_message(
+            0,
+            Body::Batch(build_batch(0, sequence, &build_request(0, 0))),
+        );
+    }
+    harness.advance_time(5_000);
+    assert_eq!(harness.read_held_sequences(), [10, 5, 3, 0]);
+    assert!(harness.throttled_peers.is_empty());
+}
+
+#[test]
+fn release_deferred_batches_on_commit() {
+    let mut harness = start_flooded();
+    let block = propose_batches(&mut harness, 4);
+    harness.extend_chain(Some(block), 2, 100);
+    assert_eq!(harness.read_held_sequences(), [0, 7, 3, 0]);
+}
+
+#[test]
+fn vote_for_deferred_batch_without_fetching() {
+    let mut harness = start_flooded();
+    let block = propose_batches(&mut harness, 6);
+    assert_eq!(harness.take_votes(), [build_vote(&block)]);
+}
+
+#[test]
+fn throttle_owner_that_overruns_window_or_repeats_deferred_batch() {
+    let mut harness = Harness::start_with_members(0, 100);
+    let request = build_request(0, 190_000);
+    for lane in 1..=20 {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, 1, &request)));
+    }
+    harness.advance_time(50);
+    for (lane, sequence) in (2..=7).map(|sequence| (1, sequence)).chain([(2, 2); 2]) {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &request)));
+    }
+    assert_eq!(harness.throttled_peers, [1, 2]);
+}
+
+#[test]
+fn apply_quota_to_fetched_batches() {
+    let mut harness = start_flooded();
+    let progress = Body::Progress(Progress {
+        held_sequences: vec![20, 0, 0, 0],
+        ..Progress::default()
+    });
+    harness.deliver_message(2, progress.clone());
+    harness.advance_time(200);
+    for query in take_queries(&mut harness) {
+        harness.deliver_message(2, Body::Batch(build_large_batch(0, query.sequence)));
+    }
+    assert_eq!(harness.read_held_sequences(), [3, 5, 3, 0]);
+    harness.deliver_message(2, progress);
+    harness.advance_time(500);
+    assert!(take_queries(&mut harness).is_empty());
+}
+
+#[test]
+fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
+    // With 100 members at the default rate, the quota is the same.
+    let idle = Harness::start_with_members(3, 100);
+    for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 5)] {
+        let admitted = (0..10).take_while(|nonce| {
+            let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
+            harness
+                .consensus
+                .submit_request(&build_request(*nonce, 30_000));
+            has_budget
+        });
+        assert_eq!(admitted.count(), expected_count);
+    }
+}
+
+#[test]
+fn split_own_requests_and_refuse_batches_above_batch_limit() {
+    let request = build_request(0, 10_000);
+    let (mut owner, mut receiver) = (
+        Harness::start_with_rate(1, RATE),
+        Harness::start_with_rate(3, RATE),
+    );
+    let mut payload = Vec::new();
+    for _ in 0..3 {
+        owner.consensus.submit_request(&request);
+        append_request(&mut payload, &request);
+    }
+    owner.advance_time(200);
+    for body in owner.take_sent(|body| matches!(body, Body::Batch(_)).then_some(body)) {
+        receiver.deliver_message(1, body);
+    }
+    let key = derive_identity_key(OperatorId(2));
+    let batch = sign_batch(&REGISTRY_ID, &key, (Epoch(0), OperatorId(2), 1), payload);
+    receiver.deliver_message(2, Body::Batch(batch));
+    assert_eq!(receiver.read_held_sequences(), [0, 2, 0, 0]);
+    assert_eq!(receiver.throttled_peers, [2]);
+}
