@@ -1,4 +1,7 @@
 //! A member's part in the dealing phase of one ceremony: it deals, verifies and approves.
+//!
+//! A resharing is paced, because it takes CPU time from transfers and nothing waits for it. Key
+//! generation runs at full speed.
 
 use std::{collections::BTreeMap, iter};
 
@@ -8,10 +11,16 @@ use vidalia_types::{OperatorId, RegistryId};
 
 use crate::{ceremony::Pass, jobs::JobBuilder, outbox::Subject};
 
-/// Most dealings that an operator verifies at a time.
+/// Most dealings that an operator verifies at a time in key generation.
 pub(crate) const MAX_PARALLEL_VERIFICATIONS: usize = 2;
 /// Time between the dealings of consecutive members, which spreads their traffic.
 const DEALING_STAGGER_MS: u64 = 50;
+/// The same in a resharing, for dealings and for decryptions.
+pub(crate) const RESHARING_STAGGER_MS: u64 = 250;
+/// In a resharing, the pause after a verification is this multiple of its duration, which rises
+/// with the load on the machine, and at most `MAX_PAUSE_PER_MEMBER_MS` for each member.
+const PAUSE_RATIO: u64 = 10;
+const MAX_PAUSE_PER_MEMBER_MS: u64 = 25;
 /// Least time between an operator's batches of approvals, for each member of the committee. The
 /// whole committee thus submits at most 100 batches per second.
 const APPROVAL_INTERVAL_PER_MEMBER_MS: u64 = 10;
@@ -40,6 +49,9 @@ pub(crate) struct Attempt {
     /// The operator's index in the dealing committee.
     member_index: usize,
     dealing_due_ms: u64,
+    is_resharing: bool,
+    /// When the last verification started, and when it ended.
+    verification_ms: (u64, u64),
     own_dealing: OwnDealing,
     verdicts: BTreeMap<OperatorId, Verdict>,
     /// For each stored dealing, in ledger order, when every member starts to verify it.
@@ -55,12 +67,20 @@ impl Attempt {
         registry_id: RegistryId,
         ceremony: &CeremonyState,
         member_index: usize,
+        is_resharing: bool,
     ) -> Self {
+        let stagger_ms = if is_resharing {
+            RESHARING_STAGGER_MS
+        } else {
+            DEALING_STAGGER_MS
+        };
         Self {
             id: ceremony.id,
             jobs: JobBuilder::new(registry_id, ceremony),
             member_index,
-            dealing_due_ms: now_ms + member_index as u64 * DEALING_STAGGER_MS,
+            dealing_due_ms: now_ms + member_index as u64 * stagger_ms,
+            is_resharing,
+            verification_ms: (0, 0),
             own_dealing: OwnDealing::Due,
             verdicts: BTreeMap::new(),
             backup_due_ms: Vec::new(),
@@ -73,7 +93,8 @@ impl Attempt {
         self.own_dealing = OwnDealing::Created(dealing);
     }
 
-    pub fn record_verdict(&mut self, dealer: OperatorId, is_valid: bool) {
+    pub fn record_verdict(&mut self, now_ms: u64, dealer: OperatorId, is_valid: bool) {
+        self.verification_ms.1 = now_ms;
         self.verdicts.insert(
             dealer,
             if is_valid {
@@ -144,6 +165,7 @@ impl Attempt {
     /// members converge on the same ones, so those get accepted and the later ones cost nothing.
     /// The `f` members after a dealer verify its dealing at once, which gives it `f + 1` approvals.
     /// The others verify it only if it is still not accepted after a delay, nearest dealer first.
+    /// After that delay, the first verifiers of a dealing beyond the quorum verify it too.
     fn plan_verifications(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {
         let dealers = pass.governance.get_committee();
         let member_count = dealers.members.len();
@@ -154,28 +176,47 @@ impl Attempt {
             .resize(ceremony.dealings.len(), backup_due_ms);
         let mut candidates: Vec<_> = iter::zip(&ceremony.dealings, &self.backup_due_ms)
             .filter(|(dealing, _)| !self.has_verdict(dealing.dealer, Verdict::Invalid))
-            .take(dealers.get_quorum())
-            .filter(|(dealing, _)| {
+            .enumerate()
+            .filter(|(_, (dealing, _))| {
                 self.is_approval_missing(dealing) && !self.verdicts.contains_key(&dealing.dealer)
             })
-            .filter_map(|(dealing, &backup_due_ms)| {
+            .filter_map(|(rank, (dealing, &backup_due_ms))| {
                 let distance = (self.member_index + member_count
                     - usize::from(dealing.dealer_index))
                     % member_count;
-                (distance <= dealers.get_fault_limit() || pass.check_due(backup_due_ms))
-                    .then_some((distance, dealing))
+                let is_backup = distance > dealers.get_fault_limit();
+                let is_surplus = rank >= dealers.get_quorum();
+                let is_due = match (is_backup, is_surplus) {
+                    (false, false) => true,
+                    (true, true) => false,
+                    _ => pass.check_due(backup_due_ms),
+                };
+                is_due.then_some(((is_backup, is_surplus, distance), dealing))
             })
             .collect();
-        candidates.sort_by_key(|&(distance, _)| distance);
-        let free_count =
-            MAX_PARALLEL_VERIFICATIONS.saturating_sub(self.count_verdicts(Verdict::Pending));
+        candidates.sort_by_key(|&(priority, _)| priority);
+        let free_count = self.count_free_verifications(pass);
         for (_, dealing) in candidates.into_iter().take(free_count) {
             self.verdicts.insert(dealing.dealer, Verdict::Pending);
+            self.verification_ms.0 = pass.now.monotonic_ms;
             pass.jobs.push(
                 self.jobs
                     .build_verification_job(pass.governance.clone(), *dealing),
             );
         }
+    }
+
+    /// Returns the number of verifications that may start now.
+    fn count_free_verifications(&self, pass: &mut Pass<'_>) -> usize {
+        let pending_count = self.count_verdicts(Verdict::Pending);
+        if !self.is_resharing {
+            return MAX_PARALLEL_VERIFICATIONS.saturating_sub(pending_count);
+        }
+        let (start_ms, end_ms) = self.verification_ms;
+        let member_count = pass.governance.get_committee().members.len() as u64;
+        let pause_ms = (PAUSE_RATIO * end_ms.saturating_sub(start_ms))
+            .min(member_count * MAX_PAUSE_PER_MEMBER_MS);
+        usize::from(pending_count == 0 && pass.check_due(end_ms + pause_ms))
     }
 
     fn plan_approvals(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {

@@ -190,7 +190,7 @@ impl Ceremony {
     /// Takes the result of a job. After an error the process must end.
     pub fn handle_completion(
         &mut self,
-        _now: Now,
+        now: Now,
         completion: Completion,
     ) -> Result<(), CeremonyError> {
         self.next_pass_ms = 0;
@@ -213,7 +213,7 @@ impl Ceremony {
                 if let Err(error) = &result {
                     tracing::warn!(?id, %dealer, %error, "invalid dealing");
                 }
-                attempt.record_verdict(dealer, result.is_ok());
+                attempt.record_verdict(now.monotonic_ms, dealer, result.is_ok());
             }
             (JobResult::Dealt(..) | JobResult::Verified(..), _) => {}
         }
@@ -260,7 +260,13 @@ impl Ceremony {
         {
             self.attempt
                 .get_or_insert_with(|| {
-                    Attempt::new(now.monotonic_ms, self.registry_id, ceremony, member_index)
+                    Attempt::new(
+                        now.monotonic_ms,
+                        self.registry_id,
+                        ceremony,
+                        member_index,
+                        governance.get_sharing().is_some(),
+                    )
                 })
                 .plan_steps(&mut pass, ceremony, self.shares.get_current_share());
         }

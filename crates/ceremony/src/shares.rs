@@ -10,6 +10,7 @@ use vidalia_governance::{CeremonyId, CeremonyState, Governance, GovernanceOperat
 use vidalia_types::{OperatorId, PublicSharing};
 
 use crate::{
+    attempt::RESHARING_STAGGER_MS,
     ceremony::Pass,
     jobs::JobBuilder,
     key_ring::{KeyStore, access_secrets},
@@ -29,6 +30,8 @@ pub(crate) struct Shares {
     pub keys: Option<Arc<EpochKeys>>,
     /// For the completed and the running ceremony.
     decryptions: BTreeMap<CeremonyId, Decryption>,
+    /// The running resharing, and when this operator first saw its sharing defined.
+    defined_ms: Option<(CeremonyId, u64)>,
 }
 
 impl Shares {
@@ -37,6 +40,7 @@ impl Shares {
             store,
             keys: None,
             decryptions: BTreeMap::new(),
+            defined_ms: None,
         }
     }
 
@@ -195,12 +199,25 @@ impl Shares {
         true
     }
 
+    /// Spreads the decryptions of a resharing, so that few members are slowed down at a time.
+    fn is_decryption_due(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) -> bool {
+        self.defined_ms.take_if(|(id, _)| *id != ceremony.id);
+        let (_, defined_ms) = *self
+            .defined_ms
+            .get_or_insert((ceremony.id, pass.now.monotonic_ms));
+        let index = ceremony.committee.find_index(pass.operator).unwrap_or(0);
+        pass.governance.get_sharing().is_none()
+            || pass.check_due(defined_ms + index as u64 * RESHARING_STAGGER_MS)
+    }
+
     fn plan_report(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {
         let has_reported = ceremony.reports.contains_key(&pass.operator);
         if has_reported && self.store.get_ring().find_share(ceremony.id).is_some() {
             return;
         }
-        self.plan_decryption(pass, ceremony);
+        if self.is_decryption_due(pass, ceremony) {
+            self.plan_decryption(pass, ceremony);
+        }
         if let Some(Decryption::Finished(sharing)) = self.decryptions.get(&ceremony.id)
             && self.store.is_durable()
         {

@@ -151,12 +151,12 @@ fn finish_although_half_of_all_requests_are_lost() {
 #[test]
 fn keep_key_through_power_loss_of_all_operators_in_each_phase() {
     let mut cluster = Cluster::new(0, 4);
-    for kill_step in 0..14 {
+    for kill_step in 0..30 {
         let epoch = cluster.get_epoch() + 1;
         cluster.run_steps(kill_step);
         let has_switched = cluster.get_epoch() == epoch;
         assert!(
-            kill_step < 13 || has_switched,
+            kill_step < 29 || has_switched,
             "the last kill must follow the switch"
         );
         for id in 0..4 {

@@ -2,7 +2,7 @@
 
 use vidalia_dealing::get_dealing_length;
 use vidalia_governance::{
-    CeremonyId, GovernanceOperation,
+    CeremonyId, Change, GovernanceOperation,
     testing::{build_fake_sharing, sign_operation},
 };
 use vidalia_types::{
@@ -19,6 +19,20 @@ fn verify_no_more_dealings_than_needed_without_faults() {
     cluster.run_until_epoch(1);
     // 9 dealings need 4 approvals each besides the dealer's; verifying all would take 13 * 12.
     assert_eq!(cluster.job_counts["verify_dealing"], 9 * 4);
+}
+
+#[test]
+fn spread_jobs_of_resharing_over_time() {
+    let mut cluster = Cluster::create_keyed(0, 13);
+    cluster.chain.approve_change(Change::Refresh).unwrap();
+    cluster.job_counts.clear();
+    cluster.run_until(|cluster| {
+        let job_counts = std::mem::take(&mut cluster.job_counts);
+        for name in ["create_dealing", "decrypt_share"] {
+            assert!(job_counts.get(name) <= Some(&1), "{job_counts:?}");
+        }
+        cluster.get_epoch() == 2
+    });
 }
 
 #[test]

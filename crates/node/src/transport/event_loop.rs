@@ -268,6 +268,9 @@ impl EventLoop {
         match event {
             HandshakeEvent::DialFailed(key, error) => {
                 if let Some(link) = self.links.get_mut(&key) {
+                    if error.is_refusal() {
+                        link.record_refusal();
+                    }
                     link.schedule_dial(now);
                     if link.connection.is_none() {
                         self.context

@@ -51,6 +51,17 @@ pub enum HandshakeError {
     Channel,
 }
 
+impl HandshakeError {
+    /// Returns whether the peer ended the handshake with a TLS alert, as it does for an unknown key.
+    pub fn is_refusal(&self) -> bool {
+        let Self::Io(error) = self else {
+            return false;
+        };
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        matches!(cause, Some(rustls::Error::AlertReceived(_)))
+    }
+}
+
 /// An authenticated connection, before an event loop adopts it.
 pub struct Session {
     pub operator: OperatorId,

@@ -31,6 +31,8 @@ const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 pub const MESSAGES_PER_SECOND: u64 = 4_000;
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
+/// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
+const REFUSED_DIAL_DELAY: Duration = Duration::from_secs(4);
 
 /// Returns the queued bytes at which further frames to one peer are dropped.
 fn get_queue_limit(channel: Channel) -> usize {
@@ -155,6 +157,11 @@ impl Link {
         let is_needed =
             self.connection.is_none() && (self.channel != Channel::Bulk || !self.queue.is_empty());
         is_needed && self.next_dial_at.take_if(|time| *time <= now).is_some()
+    }
+
+    /// Makes the next `schedule_dial` wait for `REFUSED_DIAL_DELAY`.
+    pub fn record_refusal(&mut self) {
+        self.dial_delay = REFUSED_DIAL_DELAY;
     }
 
     /// Ends a dial and sets the earliest time of the next one, with exponential backoff. The

@@ -294,7 +294,7 @@ fn refuse_unknown_key_other_registry_and_wrong_server() {
     assert!(
         network
             .dial_directly(9, REGISTRY_ID, Channel::Control)
-            .is_err()
+            .is_err_and(|error| error.is_refusal())
     );
     let result = network.dial_directly(1, RegistryId([8; 32]), Channel::Control);
     assert!(matches!(

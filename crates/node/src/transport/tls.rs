@@ -51,6 +51,8 @@ pub fn build_configurations(
         aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
         aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
+    // Peer traffic has no secrets, and the default groups add two more key shares to a handshake.
+    provider.kx_groups = vec![aws_lc_rs::kx_group::X25519];
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Arc::new(PeerVerifier { peers, algorithms });
     let provider = Arc::new(provider);

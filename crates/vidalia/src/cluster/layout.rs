@@ -31,6 +31,11 @@ use crate::{
     output::Progress,
 };
 
+/// Number of operators from which their combined background work needs limits.
+const LARGE_CLUSTER_OPERATORS: usize = 16;
+/// The rate at which a large cluster serves state. All operators share one disk, on which faster
+/// rebuilds would delay every vote.
+const SYNC_BYTES_PER_SECOND: u64 = 250_000_000;
 pub const REGISTRY_FILE: &str = "registry.json";
 const GENESIS_FILE: &str = "genesis.json";
 const OPERATOR_PREFIX: &str = "operator-";
@@ -166,7 +171,11 @@ fn build_config(operator: OperatorId, base_port: u16, operator_count: usize) -> 
         config.admin.listen_address,
     ] = get_addresses(base_port, operator)?;
     // The indexes of this many operators would together take half a core at peak load.
-    config.queries.index_on_demand = operator_count >= 16;
+    config.queries.index_on_demand = operator_count >= LARGE_CLUSTER_OPERATORS;
+    if operator_count >= LARGE_CLUSTER_OPERATORS {
+        config.peers.sync_bytes_per_second =
+            NonZero::new(SYNC_BYTES_PER_SECOND / operator_count as u64);
+    }
     // Every client has the same address.
     config.api.requests_per_second_per_address = 0;
     config.cpu_count = NonZero::new((get_machine_cpu_count() / operator_count).max(2) as u16);
