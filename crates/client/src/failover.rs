@@ -305,7 +305,9 @@ impl<E: Exchange> Failover<'_, E> {
                 description
             }
             Verdict::RetryLater(description) => {
-                shared.health.record_refusal_duration(now - started_at);
+                if retry_after.is_some() {
+                    shared.health.record_refusal_duration(now - started_at);
+                }
                 let delay = retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
                 (shared.health).record_retry_after(now, operator, traffic, delay);
                 backoff = self.advance_backoff(now);

@@ -65,10 +65,12 @@ pub struct Statistics {
     pub hedge_count: u64,
     /// Calls that failed, stayed silent or returned an answer that does not verify.
     pub failure_count: u64,
-    /// Calls refused with `Retry-After`.
+    /// Calls in which at least one request was refused with a transient error.
     pub retry_after_count: u64,
+    /// Those that were refused as a whole, and so waited for no acknowledgment.
+    pub refused_call_count: u64,
     /// Total duration of those calls.
-    pub retry_after_call_ms: u64,
+    pub refused_call_ms: u64,
 }
 
 #[derive(Clone)]
@@ -169,7 +171,9 @@ impl Health {
     }
 
     pub fn record_refusal_duration(&self, duration: Duration) {
-        self.0.lock().statistics.retry_after_call_ms += duration.as_millis() as u64;
+        let statistics = &mut self.0.lock().statistics;
+        statistics.refused_call_count += 1;
+        statistics.refused_call_ms += duration.as_millis() as u64;
     }
 
     pub fn record_hedge(&self) {

@@ -114,6 +114,18 @@ pub trait SignatureScheme: Send + Sync {
     /// Returns the unverified interpolation of `shares`, each with its member index, or `None` if
     /// a share is malformed or an index repeats.
     fn interpolate(&self, shares: &[(usize, BlsSignature)]) -> Option<BlsSignature>;
+
+    /// Returns the interpolation of `shares` if it is a signature of `group_key` on `message`.
+    fn recover_signature(
+        &self,
+        shares: &[(usize, BlsSignature)],
+        group_key: &VerifyingKey,
+        dst: &[u8],
+        message: &[u8],
+    ) -> Option<BlsSignature> {
+        self.interpolate(shares)
+            .filter(|signature| self.verify(&[group_key], dst, message, signature))
+    }
 }
 
 /// BLS12-381 with minimal signature size.

@@ -148,11 +148,9 @@ impl ShareSet {
         message: &[u8],
     ) -> Option<BlsSignature> {
         self.try_combine(signers, dst, message, |signers, shares| {
-            let scheme = signers.get_scheme();
-            let signature = scheme.interpolate(shares)?;
-            scheme
-                .verify(&[group_key], dst, message, &signature)
-                .then_some(signature)
+            signers
+                .get_scheme()
+                .recover_signature(shares, group_key, dst, message)
         })
     }
 

@@ -22,6 +22,7 @@ mod history;
 pub mod http;
 mod jobs;
 pub mod listener;
+mod metered_scheme;
 mod metrics;
 mod node;
 pub mod shutdown;

@@ -26,6 +26,7 @@ use crate::{
     history::HistoryService,
     http::serve_http,
     listener::{ListenError, bind_listener, raise_descriptor_limit},
+    metered_scheme::MeteredScheme,
     shutdown::listen_for_shutdown,
     transport::{Transport, TransportSettings},
 };
@@ -79,7 +80,7 @@ pub fn run_node<C: Core>(
 
     let (clock, mut metrics) = (Clock::start(), Registry::with_prefix("vidalia"));
     let core = open_core(
-        build_environment(config, genesis.clone(), &directories)?,
+        build_environment(config, genesis.clone(), &directories, &mut metrics)?,
         clock.get_now(),
     )?;
     let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
@@ -189,6 +190,7 @@ fn build_environment(
     config: &Config,
     genesis: Arc<Genesis>,
     directories: &Directories,
+    metrics: &mut Registry,
 ) -> Result<Environment, FileError> {
     let settings = Settings {
         pinned_group_key: config.group_public_key,
@@ -199,7 +201,7 @@ fn build_environment(
     Ok(Environment {
         genesis,
         operator: config.operator,
-        scheme: Arc::new(vidalia_crypto::Bls),
+        scheme: Arc::new(MeteredScheme::register_metric(metrics)),
         data: directories.data.clone(),
         bulk: directories.bulk.clone(),
         secrets: directories.secrets.clone(),
