@@ -7,7 +7,8 @@
 //!   and this one sends none while others do. The hedge is unlikely to be a duplicate.
 //! - It is *overtaken*: most operators have served much later calls, so this one is the problem.
 //!   One hedge goes to an operator that is known to be alive. Every operator verifies a duplicate
-//!   request, so these hedges are limited to a fraction of the client's submissions.
+//!   request, so these hedges are limited to a fraction of the client's submissions. If the operator
+//!   is one of a minority that acknowledges nothing, all its calls are hedged at once.
 //! - A timer expires. The whole registry may be stalled, so these hedges draw on a shared budget.
 //!   Their number doubles each time, because a client without other traffic knows no live operator.
 //!
@@ -243,8 +244,11 @@ impl<E: Exchange> Failover<'_, E> {
         let silence = now - started_at.max(self.schedule.ready_at);
         let is_hedge_useful =
             silence >= RESPONSIVE_HEDGE_DELAY || !health.is_responsive(now, operator, traffic);
+        let is_dropped = traffic == Traffic::Write
+            && health.is_dropping_writes(now, operator, started_at)
+            && (health.is_slow(now, operator) || self.exchange.is_overtaken(health, started_at));
         let mut width = 0;
-        if is_unreachable {
+        if is_unreachable || is_dropped {
             health.record_slow_call(now, operator);
             width = 1;
         } else if self.is_grace_granted {
@@ -295,6 +299,16 @@ impl<E: Exchange> Failover<'_, E> {
         let traffic = self.schedule.traffic;
         let mut backoff = Duration::ZERO;
         let description = match verdict {
+            // An operator that drops a request can still acknowledge the copy that a hedge submitted.
+            Verdict::Accepted
+                if traffic == Traffic::Write
+                    && self
+                        .open
+                        .last()
+                        .is_some_and(|(_, later_at)| *later_at > started_at) =>
+            {
+                return;
+            }
             Verdict::Accepted => return shared.health.record_answer(now, operator, traffic),
             Verdict::Unconfirmed(description) => {
                 self.unconfirmed.insert(operator);

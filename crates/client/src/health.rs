@@ -229,6 +229,24 @@ impl Health {
         last_answer_at.is_some_and(|time| now < time + RESPONSIVE_DURATION)
     }
 
+    /// Returns whether `operator` has acknowledged nothing recently, while most operators are not
+    /// slow and have answered since `started_at`. A hedge is then unlikely to be a duplicate.
+    pub fn is_dropping_writes(&self, now: Instant, operator: usize, started_at: Instant) -> bool {
+        let operators = &self.0.lock().operators;
+        let has_answered = |health: &OperatorHealth, since| {
+            health.last_answer_at[Traffic::Write as usize] > Some(since)
+        };
+        let answering = operators
+            .iter()
+            .filter(|health| has_answered(health, started_at) && health.slow_until <= now);
+        !has_answered(&operators[operator], now - RESPONSIVE_DURATION)
+            && answering.count() > operators.len() / 2
+    }
+
+    pub fn is_slow(&self, now: Instant, operator: usize) -> bool {
+        now < self.0.lock().operators[operator].slow_until
+    }
+
     pub fn record_slow_call(&self, now: Instant, operator: usize) {
         let health = &mut self.0.lock().operators[operator];
         health.slow_until = now + SLOW_DURATION;
