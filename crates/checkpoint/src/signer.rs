@@ -30,7 +30,9 @@ const MISSING_SHARE_TIMEOUT_MS: u64 = 1_000;
 /// The parsed keys of the current epoch.
 struct ActiveKeys {
     keys: Arc<EpochKeys>,
-    signers: Signers,
+    period_signers: Signers,
+    /// Separate, so that the frequent valid block shares do not clear a suspect of periods.
+    block_signers: Signers,
     group_key: VerifyingKey,
 }
 
@@ -193,7 +195,9 @@ impl ThresholdSigner {
 
     pub fn get_statistics(&self) -> Statistics {
         let suspects = self.active.iter().flat_map(|active| {
-            let indices = active.signers.get_suspects().into_iter();
+            let indices = (0..active.keys.committee.members.len()).filter(|index| {
+                active.period_signers.is_suspect(*index) || active.block_signers.is_suspect(*index)
+            });
             indices.map(|index| active.keys.committee.members[index].id)
         });
         Statistics {
@@ -219,7 +223,8 @@ impl ThresholdSigner {
         self.active = match (signers, VerifyingKey::parse(&sharing.group_key)) {
             (Ok(signers), Ok(group_key)) => Some(ActiveKeys {
                 keys,
-                signers,
+                period_signers: signers.clone(),
+                block_signers: signers,
                 group_key,
             }),
             (signers, group_key) => {

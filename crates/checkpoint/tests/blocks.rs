@@ -276,3 +276,27 @@ fn blame_leader_that_names_each_operator_as_its_own_delegate() {
     execute_blocks(&mut network, 1);
     assert_eq!(list_complainers(&network), [1, 2, 3]);
 }
+
+#[test]
+fn keep_suspect_of_periods_that_sends_valid_block_shares() {
+    let mut network = Network::new(4, 0);
+    network.set_filter(|from, to, message| {
+        if from == 1 {
+            corrupt_shares(message);
+        }
+        to == 0
+    });
+    network.seal_periods(0..3, 5..6);
+    network.run_for(100);
+    network.set_filter(|_, _, _| true);
+    network.seal_periods(3..4, 5..6);
+    for height in 1..=20 {
+        network.execute_block(0..3, height, 1);
+        network.run_for(100);
+    }
+    assert!(network.list_height_holders(20).contains(&0));
+    assert_eq!(
+        network.operators[0].signer.get_statistics().suspects,
+        [OperatorId(1)]
+    );
+}

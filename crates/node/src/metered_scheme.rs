@@ -32,6 +32,10 @@ impl MeteredScheme {
     }
 }
 
+#[deny(
+    clippy::missing_trait_methods,
+    reason = "a default method would bypass the wrapped scheme"
+)]
 impl SignatureScheme for MeteredScheme {
     fn sign(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> BlsSignature {
         Bls.sign(key, dst, message)

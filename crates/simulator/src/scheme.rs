@@ -109,6 +109,10 @@ pub fn observe_signing(
     Arc::new(ObservedScheme { inner, observe })
 }
 
+#[deny(
+    clippy::missing_trait_methods,
+    reason = "a default method would bypass the wrapped scheme"
+)]
 impl<F: Fn(&BlsSecretKey, &[u8], &[u8]) + Send + Sync> SignatureScheme for ObservedScheme<F> {
     fn sign(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> BlsSignature {
         (self.observe)(key, dst, message);
@@ -131,5 +135,25 @@ impl<F: Fn(&BlsSecretKey, &[u8], &[u8]) + Send + Sync> SignatureScheme for Obser
 
     fn interpolate(&self, shares: &[(usize, BlsSignature)]) -> Option<BlsSignature> {
         self.inner.interpolate(shares)
+    }
+
+    fn verify_shares(
+        &self,
+        shares: &[(&VerifyingKey, BlsSignature)],
+        dst: &[u8],
+        message: &[u8],
+    ) -> Vec<bool> {
+        self.inner.verify_shares(shares, dst, message)
+    }
+
+    fn recover_signature(
+        &self,
+        shares: &[(usize, BlsSignature)],
+        group_key: &VerifyingKey,
+        dst: &[u8],
+        message: &[u8],
+    ) -> Option<BlsSignature> {
+        self.inner
+            .recover_signature(shares, group_key, dst, message)
     }
 }

@@ -95,7 +95,7 @@ impl ThresholdSigner {
             if is_median && from != self.operator && matches!(share.subject, Subject::Height(_)) {
                 self.delegation.candidate = Some(from);
             }
-            if collection.shares.len() >= active.signers.get_quorum() {
+            if collection.shares.len() >= active.keys.committee.get_quorum() {
                 self.combinable.insert(share.subject);
             }
         }

@@ -134,7 +134,10 @@ impl ThresholdSigner {
         let Some(active) = &self.active else {
             return;
         };
-        let (epoch, quorum) = (active.keys.committee.epoch, active.signers.get_quorum());
+        let (epoch, quorum) = (
+            active.keys.committee.epoch,
+            active.keys.committee.get_quorum(),
+        );
         let (mut shares, mut requests) = (Vec::new(), Vec::new());
         for subject in self.schedule.take_due(now.monotonic_ms, &self.store) {
             if let Subject::Period(_) = subject
@@ -183,8 +186,11 @@ impl ThresholdSigner {
         let (statement, shares) = (slot.statement, &mut slot.collection.shares);
         let (dst, message) = (statement.get_dst(), statement.build_message());
         let known_invalid = shares.get_invalid_senders();
-        let signature =
-            shares.try_interpolate(&mut active.signers, &active.group_key, dst, &message);
+        let signers = match subject {
+            Subject::Period(_) => &mut active.period_signers,
+            Subject::Height(_) => &mut active.block_signers,
+        };
+        let signature = shares.try_interpolate(signers, &active.group_key, dst, &message);
         let newly_invalid = shares.get_invalid_senders() & !known_invalid;
         self.record_faults(Fault::InvalidShare, newly_invalid);
         if let Some(signature) = signature {
