@@ -1,7 +1,6 @@
 //! A member's part in the dealing phase of one ceremony: it deals, verifies and approves.
 //!
-//! A resharing is paced, because it takes CPU time from transfers and nothing waits for it. Key
-//! generation runs at full speed.
+//! A resharing is paced, because it takes CPU time from transfers. Key generation is not.
 
 use std::{collections::BTreeMap, iter};
 
@@ -50,8 +49,8 @@ pub(crate) struct Attempt {
     member_index: usize,
     dealing_due_ms: u64,
     is_resharing: bool,
-    /// When the last verification started, and when it ended.
-    verification_ms: (u64, u64),
+    verification_start_ms: u64,
+    verification_end_ms: u64,
     own_dealing: OwnDealing,
     verdicts: BTreeMap<OperatorId, Verdict>,
     /// For each stored dealing, in ledger order, when every member starts to verify it.
@@ -80,7 +79,8 @@ impl Attempt {
             member_index,
             dealing_due_ms: now_ms + member_index as u64 * stagger_ms,
             is_resharing,
-            verification_ms: (0, 0),
+            verification_start_ms: 0,
+            verification_end_ms: 0,
             own_dealing: OwnDealing::Due,
             verdicts: BTreeMap::new(),
             backup_due_ms: Vec::new(),
@@ -94,7 +94,7 @@ impl Attempt {
     }
 
     pub fn record_verdict(&mut self, now_ms: u64, dealer: OperatorId, is_valid: bool) {
-        self.verification_ms.1 = now_ms;
+        self.verification_end_ms = now_ms;
         self.verdicts.insert(
             dealer,
             if is_valid {
@@ -162,7 +162,7 @@ impl Attempt {
     }
 
     /// Verifies among the first quorum of dealings that are not known to be invalid. All honest
-    /// members converge on the same ones, so those get accepted and the later ones cost nothing.
+    /// members converge on the same ones, so those get accepted first.
     /// The `f` members after a dealer verify its dealing at once, which gives it `f + 1` approvals.
     /// The others verify it only if it is still not accepted after a delay, nearest dealer first.
     /// After that delay, the first verifiers of a dealing beyond the quorum verify it too.
@@ -198,7 +198,7 @@ impl Attempt {
         let free_count = self.count_free_verifications(pass);
         for (_, dealing) in candidates.into_iter().take(free_count) {
             self.verdicts.insert(dealing.dealer, Verdict::Pending);
-            self.verification_ms.0 = pass.now.monotonic_ms;
+            self.verification_start_ms = pass.now.monotonic_ms;
             pass.jobs.push(
                 self.jobs
                     .build_verification_job(pass.governance.clone(), *dealing),
@@ -212,7 +212,7 @@ impl Attempt {
         if !self.is_resharing {
             return MAX_PARALLEL_VERIFICATIONS.saturating_sub(pending_count);
         }
-        let (start_ms, end_ms) = self.verification_ms;
+        let (start_ms, end_ms) = (self.verification_start_ms, self.verification_end_ms);
         let member_count = pass.governance.get_committee().members.len() as u64;
         let pause_ms = (PAUSE_RATIO * end_ms.saturating_sub(start_ms))
             .min(member_count * MAX_PAUSE_PER_MEMBER_MS);

@@ -207,7 +207,8 @@ impl Shares {
             .get_or_insert((ceremony.id, pass.now.monotonic_ms));
         let index = ceremony.committee.find_index(pass.operator).unwrap_or(0);
         pass.governance.get_sharing().is_none()
-            || pass.check_due(defined_ms + index as u64 * RESHARING_STAGGER_MS)
+// The deadline of the switch is running.
+|| ceremony.agreement.is_some() || pass.check_due(defined_ms + index as u64 * RESHARING_STAGGER_MS)
     }
 
     fn plan_report(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {

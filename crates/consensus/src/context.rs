@@ -15,14 +15,14 @@ use crate::{Body, CONSENSUS_DST, CommittedBlock, Message, Statement, VerifiedBat
 /// How long certificates from a peer are ignored after it sent an invalid one.
 const INVALID_CERTIFICATE_PENALTY_MS: u64 = 10_000;
 /// Encoded size of a single transfer in a batch; converts request rates to byte rates.
-const TRANSFER_BYTES: u64 = 139;
+pub(crate) const TRANSFER_BYTES: u64 = 139;
 
-/// Returns the ordering rate of `parameters` in payload bytes.
-pub(crate) fn compute_bytes_per_second(parameters: &Parameters) -> u64 {
-    parameters
+/// Returns the payload bytes that blocks may order in `duration_ms`.
+pub(crate) fn compute_ordered_bytes(parameters: &Parameters, duration_ms: u64) -> usize {
+    (parameters
         .max_requests_per_second
-        .saturating_mul(TRANSFER_BYTES)
-        .max(1)
+        .saturating_mul(TRANSFER_BYTES * duration_ms)
+        / 1_000) as usize
 }
 
 /// The identity and settings of this operator, which outlive an epoch.
@@ -105,7 +105,7 @@ impl Context {
 
     /// Returns the payload bytes that blocks may order per second.
     pub fn get_bytes_per_second(&self) -> u64 {
-        compute_bytes_per_second(&self.local.parameters)
+        compute_ordered_bytes(&self.local.parameters, 1_000).max(1) as u64
     }
 
     pub fn build_message(&self, body: Body) -> Message {

@@ -54,6 +54,7 @@ impl OmissionMonitor {
         let waiting_since_ms = lanes
             .lanes
             .iter()
+            .filter(|lane| !lane.was_forked_recently(now_ms))
             .filter_map(|lane| Some(lane.get_head()?.available_ms.max(lane.committed_ms)));
         let omitted = waiting_since_ms.filter(|since_ms| {
             since_ms < first_commit_ms && now_ms > self.reset_ms.max(*since_ms) + timeout_ms

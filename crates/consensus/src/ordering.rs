@@ -11,7 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    context::Context,
+    context::{Context, compute_ordered_bytes},
     lanes::{EqualShare, Lanes, Slot, compute_service_ms},
     peers::Peers,
 };
@@ -38,7 +38,7 @@ const STARVATION_MS: u64 = 2_000;
 pub(crate) fn compute_allowance(context: &Context, elapsed_ms: u64) -> usize {
     let elapsed_ms =
         elapsed_ms.min(context.local.parameters.round_interval_ms * MAX_ALLOWANCE_INTERVALS);
-    ((context.get_bytes_per_second().saturating_mul(elapsed_ms) / 1_000) as usize)
+    compute_ordered_bytes(&context.local.parameters, elapsed_ms)
         .clamp(1, MAX_BLOCK_BYTES - MAX_BATCH_BYTES)
 }
 

@@ -53,7 +53,7 @@ pub(crate) struct Timeouts {
     parameters: Parameters,
     /// The start of the view, then the times of the latest timely commits.
     progress_ms: VecDeque<u64>,
-    /// The `child_ms` of the latest timely commit of this view, or 0.
+    /// The `highest_ms` of the latest timely commit of this view, or 0.
     progress_timestamp_ms: u64,
     /// The times between the latest timely commits, of any view.
     commit_intervals: Durations,
@@ -178,19 +178,20 @@ impl Timeouts {
         self.next_decay_ms = now_ms + DECAY_INTERVAL_MS.max(4 * self.get_timeout_ms());
     }
 
-    /// Records the commit of a block with `timestamp_ms`, whose certified child has `child_ms`. A
-    /// stale block is no progress, because it does not close the periods that have ended since.
-    /// Neither is one from a leader whose clock has stopped.
-    pub fn record_commit(&mut self, now: Now, timestamp_ms: u64, child_ms: u64) {
+    /// Records the commit of a block with `timestamp_ms`. A stale block is no progress, because
+    /// it does not close the periods that have ended since. Neither is one from a stopped clock, as
+    /// shown by `highest_ms`, the timestamp of the highest certified block if that is known.
+    pub fn record_commit(&mut self, now: Now, timestamp_ms: u64, highest_ms: Option<u64>) {
         self.record_proposal();
         let round_ms = self.parameters.round_interval_ms;
         let is_stale = now.unix_ms > timestamp_ms + self.get_timeout_ms() + 2 * round_ms;
-        let is_stopped = now.unix_ms > child_ms + 2 * round_ms
-            && child_ms < self.progress_timestamp_ms + round_ms / 2;
+        let highest_ms = highest_ms.unwrap_or(now.unix_ms);
+        let is_stopped = now.unix_ms > highest_ms + 2 * round_ms
+            && highest_ms < self.progress_timestamp_ms + round_ms / 2;
         if is_stale || is_stopped {
             return;
         }
-        self.progress_timestamp_ms = child_ms;
+        self.progress_timestamp_ms = highest_ms;
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);
         let is_fast = interval_ms < self.parameters.leader_timeout_ms / 2;

@@ -87,10 +87,19 @@ pub fn sign_request(
     key: &SigningKey,
     body: &RequestBody,
 ) -> (RequestId, Vec<u8>) {
-    let (public_key, body) = (key.get_public_key(), encode(body));
-    let id = compute_request_id(registry_id, &public_key, &body);
+    sign_encoded_request(registry_id, key, &encode(body))
+}
+
+/// Like `sign_request`, for an encoded `body`.
+pub fn sign_encoded_request(
+    registry_id: &RegistryId,
+    key: &SigningKey,
+    body: &[u8],
+) -> (RequestId, Vec<u8>) {
+    let public_key = key.get_public_key();
+    let id = compute_request_id(registry_id, &public_key, body);
     let signature = key.sign(REQUEST_NAMESPACE, &id.0);
-    (id, [&public_key.0[..], &signature.0, &body].concat())
+    (id, [&public_key.0[..], &signature.0, body].concat())
 }
 
 /// Returns the key of `account` in a test registry. Anyone can derive it.

@@ -211,8 +211,20 @@ pub enum LaneMode {
     SendToSubset,
     /// Sends requests with invalid signatures.
     InvalidSignatures,
-    /// Sends copies and validly signed filler requests at full speed.
+    /// Keeps every peer's window supplied with copies and the smallest validly signed requests.
     Flood,
+    /// The same with the largest requests, each of which exceeds a lane's quota.
+    FloodLargeRequests,
+    /// Like `Flood`, and sends each batch again with every progress report.
+    FloodRepeatedBatches,
+}
+
+impl LaneMode {
+    pub const FLOODS: [Self; 3] = [
+        Self::Flood,
+        Self::FloodLargeRequests,
+        Self::FloodRepeatedBatches,
+    ];
 }
 
 /// What a faulty operator tells clients.

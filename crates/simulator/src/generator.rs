@@ -208,7 +208,7 @@ impl Generator {
             10..13 => FaultKind::WithheldVotes(withholding),
             13..25 => FaultKind::SilentLeader(choose_item(rng, &leader_modes)),
             25..29 => FaultKind::FaultyLane(choose_item(rng, &lane_modes)),
-            29 => FaultKind::FaultyLane(LaneMode::Flood),
+            29 => FaultKind::FaultyLane(choose_item(rng, &LaneMode::FLOODS)),
             30..36 => FaultKind::Equivocation { recipients },
             36..38 => FaultKind::LyingToPeers(CatchUpForgery::FalseHeight),
             _ => FaultKind::LyingToPeers(CatchUpForgery::CorruptOrStalledStateChunks),

@@ -31,7 +31,8 @@ fn spread_jobs_of_resharing_over_time() {
         for name in ["create_dealing", "decrypt_share"] {
             assert!(job_counts.get(name) <= Some(&1), "{job_counts:?}");
         }
-        cluster.get_epoch() == 2
+        let ceremony = cluster.chain.governance.get_running_ceremony();
+        ceremony.is_some_and(|ceremony| ceremony.agreement.is_some())
     });
 }
 

@@ -52,7 +52,9 @@ impl Consensus {
             || (self.lanes.find_batch(lane, header.sequence, &digest)).is_some();
         let must_wait = self.lanes.has_room(lane, header.sequence)
             && !self.lanes.is_required(&digest)
-            && !self.get_in_flight().may_verify(lane, header.sequence);
+            && !self
+                .get_in_flight()
+                .may_verify(sender, lane, header.sequence);
         let is_queued = if must_wait {
             let max_bytes = self.lanes.window_bytes.saturating_sub(state.byte_count);
             sender == lane && self.intake.try_defer_batch(lane, digest, batch, max_bytes)
@@ -70,9 +72,13 @@ impl Consensus {
         (lane, digest, batch): (usize, BatchDigest, Batch),
     ) -> bool {
         let (state, sequence) = (&self.lanes.lanes[lane], batch.header.sequence);
-        let is_needed = (state.get_slot(sequence).is_some() && state.is_new_fork(now_ms, sequence))
-            || self.lanes.has_room(lane, sequence)
-            || self.lanes.is_required(&digest);
+        let is_new = (state.get_slot(sequence).is_some() && state.is_new_fork(now_ms, sequence))
+            || self.lanes.has_room(lane, sequence);
+        // Two versions of a batch suffice as evidence of a fork.
+        let version_count = self
+            .verifier
+            .count_pending(sender, batch.header.lane, sequence);
+        let is_needed = (is_new && version_count < 2) || self.lanes.is_required(&digest);
         let max_bytes = self.lanes.window_bytes;
         is_needed
             && self.lanes.find_batch(lane, sequence, &digest).is_none()

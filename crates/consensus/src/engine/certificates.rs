@@ -193,10 +193,10 @@ impl Consensus {
                 }
             }
             if commit.block.round.view == self.get_view() {
-                let child = self.chain.get_block(&self.chain.highest.data.block_hash);
-                let child_ms = child.unwrap_or(&commit.block).timestamp_ms;
+                let highest = self.chain.get_block(&self.chain.highest.data.block_hash);
+                let highest_ms = highest.map(|block| block.timestamp_ms);
                 self.timeouts
-                    .record_commit(now, commit.block.timestamp_ms, child_ms);
+                    .record_commit(now, commit.block.timestamp_ms, highest_ms);
                 self.omissions.record_block(now_ms);
             }
             tracing::debug!(height = %commit.block.height, batch_count = commit.batches.len(), held_bytes = self.lanes.byte_count, backlog_blocks = self.get_backlog_blocks(), "committed");

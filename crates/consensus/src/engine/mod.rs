@@ -255,7 +255,6 @@ impl Consensus {
         own.map_or(0, |own| {
             self.own_lane.compute_budget(
                 self.get_in_flight(),
-                &self.intake,
                 own,
                 now.monotonic_ms,
                 self.commit_run_ms.clone(),

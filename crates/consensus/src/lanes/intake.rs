@@ -4,46 +4,63 @@
 //! A lane may exceed its *quota* only while all lanes together use less than half of theirs. Its
 //! later batches wait here unverified. Commits release them, so a flood advances only as fast as the
 //! committee commits, whatever its capacity, and each lane gets an equal part of that capacity.
+//!
+//! Batches are verified in sequence. Otherwise an owner could occupy quotas with batches that never
+//! commit, or slow its lane at the leader alone, which would look like an omission.
 
 use std::collections::BTreeMap;
 
 use vidalia_types::{Batch, BatchDigest, Parameters, limits::MAX_BATCH_BYTES, split_payload};
 
 use super::{Lanes, Verifier};
-use crate::context::{Context, compute_bytes_per_second};
+use crate::context::{Context, TRANSFER_BYTES, compute_ordered_bytes};
 
-/// A lane's quota is its equal share of the ordering rate for this many round intervals.
-const QUOTA_ROUNDS: u64 = 5;
+/// A lane's quota is its equal share of the ordering rate for this fraction of the leader timeout.
+const QUOTA_FRACTION: (u64, u64) = (5, 6);
 /// The same for a batch of several requests, by which a lane can exceed its quota.
-const BATCH_ROUNDS: u64 = 2;
+const BATCH_FRACTION: (u64, u64) = (1, 3);
 /// Quotas that an owner may have uncommitted, so that its next batches wait at every receiver.
 const OWNER_QUOTAS: usize = 2;
 
-fn compute_share_bytes(parameters: &Parameters, member_count: usize, round_count: u64) -> usize {
-    let duration_ms = round_count * parameters.round_interval_ms;
-    (compute_bytes_per_second(parameters).saturating_mul(duration_ms) / 1_000) as usize
-        / member_count
+fn compute_share_bytes(
+    parameters: &Parameters,
+    member_count: usize,
+    (numerator, denominator): (u64, u64),
+) -> usize {
+    compute_ordered_bytes(
+        parameters,
+        parameters.leader_timeout_ms * numerator / denominator,
+    ) / member_count
 }
 
-/// Returns the largest payload of a batch with more than one request.
+/// Returns the bytes for which `request` counts. One that is shorter than a transfer costs a
+/// signature check all the same.
+pub fn compute_request_weight(request: &[u8]) -> usize {
+    (size_of::<u32>() + request.len()).max(TRANSFER_BYTES as usize)
+}
+
+/// Returns the bytes for which `payload` counts, which are at least its length.
+pub(super) fn compute_weight(payload: &[u8]) -> usize {
+    let weights = split_payload(payload).flatten().map(compute_request_weight);
+    payload.len().max(weights.sum())
+}
+
+/// Returns the largest weight of a batch with more than one request.
 pub fn compute_batch_limit(parameters: &Parameters, member_count: usize) -> usize {
-    compute_share_bytes(parameters, member_count, BATCH_ROUNDS).min(MAX_BATCH_BYTES)
+    compute_share_bytes(parameters, member_count, BATCH_FRACTION).min(MAX_BATCH_BYTES)
 }
 
 /// Returns whether `batch` has one request, or is within `compute_batch_limit`.
 pub(crate) fn is_within_batch_limit(context: &Context, batch: &Batch) -> bool {
     let has_one_request = split_payload(&batch.payload).nth(1).is_none();
-    batch.payload.len()
-        <= if has_one_request {
-            MAX_BATCH_BYTES
-        } else {
-            compute_batch_limit(&context.local.parameters, context.get_member_count())
-        }
+    let max_weight = compute_batch_limit(&context.local.parameters, context.get_member_count());
+    batch.payload.len() <= MAX_BATCH_BYTES
+        && (has_one_request || compute_weight(&batch.payload) <= max_weight)
 }
 
 pub(super) fn compute_quota(context: &Context) -> usize {
     let member_count = context.get_member_count();
-    compute_share_bytes(&context.local.parameters, member_count, QUOTA_ROUNDS).max(1)
+    compute_share_bytes(&context.local.parameters, member_count, QUOTA_FRACTION).max(1)
 }
 
 /// A view of the bytes in flight.
@@ -66,21 +83,31 @@ impl InFlight<'_> {
         total_bytes < compute_quota(self.context) * self.context.get_member_count() / 2
     }
 
-    /// Returns whether the verification of the batch at `sequence` of `lane` may start.
-    pub fn may_verify(self, lane: usize, sequence: u64) -> bool {
-        sequence <= self.lanes.lanes[lane].committed_sequence + 1
-            || self.get_lane_bytes(lane) < compute_quota(self.context)
-            || self.has_idle_capacity(0)
+    /// Returns whether the verification of `sender`'s batch at `sequence` of `lane` may start.
+    pub fn may_verify(self, sender: usize, lane: usize, sequence: u64) -> bool {
+        let (state, owner) = (&self.lanes.lanes[lane], self.context.get_operator(lane));
+        let follows_pending = |sender| self.verifier.count_pending(sender, owner, sequence - 1) > 0;
+        sequence <= state.held_sequence.max(state.committed_sequence + 1)
+            || (self.get_lane_bytes(lane) < compute_quota(self.context)
+                || self.has_idle_capacity(0))
+                && (sequence == state.held_sequence + 1
+                    || follows_pending(lane)
+                    || follows_pending(sender))
     }
 
-    /// Returns whether the owner of `lane` may admit requests after `waiting_bytes`.
-    pub fn may_admit(self, lane: usize, waiting_bytes: usize) -> bool {
-        self.get_lane_bytes(lane) + waiting_bytes < OWNER_QUOTAS * compute_quota(self.context)
-            || self.has_idle_capacity(waiting_bytes)
+    /// Returns the bytes that the owner of `lane` may admit after `queued_bytes`.
+    pub fn compute_admission_limit(self, lane: usize, queued_bytes: usize) -> usize {
+        let max_bytes = OWNER_QUOTAS * compute_quota(self.context);
+        match max_bytes.saturating_sub(self.get_lane_bytes(lane) + queued_bytes) {
+            _ if self.has_idle_capacity(queued_bytes) => usize::MAX,
+            0 => 0,
+            // The largest request must fit.
+            free_bytes => free_bytes.max(MAX_BATCH_BYTES),
+        }
     }
 }
 
-/// The batches that wait for room in flight. Each came from its lane's owner, so that no other
+/// The batches that wait for their predecessors or for room in flight. Each came from its lane's owner, so that no other
 /// operator can fill a lane's queue.
 #[derive(Default)]
 pub(crate) struct Intake {
@@ -89,7 +116,7 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn get_waiting_bytes(&self, lane: usize) -> usize {
+    fn get_deferred_bytes(&self, lane: usize) -> usize {
         let entries = self.queues.get(&lane).into_iter().flatten();
         entries.map(|(_, (_, batch))| batch.payload.len()).sum()
     }
@@ -108,7 +135,7 @@ impl Intake {
     ) -> bool {
         let sequence = batch.header.sequence;
         let has_room =
-            !self.contains_batch(lane, sequence) && self.get_waiting_bytes(lane) < max_bytes;
+            !self.contains_batch(lane, sequence) && self.get_deferred_bytes(lane) < max_bytes;
         if has_room {
             let queue = self.queues.entry(lane).or_default();
             queue.insert(sequence, (digest, batch));
@@ -123,7 +150,7 @@ impl Intake {
     ) -> Option<(usize, BatchDigest, Batch)> {
         let lane = (self.queues.iter())
             .filter_map(|(lane, queue)| Some((*lane, *queue.first_key_value()?.0)))
-            .filter(|(lane, sequence)| in_flight.may_verify(*lane, *sequence))
+            .filter(|(lane, sequence)| in_flight.may_verify(*lane, *lane, *sequence))
             .min_by_key(|(lane, _)| in_flight.get_lane_bytes(*lane))?
             .0;
         let (_, (digest, batch)) = self.queues.get_mut(&lane)?.pop_first()?;

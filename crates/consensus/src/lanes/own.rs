@@ -8,7 +8,7 @@ use vidalia_types::{
     append_request, hash_parts,
 };
 
-use super::{InFlight, Intake, Lanes, compute_batch_limit, store::WINDOW_BATCHES};
+use super::{InFlight, Lanes, compute_batch_limit, compute_request_weight, store::WINDOW_BATCHES};
 use crate::{Body, context::Context};
 
 /// Requests are refused while an own batch has been passed over by commits for this long.
@@ -39,6 +39,7 @@ pub fn sign_batch(
 pub(crate) struct OwnLane {
     /// Payloads of future batches; only the last one still grows.
     payloads: VecDeque<Vec<u8>>,
+    last_payload_weight: usize,
     next_cut_ms: u64,
     earliest_cut_ms: u64,
 }
@@ -49,6 +50,7 @@ impl OwnLane {
     pub fn new(first_cut_ms: u64) -> Self {
         Self {
             payloads: VecDeque::new(),
+            last_payload_weight: 0,
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
         }
@@ -65,16 +67,15 @@ impl OwnLane {
     /// Queues a `request` with a valid signature, or drops it if a window's worth is queued.
     pub fn enqueue_request(&mut self, context: &Context, lanes: &Lanes, request: &[u8]) {
         let max_bytes = compute_batch_limit(&context.local.parameters, context.get_member_count());
-        if self
-            .payloads
-            .back()
-            .is_none_or(|payload| payload.len() + size_of::<u32>() + request.len() > max_bytes)
-        {
+        let weight = compute_request_weight(request);
+        if self.payloads.is_empty() || self.last_payload_weight + weight > max_bytes {
             if self.get_queued_bytes() >= lanes.window_bytes {
                 return;
             }
             self.payloads.push_back(Vec::new());
+            self.last_payload_weight = 0;
         }
+        self.last_payload_weight += weight;
         append_request(
             self.payloads.back_mut().expect("a payload has room"),
             request,
@@ -86,7 +87,7 @@ impl OwnLane {
     pub fn compute_budget(
         &self,
         in_flight: InFlight<'_>,
-        intake: &Intake,
+
         own: usize,
         now_ms: u64,
         commit_run_ms: RangeInclusive<u64>,
@@ -97,14 +98,14 @@ impl OwnLane {
             last_ms > head.available_ms.max(first_ms) + MAX_QUEUEING_MS
                 || now_ms > head.available_ms + MAX_WAITING_MS
         });
-        let has_room =
-            in_flight.may_admit(own, self.get_queued_bytes() + intake.get_waiting_bytes(own));
-        if is_delayed || !has_room || lane.is_forked(now_ms) {
+
+        if is_delayed || lane.is_forked(now_ms) {
             return 0;
         }
         lanes
             .window_bytes
             .saturating_sub(lane.byte_count + self.get_queued_bytes())
+            .min(in_flight.compute_admission_limit(own, self.get_queued_bytes()))
     }
 
     /// Aligns the next batch with the leader's rounds, so that it arrives just before a proposal.

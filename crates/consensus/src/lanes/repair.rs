@@ -137,7 +137,7 @@ impl Repair {
                 verifier,
             };
             if claims().next().is_none()
-                || !in_flight.may_verify(index, sequence)
+                || !in_flight.may_verify(index, index, sequence)
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {
@@ -147,8 +147,7 @@ impl Repair {
             // Fetching what only waits for verification would add load to a busy operator. An
             // invalid batch delays the fetch once, because its sender is then ignored.
             let owner = context.get_operator(index);
-            let is_pending =
-                |sender, sequence| verifier.is_sequence_pending(sender, owner, sequence);
+            let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
             let asked = self.gaps.get(&index).into_iter().flat_map(|gap| &gap.asked);
             if asked
                 .chain([&index])

@@ -10,7 +10,7 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
-use super::intake::compute_quota;
+use super::intake::{compute_quota, compute_weight};
 use crate::{ForkEvidence, context::Context};
 
 /// Most unordered batches of one lane.
@@ -27,11 +27,13 @@ pub(crate) struct Slot {
     pub batch: Arc<ParsedBatch>,
     /// When this batch and all earlier ones of the lane were held.
     pub available_ms: u64,
+    weight: usize,
 }
 
 impl Slot {
+    /// Returns the bytes for which the batch counts; see `compute_weight`.
     pub fn get_byte_count(&self) -> usize {
-        self.batch.get_batch().payload.len()
+        self.weight
     }
 }
 
@@ -40,6 +42,7 @@ pub(crate) struct Lane {
     pub committed_sequence: u64,
     /// Every batch after `committed_sequence` up to this one is in `slots`.
     pub held_sequence: u64,
+    /// Payload bytes of those batches.
     pub byte_count: usize,
     slots: BTreeMap<u64, Slot>,
     /// Payload bytes of the batch by which `held_sequence` last advanced.
@@ -120,11 +123,20 @@ impl Lane {
             && !self.is_forked(now_ms + self.fork_penalty_ms / 2)
     }
 
+    /// Returns the payload bytes in the slots after the first empty one.
+    fn compute_detached_bytes(&self) -> usize {
+        self.slots
+            .range(self.held_sequence + 1..)
+            .map(|(_, slot)| slot.get_byte_count())
+            .sum()
+    }
+
     fn advance_held_sequence(&mut self, now_ms: u64) {
         self.held_sequence = self.held_sequence.max(self.committed_sequence);
         while let Some(slot) = self.slots.get_mut(&(self.held_sequence + 1)) {
             slot.available_ms = now_ms;
             self.last_held_bytes = slot.get_byte_count();
+            self.byte_count += slot.get_byte_count();
             self.held_sequence += 1;
         }
     }
@@ -163,13 +175,13 @@ impl Lanes {
         }
     }
 
-    /// Returns whether the empty slot `sequence` of `lane` is within the window. The head always
-    /// is, so that an owner cannot block its lane at one operator with later batches.
+    /// Returns whether the empty slot `sequence` of `lane` is within the window. Batches after
+    /// a gap do not count, so that they cannot block the lane at one operator.
     pub fn has_room(&self, lane: usize, sequence: u64) -> bool {
         let lane = &self.lanes[lane];
         let distance = sequence.saturating_sub(lane.committed_sequence);
-        let is_in_window = distance == 1
-            || ((2..=WINDOW_BATCHES).contains(&distance) && lane.byte_count < self.window_bytes);
+        let is_in_window =
+            (1..=WINDOW_BATCHES).contains(&distance) && lane.byte_count < self.window_bytes;
         is_in_window && lane.get_slot(sequence).is_none()
     }
 
@@ -215,14 +227,19 @@ impl Lanes {
             let (lane, slot) = (
                 &mut self.lanes[lane],
                 Slot {
+                    weight: compute_weight(&batch.get_batch().payload),
                     batch,
                     available_ms: now_ms,
                 },
             );
-            lane.byte_count += slot.get_byte_count();
-            self.byte_count += slot.get_byte_count();
-            lane.slots.insert(header.sequence, slot);
-            lane.advance_held_sequence(now_ms);
+            if header.sequence == lane.held_sequence + 1
+                || lane.compute_detached_bytes() < self.window_bytes
+            {
+                self.byte_count -= lane.byte_count;
+                lane.slots.insert(header.sequence, slot);
+                lane.advance_held_sequence(now_ms);
+                self.byte_count += lane.byte_count;
+            }
             return None;
         }
         let held = self.lanes[lane]
@@ -275,10 +292,10 @@ impl Lanes {
         lane.committed_sequence += 1;
         lane.committed_ms = now_ms;
         let slot = lane.slots.remove(&lane.committed_sequence);
-        let byte_count = slot.as_ref().map_or(0, Slot::get_byte_count);
-        lane.byte_count -= byte_count;
-        self.byte_count -= byte_count;
+        self.byte_count -= lane.byte_count;
+        lane.byte_count -= slot.as_ref().map_or(0, Slot::get_byte_count);
         lane.advance_held_sequence(now_ms);
+        self.byte_count += lane.byte_count;
         slot
     }
 }

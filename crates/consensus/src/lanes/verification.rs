@@ -9,7 +9,7 @@ use vidalia_types::{
     ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId,
 };
 
-use super::{EqualShare, Lanes};
+use super::{EqualShare, Lanes, intake::compute_weight};
 use crate::context::{Action, Context};
 
 /// Bytes at which a job is full: about 2,000 requests, beyond which the cost per signature no
@@ -25,7 +25,7 @@ const INVALID_BATCH_PENALTY_MS: u64 = 10_000;
 
 #[derive(Default)]
 struct Sender {
-    /// Header and payload size of each batch that waits for a verdict.
+    /// Header and weight of each batch that waits for a verdict.
     pending: BTreeMap<BatchDigest, (BatchHeader, usize)>,
     /// Nonzero once the sender has sent an invalid batch. From then on its batches are verified
     /// apart from the others, so that it cannot make a combined check fail again.
@@ -44,7 +44,7 @@ struct Group {
 }
 
 /// The parameters of one job.
-struct Check {
+struct JobParameters {
     committee: Arc<Committee>,
     /// An operator outside the committee checks only the owners' signatures. It neither votes nor
     /// serves lanes, and executes only batches that a quorum has verified.
@@ -102,15 +102,14 @@ impl Verifier {
         if is_full || now_ms < state.ignored_until_ms || state.pending.contains_key(&digest) {
             return !is_full && now_ms >= state.ignored_until_ms;
         }
-        state
-            .pending
-            .insert(digest, (batch.header, batch.payload.len()));
+        let weight = compute_weight(&batch.payload);
+        state.pending.insert(digest, (batch.header, weight));
         if self.queue.is_empty() {
             self.first_queued_ms = now_ms;
         }
         self.queued_bytes += batch.payload.len();
-        self.pending_bytes += batch.payload.len();
-        *self.lane_bytes.entry(batch.header.lane).or_default() += batch.payload.len();
+        self.pending_bytes += weight;
+        *self.lane_bytes.entry(batch.header.lane).or_default() += weight;
         let byte_count = size_of::<Batch>() + batch.payload.len();
         state.virtual_finish = state.virtual_finish.max(self.virtual_time) + byte_count as u64;
         let is_excess = !state
@@ -133,14 +132,16 @@ impl Verifier {
             .is_some_and(|state| state.pending.contains_key(digest))
     }
 
-    /// Returns whether a batch from `sender` for `sequence` of `lane` waits for a verdict.
-    pub fn is_sequence_pending(&self, sender: usize, lane: OperatorId, sequence: u64) -> bool {
-        let mut pending = self
+    /// Returns the number of batches from `sender` for `sequence` of `lane` that wait for a verdict.
+    pub fn count_pending(&self, sender: usize, lane: OperatorId, sequence: u64) -> usize {
+        let pending = self
             .senders
             .get(&sender)
             .into_iter()
             .flat_map(|state| state.pending.values());
-        pending.any(|(header, _)| (header.lane, header.sequence) == (lane, sequence))
+        pending
+            .filter(|(header, _)| (header.lane, header.sequence) == (lane, sequence))
+            .count()
     }
 
     pub fn get_deadline_ms(&self) -> Option<u64> {
@@ -208,13 +209,13 @@ impl Verifier {
     fn start_job(&mut self, context: &mut Context, groups: Vec<Group>) {
         self.running_job_count += 1;
         let registry_id = context.local.registry_id;
-        let check = Check {
+        let parameters = JobParameters {
             committee: context.committee.clone(),
             is_member: context.committee.find_index(context.local.id).is_some(),
             seed: context.rng.random(),
         };
         let job = Job::new(Queue::Verify, "verify_batches", move || {
-            verify_groups(&registry_id, &check, groups)
+            verify_groups(&registry_id, &parameters, groups)
         });
         context.actions.push(Action::Run(job));
     }
@@ -257,7 +258,11 @@ impl Verifier {
 }
 
 /// Checks all groups in one combined verification, and each group alone only if that fails.
-fn verify_groups(registry_id: &RegistryId, check: &Check, groups: Vec<Group>) -> VerifiedBatches {
+fn verify_groups(
+    registry_id: &RegistryId,
+    parameters: &JobParameters,
+    groups: Vec<Group>,
+) -> VerifiedBatches {
     let mut parsed: Vec<_> = groups
         .into_iter()
         .map(
@@ -286,25 +291,31 @@ fn verify_groups(registry_id: &RegistryId, check: &Check, groups: Vec<Group>) ->
         .iter()
         .filter(|(is_isolated, _)| !is_isolated)
         .flat_map(|(_, verdict)| verdict.batches.iter().flatten());
-    let is_combined_valid = verify_batches(check, combined);
+    let is_combined_valid = verify_batches(parameters, combined);
     for (_, verdict) in parsed
         .iter_mut()
         .filter(|(is_isolated, _)| *is_isolated || !is_combined_valid)
     {
         verdict
             .batches
-            .take_if(|batches| !verify_batches(check, batches.iter()));
+            .take_if(|batches| !verify_batches(parameters, batches.iter()));
     }
     VerifiedBatches {
-        epoch: check.committee.epoch,
+        epoch: parameters.committee.epoch,
         verdicts: parsed.into_iter().map(|(_, verdict)| verdict).collect(),
     }
 }
 
-fn verify_batches<'a>(check: &Check, batches: impl Iterator<Item = &'a Arc<ParsedBatch>>) -> bool {
+fn verify_batches<'a>(
+    parameters: &JobParameters,
+    batches: impl Iterator<Item = &'a Arc<ParsedBatch>>,
+) -> bool {
     let mut signatures = SignatureBatch::new();
     for batch in batches {
-        let Some(owner) = check.committee.find_member(batch.get_batch().header.lane) else {
+        let Some(owner) = parameters
+            .committee
+            .find_member(batch.get_batch().header.lane)
+        else {
             return false;
         };
         signatures.add(
@@ -313,7 +324,10 @@ fn verify_batches<'a>(check: &Check, batches: impl Iterator<Item = &'a Arc<Parse
             &batch.get_digest().0,
             &batch.get_batch().signature,
         );
-        for (id, request) in batch.iterate_requests().take_while(|_| check.is_member) {
+        if !parameters.is_member {
+            continue;
+        }
+        for (id, request) in batch.iterate_requests() {
             signatures.add(
                 &request.get_public_key(),
                 REQUEST_NAMESPACE,
@@ -322,5 +336,5 @@ fn verify_batches<'a>(check: &Check, batches: impl Iterator<Item = &'a Arc<Parse
             );
         }
     }
-    signatures.verify(check.seed)
+    signatures.verify(parameters.seed)
 }

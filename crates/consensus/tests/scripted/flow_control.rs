@@ -52,6 +52,35 @@ fn verify_beyond_quota_only_while_capacity_is_idle() {
 }
 
 #[test]
+fn charge_no_quota_for_batches_after_a_gap() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    for sequence in 50..=60 {
+        harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+    }
+    let block = Block {
+        batches: (51..=60)
+            .map(|sequence| build_reference(&build_large_batch(1, sequence)))
+            .collect(),
+        ..harness.build_block(None, 0, 1)
+    };
+    harness.deliver_block(&block, None);
+    for sequence in (1..=20).rev() {
+        harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+    }
+    assert_eq!(harness.read_held_sequences(), [0, 5, 0, 0]);
+}
+
+#[test]
+fn verify_at_most_two_versions_of_a_batch_at_once() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    harness.is_verifier_stalled = true;
+    for nonce in 0..3 {
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(nonce, 0))));
+    }
+    assert_eq!(harness.throttled_peers, [1]);
+}
+
+#[test]
 fn release_deferred_batches_on_commit() {
     let mut harness = start_flooded();
     let block = propose_batches(&mut harness, 4);
@@ -100,8 +129,8 @@ fn apply_quota_to_fetched_batches() {
 
 #[test]
 fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
-    // With 100 members at the default rate, the quota is the same.
-    let idle = Harness::start_with_members(3, 100);
+    // The same quota, with more idle capacity.
+    let idle = Harness::start_with_members_and_rate(3, 100, 25 * RATE);
     for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 5)] {
         let admitted = (0..10).take_while(|nonce| {
             let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
@@ -116,13 +145,14 @@ fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
 
 #[test]
 fn split_own_requests_and_refuse_batches_above_batch_limit() {
-    let request = build_request(0, 10_000);
+    let request = build_request(0, 0);
     let (mut owner, mut receiver) = (
         Harness::start_with_rate(1, RATE),
         Harness::start_with_rate(3, RATE),
     );
     let mut payload = Vec::new();
-    for _ in 0..3 {
+    // 201 short requests have fewer bytes than the limit, and a greater weight.
+    for _ in 0..201 {
         owner.consensus.submit_request(&request);
         append_request(&mut payload, &request);
     }

@@ -18,6 +18,10 @@ use super::{
 const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
 /// `TCP_NOTSENT_LOWAT`, so that megabytes are not encrypted into the socket of a paused lane.
 const MAX_UNSENT_LANE_BYTES: u32 = 128 * 1024;
+/// `SO_RCVBUF` of all lanes together. The kernel would let each paused lane queue up to 32 MiB.
+const LANE_RECEIVE_BUFFER_BYTES: usize = 12 * 1024 * 1024;
+/// With fewer peers, a lane needs a larger buffer than the usual `net.core.rmem_max` allows.
+const MIN_PEERS_FOR_FIXED_BUFFER: usize = 48;
 /// Most frames that one TLS call encrypts together.
 const MAX_GATHERED_FRAMES: usize = 32;
 
@@ -69,10 +73,15 @@ impl Connection {
         session: Session,
         registry: &Registry,
         token: Token,
+        peer_count: usize,
         now: Instant,
     ) -> io::Result<Self> {
         if session.channel == vidalia_types::Channel::Lane {
-            socket2::SockRef::from(&session.socket).set_tcp_notsent_lowat(MAX_UNSENT_LANE_BYTES)?;
+            let socket = socket2::SockRef::from(&session.socket);
+            socket.set_tcp_notsent_lowat(MAX_UNSENT_LANE_BYTES)?;
+            if peer_count >= MIN_PEERS_FOR_FIXED_BUFFER {
+                socket.set_recv_buffer_size(LANE_RECEIVE_BUFFER_BYTES / peer_count)?;
+            }
         }
         let (mut socket, mut tls) = (TcpStream::from_std(session.socket), session.tls);
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;

@@ -291,7 +291,9 @@ impl EventLoop {
                     && link.should_adopt(session.is_outbound, now)
                 {
                     let (registry, token) = (self.poll.registry(), encode_token(key));
-                    let connection = Connection::register_session(*session, registry, token, now)?;
+                    let peer_count = self.context.peers.borrow().len();
+                    let connection =
+                        Connection::register_session(*session, registry, token, peer_count, now)?;
                     link.adopt_connection(connection, now);
                     self.readable_links.insert(key);
                     self.unflushed_links.push(key);

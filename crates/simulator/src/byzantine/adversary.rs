@@ -159,7 +159,7 @@ impl Adversary {
             {
                 self.send_early_shares(forgery.mode);
             }
-            FaultKind::FaultyLane(crate::LaneMode::Flood) => {}
+            FaultKind::FaultyLane(mode) if crate::LaneMode::FLOODS.contains(mode) => {}
             FaultKind::FaultyLane(_) | FaultKind::Equivocation { .. } => self.submit_filler(now),
             _ => {}
         }

@@ -1,12 +1,15 @@
 //! Faulty lanes.
 
-use vidalia_consensus::{Body, compute_batch_limit, sign_batch};
-use vidalia_crypto::sign_request;
+use std::collections::BTreeMap;
+
+use vidalia_consensus::{Body, compute_batch_limit, compute_request_weight, sign_batch};
+use vidalia_crypto::{sign_encoded_request, sign_request};
 use vidalia_replica::Input;
 use vidalia_types::{
-    AccountId, Batch, Epoch, Now, Operation, ReceiptId, Recipient, RequestBody, Signer,
+    AccountId, Batch, ByteString, Epoch, Now, Operation, ReceiptId, Recipient, RequestBody, Signer,
     VersionedReceipt, append_request,
-    limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
+    limits::{FORMAT_VERSION, MAX_EXPIRY_MS, MAX_REQUEST_BYTES},
+    split_payload,
 };
 
 use super::{
@@ -20,8 +23,12 @@ const FILLER_INTERVAL_MS: u64 = 200;
 /// Batches of the largest valid size by which a flood stays ahead of verification. That is half of
 /// a receiver's window: a sender that overruns the window is paused, and would cause less work.
 const FLOOD_LEAD_BATCHES: u64 = 32;
+/// The same for batches with one request of the largest size.
+const FLOOD_LEAD_LARGE_BATCHES: u64 = 4;
 /// One request in this many of a flood is new; the others are copies, which cost no signing.
 const FLOOD_COPY_RATIO: usize = 16;
+/// Exceeds the bytes of a request besides the payload of its one operation.
+const MAX_HEADER_BYTES: usize = 128;
 /// Offset of a byte of the signature in an encoded request.
 const SIGNATURE_OFFSET: usize = 64;
 
@@ -29,8 +36,8 @@ const SIGNATURE_OFFSET: usize = 64;
 pub(super) struct LaneState {
     next_filler_ms: u64,
     nonce: u32,
-    /// The epoch and sequence of the last flood batch.
-    last_flood_batch: (Epoch, u64),
+    /// Flood batches that the replica does not yet report, so that a repetition is no fork.
+    flood_batches: BTreeMap<(Epoch, u64), Batch>,
 }
 
 impl Adversary {
@@ -40,15 +47,17 @@ impl Adversary {
             id: ReceiptId(0),
             version: 0,
         };
+        let to = AccountId(1);
+        self.sign_operation(nonce, expires_at_ms, Operation::Transfer { receipt, to })
+    }
+
+    fn sign_operation(&self, nonce: u32, expires_at_ms: u64, operation: Operation) -> Vec<u8> {
         let body = RequestBody {
             format_version: FORMAT_VERSION,
             signer: Signer::Operator(self.id),
             expires_at_ms,
             nonce,
-            operations: vec![Operation::Transfer {
-                receipt,
-                to: AccountId(1),
-            }],
+            operations: vec![operation],
         };
         sign_request(&self.registry_id, &self.secrets.identity_key, &body).1
     }
@@ -85,8 +94,9 @@ impl Adversary {
 
     /// Returns the own `batch` with `request` at its end, or alone if that would be too long.
     fn extend_batch(&self, batch: &Batch, request: &[u8]) -> Option<Batch> {
+        let requests = split_payload(&batch.payload).flatten().chain([request]);
         let has_room =
-            batch.payload.len() + size_of::<u32>() + request.len() <= self.compute_batch_limit();
+            requests.map(compute_request_weight).sum::<usize>() <= self.compute_batch_limit();
         let mut payload = if has_room {
             batch.payload.clone()
         } else {
@@ -124,13 +134,13 @@ impl Adversary {
                     *batch = invalid;
                 }
             }
-            (LaneMode::Flood, Some(Body::Progress(progress))) => {
+            (_, Some(Body::Progress(progress))) if LaneMode::FLOODS.contains(&mode) => {
                 let governance = self.frontend.get_governance();
                 let lane = governance
                     .and_then(|governance| governance.get_committee().find_index(self.id));
                 if let Some(held_sequence) = lane.and_then(|lane| progress.held_sequences.get(lane))
                 {
-                    self.flood_lane(now, *held_sequence);
+                    self.flood_lane(mode, now, *held_sequence);
                 }
             }
             _ => {}
@@ -138,16 +148,26 @@ impl Adversary {
     }
 
     /// Sends the unsent batches after `held_sequence` to every peer and to the own replica.
-    fn flood_lane(&mut self, now: Now, held_sequence: u64) {
-        for offset in 1..=FLOOD_LEAD_BATCHES {
+    fn flood_lane(&mut self, mode: LaneMode, now: Now, held_sequence: u64) {
+        let mut previous = std::mem::take(&mut self.lane.flood_batches);
+        let lead_count = if mode == LaneMode::FloodLargeRequests {
+            FLOOD_LEAD_LARGE_BATCHES
+        } else {
+            FLOOD_LEAD_BATCHES
+        };
+        for offset in 1..=lead_count {
             let key = (self.epoch, held_sequence.saturating_add(offset));
-            if key <= self.lane.last_flood_batch {
+            let is_sent = previous.contains_key(&key);
+            let batch = previous.remove(&key).unwrap_or_else(|| {
+                let payload = self.build_flood_payload(mode, now);
+                self.sign_payload(key.0, key.1, payload)
+            });
+            let batch = self.lane.flood_batches.entry(key).or_insert(batch);
+            if is_sent && mode != LaneMode::FloodRepeatedBatches {
                 continue;
             }
-            self.lane.last_flood_batch = key;
-            let payload = self.build_flood_payload(now);
-            let batch = self.sign_payload(key.0, key.1, payload);
-            let message = self.wrap_body(Body::Batch(batch));
+            let body = Body::Batch(batch.clone());
+            let message = self.wrap_body(body);
             self.send_message(Recipient::All, message.clone());
             self.own_inputs.push(Input::Message {
                 from: self.id,
@@ -156,17 +176,30 @@ impl Adversary {
         }
     }
 
-    fn build_flood_payload(&mut self, now: Now) -> Vec<u8> {
+    fn build_flood_payload(&mut self, mode: LaneMode, now: Now) -> Vec<u8> {
+        let mut payload = Vec::new();
+        if mode == LaneMode::FloodLargeRequests {
+            let padding =
+                Operation::Governance(ByteString(vec![0; MAX_REQUEST_BYTES - MAX_HEADER_BYTES]));
+            self.lane.nonce = self.lane.nonce.wrapping_add(1);
+            append_request(
+                &mut payload,
+                &self.sign_operation(self.lane.nonce, now.unix_ms + MAX_EXPIRY_MS / 2, padding),
+            );
+            return payload;
+        }
         let max_bytes = self.compute_batch_limit();
-        let (mut payload, mut request) = (Vec::new(), Vec::new());
+        let (_, smallest) =
+            sign_encoded_request(&self.registry_id, &self.secrets.identity_key, &[]);
+        let mut weight = 0;
         for index in 0.. {
-            if index % FLOOD_COPY_RATIO == 0 {
-                request = self.sign_fresh_filler(now);
-            }
-            if index > 0 && payload.len() + size_of::<u32>() + request.len() > max_bytes {
+            let fresh = (index % FLOOD_COPY_RATIO == 0).then(|| self.sign_fresh_filler(now));
+            let request = fresh.as_ref().unwrap_or(&smallest);
+            weight += compute_request_weight(request);
+            if index > 0 && weight > max_bytes {
                 break;
             }
-            append_request(&mut payload, &request);
+            append_request(&mut payload, request);
         }
         payload
     }

@@ -154,7 +154,7 @@ impl ByzantineCore {
                 self.adversary.is_censored(fault, message)
             }
             // The flood owns the lane's sequence numbers.
-            (FaultKind::FaultyLane(LaneMode::Flood), Input::Submit(_)) => true,
+            (FaultKind::FaultyLane(mode), Input::Submit(_)) => LaneMode::FLOODS.contains(mode),
             _ => false,
         }
     }

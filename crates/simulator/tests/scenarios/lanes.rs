@@ -24,17 +24,18 @@ fn keep_leader_when_lanes_carry_invalid_signatures() {
 
 #[test]
 fn serve_honest_lanes_during_a_flood() {
-    let add_flood = |scenario: &mut Scenario| {
-        add_endless_fault(scenario, FaultKind::FaultyLane(LaneMode::Flood))
-    };
-    for (scenario, report) in run_seeds(FirstLeader::Honest, add_flood) {
-        let (first_view, last_view, leader) = get_views(&scenario, &report);
-        assert_eq!(first_view, last_view);
-        assert!(
-            report.statuses[&leader].executed_request_count > 200,
-            "the flood was not ordered"
-        );
-        assert!(report.max_lag_ms < 1_000, "lag {} ms", report.max_lag_ms);
+    for (mode, min_count) in LaneMode::FLOODS.into_iter().zip([200, 60, 200]) {
+        let add_flood =
+            |scenario: &mut Scenario| add_endless_fault(scenario, FaultKind::FaultyLane(mode));
+        for (scenario, report) in run_seeds(FirstLeader::Honest, add_flood) {
+            let (first_view, last_view, leader) = get_views(&scenario, &report);
+            assert_eq!(first_view, last_view);
+            assert!(
+                report.statuses[&leader].executed_request_count > min_count,
+                "{mode:?} was not ordered"
+            );
+            assert!(report.max_lag_ms < 1_000, "lag {} ms", report.max_lag_ms);
+        }
     }
 }
 
