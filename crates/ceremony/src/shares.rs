@@ -200,6 +200,7 @@ impl Shares {
     }
 
     /// Spreads the decryptions of a resharing, so that few members are slowed down at a time.
+    /// The agreement starts the deadline of the switch, so no member waits beyond it.
     fn is_decryption_due(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) -> bool {
         self.defined_ms.take_if(|(id, _)| *id != ceremony.id);
         let (_, defined_ms) = *self
@@ -207,8 +208,8 @@ impl Shares {
             .get_or_insert((ceremony.id, pass.now.monotonic_ms));
         let index = ceremony.committee.find_index(pass.operator).unwrap_or(0);
         pass.governance.get_sharing().is_none()
-// The deadline of the switch is running.
-|| ceremony.agreement.is_some() || pass.check_due(defined_ms + index as u64 * RESHARING_STAGGER_MS)
+            || ceremony.agreement.is_some()
+            || pass.check_due(defined_ms + index as u64 * RESHARING_STAGGER_MS)
     }
 
     fn plan_report(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {

@@ -487,4 +487,18 @@ mod tests {
         assert_eq!(granted.count(), 4);
         assert!(health.try_take_hedge_budget(now + Duration::from_millis(1), 125));
     }
+
+    #[test]
+    fn regard_silent_operator_as_dropping_only_beside_answering_majority() {
+        let (health, started_at) = (Health::new(7), Instant::now());
+        let now = started_at + Duration::from_secs(1);
+        for operator in 1..=4 {
+            assert!(!health.is_dropping_writes(now, 0, started_at));
+            health.record_answer(now, operator, Traffic::Write);
+        }
+        assert!(health.is_dropping_writes(now, 0, started_at));
+        assert!(!health.is_dropping_writes(now, 1, started_at));
+        health.record_slow_call(now, 4);
+        assert!(!health.is_dropping_writes(now, 0, started_at));
+    }
 }

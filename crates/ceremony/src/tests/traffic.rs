@@ -34,6 +34,10 @@ fn spread_jobs_of_resharing_over_time() {
         let ceremony = cluster.chain.governance.get_running_ceremony();
         ceremony.is_some_and(|ceremony| ceremony.agreement.is_some())
     });
+    // The agreement of 9 members starts the deadline, and the other 4 start together.
+    cluster.run_step();
+    assert_eq!(cluster.job_counts["decrypt_share"], 4);
+    cluster.run_until_epoch(2);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use vidalia_types::{Batch, BatchDigest, Now};
 
 use super::Consensus;
 use crate::{
-    Action, VerifiedBatches,
+    Action, ForkEvidence, VerifiedBatches,
     lanes::{InFlight, compute_service_ms, is_within_batch_limit},
 };
 
@@ -72,13 +72,25 @@ impl Consensus {
         (lane, digest, batch): (usize, BatchDigest, Batch),
     ) -> bool {
         let (state, sequence) = (&self.lanes.lanes[lane], batch.header.sequence);
-        let is_new = (state.get_slot(sequence).is_some() && state.is_new_fork(now_ms, sequence))
-            || self.lanes.has_room(lane, sequence);
+        if let Some(slot) = state.get_slot(sequence)
+            && !self.lanes.is_required(&digest)
+        {
+            // The signed headers prove a fork, so the payload is not verified.
+            let headers =
+                [slot.batch.get_batch(), &batch].map(|batch| (batch.header, batch.signature));
+            if slot.batch.get_digest() != digest
+                && state.is_new_fork(now_ms, sequence)
+                && self.request_budgets[sender].try_take(now_ms, 1)
+            {
+                return self.handle_fork_evidence(now_ms, &ForkEvidence(headers), true);
+            }
+        }
         // Two versions of a batch suffice as evidence of a fork.
         let version_count = self
             .verifier
             .count_pending(sender, batch.header.lane, sequence);
-        let is_needed = (is_new && version_count < 2) || self.lanes.is_required(&digest);
+        let is_needed = (self.lanes.has_room(lane, sequence) && version_count < 2)
+            || self.lanes.is_required(&digest);
         let max_bytes = self.lanes.window_bytes;
         is_needed
             && self.lanes.find_batch(lane, sequence, &digest).is_none()
@@ -124,7 +136,7 @@ impl Consensus {
                 self.repair.record_delivery(sender);
             }
             if let Some(evidence) = self.lanes.insert_batch(now.monotonic_ms, lane, batch) {
-                self.handle_fork_evidence(now, &evidence, true);
+                self.handle_fork_evidence(now.monotonic_ms, &evidence, true);
             }
         }
     }

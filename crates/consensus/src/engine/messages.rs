@@ -68,7 +68,7 @@ impl Consensus {
             Body::ProbeReply(reply) => self.handle_probe_reply(now, sender, &reply),
             Body::ForkEvidence(_) | Body::BlockRequest(_) | Body::ProbeRequest { .. }
                 if !self.request_budgets[sender].try_take(now_ms, 1) => {}
-            Body::ForkEvidence(evidence) => self.handle_fork_evidence(now, &evidence, false),
+            Body::ForkEvidence(evidence) => _ = self.handle_fork_evidence(now_ms, &evidence, false),
             Body::BlockRequest(hash) => {
                 if let Some(block) = self.chain.get_block(&hash) {
                     self.context
@@ -87,17 +87,15 @@ impl Consensus {
     }
 
     /// Passes new evidence to the leader, which broadcasts it before it slows the lane down.
+    /// Returns whether `evidence` is new and valid.
     pub(super) fn handle_fork_evidence(
         &mut self,
-        now: Now,
+        now_ms: u64,
         evidence: &ForkEvidence,
         is_own_discovery: bool,
-    ) {
-        if !self
-            .lanes
-            .record_fork(&self.context, now.monotonic_ms, evidence)
-        {
-            return;
+    ) -> bool {
+        if !self.lanes.record_fork(&self.context, now_ms, evidence) {
+            return false;
         }
         let body = Body::ForkEvidence(Box::new(*evidence));
         if self.leader.is_some() {
@@ -105,6 +103,7 @@ impl Consensus {
         } else if is_own_discovery {
             self.context.send_message(self.get_leader_member(), body);
         }
+        true
     }
 
     /// Justifies the lanes that a new leader throttles, so that no peer reports them as omitted.

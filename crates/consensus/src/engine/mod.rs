@@ -431,7 +431,7 @@ impl Consensus {
         self.repair.scan_lanes(
             &mut self.context,
             now_ms,
-            (&self.lanes, &self.intake, &self.verifier),
+            (&self.lanes, &self.verifier),
             &self.peers,
             self.chain.committed.height,
         );

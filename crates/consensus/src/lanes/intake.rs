@@ -121,7 +121,7 @@ impl Intake {
         entries.map(|(_, (_, batch))| batch.payload.len()).sum()
     }
 
-    pub fn contains_batch(&self, lane: usize, sequence: u64) -> bool {
+    fn contains_batch(&self, lane: usize, sequence: u64) -> bool {
         (self.queues.get(&lane)).is_some_and(|queue| queue.contains_key(&sequence))
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
 
-use super::{InFlight, Intake, Lanes, Verifier, intake::compute_quota};
+use super::{InFlight, Lanes, Verifier, intake::compute_quota};
 use crate::{BatchQuery, Body, PeerSelector, chain::Chain, context::Context, peers::Peers};
 
 /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
@@ -108,7 +108,7 @@ impl Repair {
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        (lanes, intake, verifier): (&Lanes, &Intake, &Verifier),
+        (lanes, verifier): (&Lanes, &Verifier),
         peers: &Peers,
         committed_height: Height,
     ) {
@@ -168,10 +168,9 @@ impl Repair {
                 (index, sequence),
                 claims().map(|(peer, _)| peer),
             ) {
+                // Deferred batches are requested too, because replies are verified only in sequence.
                 let missing = (sequence..sequence + max_batch_count).filter(|sequence| {
-                    lanes.has_room(index, *sequence)
-                        && !is_pending(index, *sequence)
-                        && !intake.contains_batch(index, *sequence)
+                    lanes.has_room(index, *sequence) && !is_pending(index, *sequence)
                 });
                 let queries = missing.map(|sequence| BatchQuery {
                     lane: owner,

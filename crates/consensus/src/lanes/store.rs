@@ -42,10 +42,10 @@ pub(crate) struct Lane {
     pub committed_sequence: u64,
     /// Every batch after `committed_sequence` up to this one is in `slots`.
     pub held_sequence: u64,
-    /// Payload bytes of those batches.
+    /// Weight of those batches.
     pub byte_count: usize,
     slots: BTreeMap<u64, Slot>,
-    /// Payload bytes of the batch by which `held_sequence` last advanced.
+    /// Weight of the batch by which `held_sequence` last advanced.
     pub last_held_bytes: usize,
     /// When `committed_sequence` last advanced.
     pub committed_ms: u64,
@@ -123,7 +123,7 @@ impl Lane {
             && !self.is_forked(now_ms + self.fork_penalty_ms / 2)
     }
 
-    /// Returns the payload bytes in the slots after the first empty one.
+    /// Returns the weight of the slots after the first empty one.
     fn compute_detached_bytes(&self) -> usize {
         self.slots
             .range(self.held_sequence + 1..)

@@ -72,7 +72,7 @@ pub(crate) struct Verifier {
     /// sender's equal share.
     queue: BTreeMap<(u64, usize), (BatchDigest, Batch, bool)>,
     virtual_time: u64,
-    /// Payload bytes that wait for a verdict, in total and by lane.
+    /// Weight of the batches that wait for a verdict, in total and by lane.
     pub pending_bytes: usize,
     lane_bytes: BTreeMap<OperatorId, usize>,
     queued_bytes: usize,
@@ -120,7 +120,7 @@ impl Verifier {
         true
     }
 
-    /// Returns the payload bytes of `lane` that wait for a verdict, from all senders.
+    /// Returns the weight of the batches of `lane` that wait for a verdict, from all senders.
     pub fn get_lane_bytes(&self, lane: OperatorId) -> usize {
         self.lane_bytes.get(&lane).copied().unwrap_or(0)
     }

@@ -109,3 +109,17 @@ fn keep_long_uncommitted_chain_without_voting() {
     harness.deliver_message(0, Body::Certificate(certify_block(&child)));
     assert_eq!(harness.commits.len(), blocks.len());
 }
+
+#[test]
+fn count_no_forked_lane_as_omitted() {
+    let mut harness = Harness::start_fresh(3);
+    for lane in 0..3 {
+        harness.deliver_message(
+            lane,
+            Body::Batch(build_batch(lane, 1, &build_request(0, 0))),
+        );
+    }
+    harness.deliver_message(0, build_fork_evidence(1, 1));
+    harness.extend_chain(None, 11, 100);
+    assert!(!harness.has_complained());
+}

@@ -81,6 +81,38 @@ fn verify_at_most_two_versions_of_a_batch_at_once() {
 }
 
 #[test]
+fn repair_alternating_gaps_with_one_request() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    let build_body = |sequence| Body::Batch(build_batch(1, sequence, &build_request(0, 0)));
+    for sequence in [2, 4, 6, 8] {
+        harness.deliver_message(1, build_body(sequence));
+    }
+    let progress = Progress {
+        held_sequences: vec![0, 8, 0, 0],
+        ..Progress::default()
+    };
+    harness.deliver_message(2, Body::Progress(progress));
+    harness.advance_time(200);
+    for query in take_queries(&mut harness) {
+        harness.deliver_message(2, build_body(query.sequence));
+    }
+    assert_eq!(harness.read_held_sequences(), [0, 8, 0, 0]);
+}
+
+#[test]
+fn prove_fork_without_verifying_its_payload() {
+    let mut harness = start_flooded();
+    harness.advance_time(50);
+    harness.is_verifier_stalled = true;
+    let mut forged = build_batch(2, 1, &build_request(1, 0));
+    forged.signature.0[0] ^= 1;
+    harness.deliver_message(2, Body::Batch(forged));
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(1, 0))));
+    let sent = harness.take_sent(|body| matches!(body, Body::ForkEvidence(_)).then_some(()));
+    assert_eq!((sent.len(), harness.throttled_peers), (1, vec![2]));
+}
+
+#[test]
 fn release_deferred_batches_on_commit() {
     let mut harness = start_flooded();
     let block = propose_batches(&mut harness, 4);

@@ -163,7 +163,8 @@ fn fetch_no_batch_that_waits_for_verification() {
     };
     assert_eq!(
         [(1, 1), (2, 1), (2, 2)].map(is_requested),
-        [false, true, false]
+        // Batch 2 of lane 2 is deferred behind a gap, and replies must be contiguous.
+        [false, true, true]
     );
 }
 
