@@ -219,3 +219,27 @@ These come from reading, and none was reproduced.
 | The read loop spins after a TLS `close_notify`, when rustls's `read_tls` consumes nothing. | The loop drains plaintext in each iteration, and that reports the closure. |
 | hyper copies a response, which would release its reservation early. | Its source queues the `Bytes` on a socket with vectored writes. The test of finding 1 depends on it. |
 | Clients exhaust file descriptors, which makes opening a segment fatal. | The HTTP server leaves 3,072 free. |
+
+## Flow control
+
+Two models that had not written it read `380960b`, `07bd713` and `cd375b1..f962e3a`. They traced the code
+and ran nothing. Neither found a safety error.
+
+| Finding | Resolution |
+|---|---|
+| A large batch after a gap, sent to the leader alone, filled its quota there, so that voters saw an omission. Four owners could also remove idle capacity for good. | Batches are verified in sequence, and only contiguous ones count. |
+| That fix let an owner send the leader every second batch, and replies after a gap were dropped. | Repair requests are contiguous. An older test that expected a gap in the request now expects none. |
+| Many versions of one sequence, or forks of held ones, bypassed the quota. | Two versions at most; a fork of a held batch is proved from its header. |
+| Staggered decryptions used up a short switch deadline. | The agreement ends the stagger. |
+| Forked lanes counted towards "most lanes omitted". | They are excluded. |
+| The quota followed the round interval, which can be far below the commit latency. | It follows the leader timeout. |
+| The new flood was weaker than the old: its operators refused clients, and it never repeated a batch. | Three floods, whose operators drop requests. |
+| The share-cost script could miss the onset. | It selects samples by time and counts them. |
+
+Left as they are:
+
+- Hedges away from operators that acknowledge nothing have no budget; only the need for an answering
+  majority limits them. An operator that acknowledges one write every 400 ms falls back under the older,
+  slower rule. No fault mode drops only some requests.
+- The replacement's window grew from 100 to 150 s with its duration, so its p99 covers about 30 s after the switch.
+- That an acknowledgment of a hedged call restores no trust has no test of its own.

@@ -75,3 +75,21 @@ would need another batch verifier, because the library decompresses each key its
 run at 30,000/s had 20,501 refused calls, and its commits swung between 3,000 and 75,000 per second. Raising
 `max_requests_per_second` from 44,800 to 100,000 was worse, however: 8,946/s and a lag of 4,299 ms, between
 two runs with the default that gave 14,559 and 12,977/s. On a saturated machine the limit helps.
+
+## Cold memory
+
+Runs collapsed at random, with up to 90% of the CPU time in the kernel's clearing of pages and lags of 13 to
+21 s. The guest returns every free block of 2 MiB to its host after 2 s. With 16 processes, the first 20 GB,
+which were fragments, cost 4 µs a page, and everything after that 180 to 260 µs: 300 MB/s for the whole
+machine. A cluster that warms up needs 800 MB/s, and a backlog needs more. This probably explains the earlier
+"machine stalls" too.
+
+| Attempt | Result |
+|---|---|
+| The allocator never returns memory | No gain: the faults are growth, not reuse. |
+| Verifying in chunks of 256 to 1,024 signatures | Up to 38% fewer faults in one thread, and 10 to 30% slower. Not adopted. |
+| Touching 96 MB at the start | No gain: loading the state uses them. |
+| Evicting all but the last 8 MiB of the log from the page cache | Peers that caught up caused 600 to 800 MB/s of disk reads, which delayed votes. |
+| `scripts/warm-memory`, which keeps the guest's free memory fragmented | A flood took 3.1 s, after 4.7 to 24.3 s in four runs without it. 44 GiB were too few for 133 operators; 80 suffice. |
+
+The last is a condition of the measurement, not a fix. Without it this machine breaks promise 5 under faults.

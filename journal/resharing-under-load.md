@@ -51,3 +51,18 @@ With the serving budget, three replacements of 33 took 63, 77 and 67 s, with lag
 One turnover run and one kill run were started at the lowest CPU priority, and a cluster of 100 operators then began its key generation at the highest. The turnover had 10 late periods, up to 20.5 s, and 10,420 unknown outcomes; nine of the periods fall within that key generation, and the load driver itself sent up to 22.7 s late. The kill run's load ended before its tenth resharing. Neither broke a safety promise. Both were repeated unchanged at the priority of the other measurements.
 
 That repeat was invalid too. The virtual machine was suspended twice, and the wall clock moved ahead of the driver's monotonic clock, first by 12 s. The turnover reported a lag of 1 ms at p50 and 12.8 s from submission to proof. The kill run had 23,744 unknown outcomes, probably because its presigned requests had expired. Neither had a violation. The published figures are from the third run, in which the two clocks agreed.
+
+## Pacing
+
+The replacement of 33 operators that also send invalid dealings, at 10,000 transfers/s on one machine
+[with warm memory](one-machine.md#cold-memory). Each row is one run, and includes the kept changes above it.
+
+| Change | Submit-to-proof p99 | Lag | Observation |
+|---|---|---|---|
+| None | 32.6 and 29.1 s | 4.8 and 3.3 s | Dealing threads took 14 cores in spite of niceness 10, and TLS handshakes 7 in the first 8 s. |
+| `SCHED_IDLE` for those threads (not kept) | 18.3 s | 3.7 s | Idle threads still slow the other thread of their core, presumably. |
+| Staggered and paused jobs; X25519 alone; 4 s after a refused dial; no request signatures outside the committee | 12.2 s | 2.7 s | Dealings took 4 to 5 cores. The newcomers wrote up to 1.7 GB/s, and log syncs took up to 570 ms. |
+| A local cluster serves 250 MB/s in total | 31.7 s | 9.4 s | Fine until second 45, when the 44 GiB of warm memory ran out. |
+| 80 GiB of warm memory | 3.6 s | 1.0 s | |
+
+The price is a replacement of 119 s instead of 63 to 68 s. The four changes of the third row were not measured apart.

@@ -92,6 +92,19 @@ to 2.5 times slower at other times. Then halving took 129 to 155 ms in its worst
   has no source of randomness, and weights that hash all inputs need no secret.
 - Unweighted syndromes would let colluders frame an honest sender. `tests/share_search.rs` has such shares.
 
+## On a saturated machine
+
+A metric of the CPU time for checkpoint shares replaced an estimate from thread times, and showed two errors:
+
+- The testbed's wrapper of the scheme did not forward the search, so every fault run had verified singly:
+  91 to 136 ms at the median operator. A lint now requires wrappers to implement every method.
+- The operator that combines block shares cleared its suspects after 16 valid block shares, and searched
+  again a few periods later. Periods and blocks now have separate suspects.
+
+The first period then took 94 ms at the median and 111 ms at most, and later ones at most 10 ms. A healthy
+period takes 5 ms there, so the core is about half as fast as in the benchmark. Verifying the first shares
+singly until four are valid should have been cheaper against early senders; it took 109 and 171 ms, and was reverted.
+
 ## Distribution of shares
 
 Checkpoint shares go to all peers, so no aggregator can fail: 50 messages per second and operator.

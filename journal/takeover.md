@@ -69,3 +69,22 @@ The price is that fewer faulty successors fit on slow machines.
 - The order is public and changes every term, so a faulty leader can wait for a favorable one. Keeping
   the order until a leader fails would stop that, but would give an attacker unlimited time to
   compromise the known successors.
+
+## Leaders that commit and order nothing
+
+A leader with a stopped clock lasted 1.4 s, because its commits counted as fresh for 800 ms, and a censoring
+one 1.8 s. Two of either in a row missed the 4 s from submission to proof. Voters now complain after one
+timeout in which the clock stands still, or in which eight commits pass over most lanes. Counting commits
+keeps a slow honest leader from being replaced. Each fault ran six times on one machine, with different
+leader orders before and after; the two rules were not measured apart.
+
+| Submit-to-proof p99 in ms | Before | After |
+|---|---|---|
+| `stale_time`, one faulty leader | 2,909 to 3,244 | 2,421 to 3,408 |
+| `stale_time`, several | 4,469 and 8,334 with two, 5,920 with three | 4,304 with four |
+| `stall`, one faulty leader | 2,800 to 3,921; 7,357 with an inherited backlog | 2,364 to 2,921 |
+| `stall`, two | 4,373 and 4,959 | did not occur |
+| `censor_lanes`, up to four | 2,542 to 3,894 | 2,439 to 3,373 |
+
+The first rule compared the timestamps of committed blocks. A test showed that quick rounds followed by slow
+ones then look like a stopped clock, so it uses the highest certified block.
