@@ -47,6 +47,10 @@ impl Consensus {
             return is_reply;
         }
         let digest = header.compute_digest(&self.context.local.registry_id);
+        if sender == lane && !is_reply {
+            self.intake
+                .discard_replaced_batches(lane, header.sequence, &digest);
+        }
         let state = &self.lanes.lanes[lane];
         let is_late = header.sequence <= state.committed_sequence
             || (self.lanes.find_batch(lane, header.sequence, &digest)).is_some();

@@ -87,8 +87,11 @@ impl InFlight<'_> {
     pub fn may_verify(self, sender: usize, lane: usize, sequence: u64) -> bool {
         let (state, owner) = (&self.lanes.lanes[lane], self.context.get_operator(lane));
         let follows_pending = |sender| self.verifier.count_pending(sender, owner, sequence - 1) > 0;
+        // A restarted owner must learn all its earlier batches, or it forks its lane.
+        let is_returned = sender != lane && Some(lane) == self.context.own_member;
         sequence <= state.held_sequence.max(state.committed_sequence + 1)
-            || (self.get_lane_bytes(lane) < compute_quota(self.context)
+            || (is_returned
+                || self.get_lane_bytes(lane) < compute_quota(self.context)
                 || self.has_idle_capacity(0))
                 && (sequence == state.held_sequence + 1
                     || follows_pending(lane)
@@ -123,6 +126,18 @@ impl Intake {
 
     fn contains_batch(&self, lane: usize, sequence: u64) -> bool {
         (self.queues.get(&lane)).is_some_and(|queue| queue.contains_key(&sequence))
+    }
+
+    /// Discards the queue of `lane` if its batch at `sequence` does not have `digest`. A restarted
+    /// owner cannot learn deferred batches, which nobody reports, so they must not count as forks.
+    pub fn discard_replaced_batches(&mut self, lane: usize, sequence: u64, digest: &BatchDigest) {
+        let entry = self
+            .queues
+            .get(&lane)
+            .and_then(|queue| queue.get(&sequence));
+        if entry.is_some_and(|(deferred_digest, _)| deferred_digest != digest) {
+            self.queues.remove(&lane);
+        }
     }
 
     /// Queues `batch`, unless its sequence or `max_bytes` of `lane` are queued already.

@@ -136,8 +136,9 @@ impl Repair {
                 lanes,
                 verifier,
             };
-            if claims().next().is_none()
-                || !in_flight.may_verify(index, index, sequence)
+            if claims()
+                .next()
+                .is_none_or(|(holder, _)| !in_flight.may_verify(holder, index, sequence))
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {

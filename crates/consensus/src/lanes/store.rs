@@ -21,7 +21,7 @@ const MIN_WINDOW_BYTES: usize = 1024 * 1024;
 /// How long a lane is throttled after evidence of a fork. An honest owner forks after a restart if
 /// it has forgotten unordered batches, so the penalty starts short and doubles with each repetition.
 const MIN_FORK_PENALTY_MS: u64 = 1_000;
-const MAX_FORK_PENALTY_MS: u64 = 64_000;
+const MAX_FORK_PENALTY_MS: u64 = 16_000;
 
 pub(crate) struct Slot {
     pub batch: Arc<ParsedBatch>,

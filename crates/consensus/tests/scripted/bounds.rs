@@ -111,7 +111,7 @@ fn keep_long_uncommitted_chain_without_voting() {
 }
 
 #[test]
-fn count_no_forked_lane_as_omitted() {
+fn count_forked_lane_as_omitted_only_after_longest_penalty() {
     let mut harness = Harness::start_fresh(3);
     for lane in 0..3 {
         harness.deliver_message(
@@ -119,7 +119,11 @@ fn count_no_forked_lane_as_omitted() {
             Body::Batch(build_batch(lane, 1, &build_request(0, 0))),
         );
     }
-    harness.deliver_message(0, build_fork_evidence(1, 1));
-    harness.extend_chain(None, 11, 100);
+    for lane in 0..3 {
+        harness.deliver_message(0, build_fork_evidence(lane, 1));
+    }
+    let block = harness.extend_chain(None, 11, 100);
     assert!(!harness.has_complained());
+    harness.extend_chain(Some(block), 170, 100);
+    assert!(harness.has_complained());
 }

@@ -113,6 +113,31 @@ fn prove_fork_without_verifying_its_payload() {
 }
 
 #[test]
+fn fetch_own_earlier_batches_beyond_quota() {
+    let mut harness = start_flooded();
+    let progress = Progress {
+        held_sequences: vec![0, 0, 0, 6],
+        ..Progress::default()
+    };
+    harness.deliver_message(2, Body::Progress(progress));
+    harness.advance_time(200);
+    for sequence in 1..=6 {
+        harness.deliver_message(2, Body::Batch(build_large_batch(3, sequence)));
+    }
+    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 6]);
+}
+
+#[test]
+fn discard_deferred_batches_that_owner_replaces() {
+    let mut harness = start_flooded();
+    harness.deliver_message(1, Body::Batch(build_batch(1, 6, &build_request(1, 0))));
+    let block = propose_batches(&mut harness, 5);
+    harness.extend_chain(Some(block), 2, 100);
+    assert_eq!(harness.read_held_sequences()[1], 6);
+    assert!(harness.throttled_peers.is_empty());
+}
+
+#[test]
 fn release_deferred_batches_on_commit() {
     let mut harness = start_flooded();
     let block = propose_batches(&mut harness, 4);
