@@ -95,7 +95,8 @@ the longer Merkle paths of 80 million receipts at peak load, 10 minutes take abo
 
 Each operator had its own virtual machine of 2 cores, with emulated delays. A power loss kills the
 process and drops its unsynced writes. In runs F and G, an unsynced control file on the same disk had
-lost writes at each of the 173 restarts. No operator lied, and each schedule ran once per commit.
+lost writes at each of the 173 restarts. No operator lied in runs E to H, and each schedule ran once
+per commit.
 
 An exempt interval runs from the start of a partition in halves, or of more than `f` faults, until
 10 s after the heal or 40 s after the restart that restores a quorum. The rule was fixed before run F
@@ -168,6 +169,50 @@ exempt was 204 ms. The driver committed all 1,200,000 writes. A separate loop on
 the status for 3 s after each restart of all. Of 3,906 parsed responses, 517 had height 0 with `null`,
 7 had height 0 with the genesis root `c72e985a...`, and none had zeros. Two more lines of its output
 were not valid JSON and were not examined; the loop's timeout can truncate a response.
+
+## Results with lying operators on separate machines
+
+Run I used commit `7e73b76`: 100 operators on virtual machines of 2 cores, five regions with round trips
+of 20 to 80 ms, 1 million receipts with 128 bytes of terms, `switch_deadline_ms=20000`, and a testbed
+load of 10,000 writes/s for 284 s. It ran once. One client recorded the whole run, with 33 random
+operators declared as lying. A second client started after the lies, with none declared.
+
+| | Whole run | From 206 s |
+|---|---|---|
+| Recorded calls | 70,519 | 31,488 |
+| Committed, rejected, unknown | 1,954, 706, 0 | 462, 172, 0 |
+| Proofs; root reports | 1,385; 24,420 | 607; 16,677 |
+| Invalid responses | 210, all from lying operators | 0 |
+| Periods not exempt; largest lag in them | 120 of 144; 931 ms | 16 of 40; 241 ms |
+| Violations | none | none |
+
+| Seconds | Fault; each fault of the 33 lasts 10 s | Signing |
+|---|---|---|
+| 6 to 94 | Equivocation; leaders with `no_proposal`, `send_to_subset`, `censor_lanes`, `stale_time` and `stall_hidden_lock`; equivocation with `altered_holder` | on time |
+| 97 to 133 | Lanes with `flood`, `send_to_subset` and `flood_repeated_batches` | on time |
+| 136 to 201 | The six `lying_to_clients` modes, beside four kinds of invalid shares, invalid votes and withheld shares | on time |
+| 151 | Approval of a share refresh | the switch came after 107 s, 1.3 s after the heal |
+| 191 to 227 | Power loss of 12 lying operators, and at 216 s of a region; exactly 67 remain for 11 s; one restarts wiped | on time; all 32 signed within 11 s of the restart |
+| 245 to 257 | Partition of 40 from 59 | 5 late periods; resumed 0.9 s after the heal |
+| 273 to 276 | Power loss of all, 15 s after the switch | 3 late periods; resumed 6.2 s after the restart |
+
+The control file had lost writes at each of the 131 restarts. The driver committed all 2,840,000
+writes. It was given no exempt intervals, and reported only the same 8 late periods. Its worst p99 from
+submission to proof during a fault of the 33 was 3,540 ms, with `stale_time`.
+
+**One fault was not planned.** The machine of lying operator 62 was lost at 11 s, with its log. The cause
+is unknown: its host reclaimed it, or it ran out of memory. The other 19 operators of its region had
+used at most 398 MiB of 8 GiB by 151 s. So only 32 operators lied after 11 s, and the power losses
+reduced them to 20 during `no_response`. In the final audit, without load, operator 62 started on a new
+machine with an empty disk and its founding secrets. It rebuilt its state, got a share from another
+resharing after 70 s, and passed the audit.
+
+**The exempt intervals were 7.8 s early.** They applied run F's rule to the planned times, and the
+partition and the last power loss started late. The verdict is the same with the actual times:
+`late_intervals`, which ignores exemptions, lists only the 8 periods above, and no outcome is unknown.
+
+Not run: power loss of the leader while a quorum remains, lies to a rebuilding peer, invalid dealings,
+old or corrupt disks, pauses, clock skew, the other leader and lane modes, and 80 million receipts.
 
 ## Gaps in the specification
 
