@@ -84,7 +84,7 @@ an acknowledgment p99 of up to 5.8 s in the other. Nothing in the protocol can l
 ## The final runs
 
 The first run of 17 faults met the 4 s target in all of them, and the next two did not; one run had
-decided nothing. [The results](../docs/performance/cluster.md) have all three. Errors of method:
+decided nothing. [The misses](#before-and-after-flow-control) are listed below. Errors of method:
 
 - **Clocks.** The median lag rose from 231 to 351 ms over 90 minutes at one rate, while acknowledgments
   hardly changed. The clocks had drifted 275 ms apart. A slow clock at the leader also makes voters take
@@ -98,3 +98,15 @@ A stall of 1.5 s leaves 45,000 requests, which machines with a capacity of 60,00
 1.5 s at best. More capacity would therefore shorten the tail. Signatures and execution are the two
 largest parts, and execution takes 6.7 us for a transfer with the holdings index against 2.7 us without
 it on the larger machines.
+
+## Before and after flow control
+
+Up to `786a4c3`, 5 of 58 faults exceeded 4 s: equivocation with five faulty leaders in a row (5,787, lag
+2,226), the `invalid_votes` after it (4,499), `stale_time` (4,076), and two freezes (4,260, and 6,178 while
+the host took a third of one honest machine). About 7 s after a flood, the acknowledgment p99 of one second
+reached 3.6 to 8.0 s.
+
+With [flow control](lanes.md#flow-control-instead-of-rate-meters), none of 38 did, on one other set of
+machines, and no second after a flood exceeded 1 s. Two loads of 60,000/s, at the machines' capacity, had an
+acknowledgment p99 of 5.7 and 6.3 s instead of 1.8 s. The versions did not run alternately, and the cause
+was not investigated.

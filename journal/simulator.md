@@ -53,6 +53,8 @@ liveness, and each appeared only after a check became stricter or an outlier was
 | Before the five fixes | 40 with 100 operators | 0; the longest lag was 1,372 ms |
 | `7dfc5a7` | 0 to 99999 | 1: seed 42015, with [unequal timeouts](#unequal-timeouts). The longest lag of the others was 2,812 ms. |
 | `786a4c3`, with that fixed | 0 to 99999 | 0; the longest lag was 2,812 ms |
+| `7e73b76`, with flow control | 91,000 of 0 to 99999 | 2. In 28659, restarted owners could not learn batches beyond their quotas, and forked their lanes repeatedly. In 35500, a faulty leader omitted an honest lane that had forked, which was excused for 64 s; it is now 16 s. |
+| `232fc81`, with those fixed | 0 to 99999 | 0 |
 
 The simulator's own errors were an overflow in a checker, and honest operators that yielded the lead
 twice for overlapping leader faults.
