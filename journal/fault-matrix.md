@@ -19,12 +19,21 @@ Figures here are the submit-to-proof p99 unless stated.
 The slow partition had inherited the backlog of the previous case, in which 33 operators restart at once.
 Whether `cd9c346` or a quieter machine cured `invalid_votes` was not separated.
 
-The published figures of the adjacent set, of the `ordering` group and of `share-cost` are from `e32db36`,
-and the others from `40a45ce`.
+## The published matrix
 
-## Misses
+The groups `processes`, `signatures`, `lies` and `disks` ran on `7e73b76`, and the others on `232fc81`, all with
+[warm memory](one-machine.md#cold-memory). One case was repeated: no faulty operator led when the adjacent set
+was killed (2,552 ms, lag 199), so it did not test what it should. The cost of the first period with invalid
+shares is the one miss; see [signature-schemes.md](signature-schemes.md#on-a-saturated-machine).
 
-None of these is fixed.
+Under overload, a probe at high priority got a status in 1 ms at the median and 41 ms at p99. The script's
+first probe of refusals reported 3 and 189 ms, but it dropped a whole sample when one call failed, and kept
+only about a quarter of the expected samples. A failed call now counts as 5 s.
+
+## Earlier misses
+
+[lanes.md](lanes.md#flow-control-instead-of-rate-meters), [takeover.md](takeover.md#leaders-that-commit-and-order-nothing)
+and [resharing-under-load.md](resharing-under-load.md#pacing) have the fixes.
 
 - **Flood.** Equal shares of the local ordering rate let 33 lanes add 14,800 requests/s to the honest
   10,000/s. That alone is the capacity of the machine, and the onset adds more. Honest leaders then time
