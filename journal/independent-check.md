@@ -214,6 +214,23 @@ partition and the last power loss started late. The verdict is the same with the
 Not run: power loss of the leader while a quorum remains, lies to a rebuilding peer, invalid dealings,
 old or corrupt disks, pauses, clock skew, the other leader and lane modes, and 80 million receipts.
 
+## Repeat after the last fix
+
+Run J used commit `232fc81`, on machines of 4 cores. The product's author ran it, once, with the unchanged
+checker and the lies of run I. All 33 operators lied throughout. Then a region lost power and one of its
+operators restarted wiped, 40 operators were cut off from 60 for 10 s, and all lost power. There was no resharing.
+
+| | Whole run | From 204 s |
+|---|---|---|
+| Recorded calls | 53,488 | 14,196 |
+| Committed, rejected, unknown | 1,894, 721, 0 | 414, 137, 0 |
+| Invalid responses | 223, all from lying operators | 0 |
+| Periods not exempt; largest lag in them | 118 of 139; 1,197 ms | 13 of 34; 242 ms |
+| Violations | none | none |
+
+Signing resumed 0.3 s after the heal was complete, and 2.9 s after the restart. The machines were released
+before the load driver had written its own report.
+
 ## Gaps in the specification
 
 Requests, acknowledgments and proofs worked on the first run, so the byte-level specification is
