@@ -243,3 +243,10 @@ Left as they are:
   slower rule. No fault mode drops only some requests.
 - The replacement's window grew from 100 to 150 s with its duration, so its p99 covers about 30 s after the switch.
 - That an acknowledgment of a hedged call restores no trust has no test of its own.
+
+A further model read `232fc81`, and found no safety error. Two findings are open:
+
+- An owner that alternates two headers at one deferred sequence is never paused. Memory stays bounded, but
+  not the bandwidth. Each discard should be charged to the sender's request budget.
+- Repair still sizes its requests for the own lane by the quota, so a restarted owner can cut a batch, and
+  fork, before it has learned all earlier ones.
