@@ -58,7 +58,7 @@ impl VidaliaCombiner {
         let (sharing, keys) = dealer::deal_shares(&BlsSecretKey::generate(rng), MEMBER_COUNT, rng);
         Ok(Self {
             keys,
-            signers: Signers::new(Arc::new(Bls), &sharing.public_shares, QUORUM)?,
+            signers: Signers::new(Arc::new(Bls), &sharing.public_shares, QUORUM, rng)?,
             group_key: VerifyingKey::parse(&sharing.group_key)?,
         })
     }

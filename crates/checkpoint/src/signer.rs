@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use vidalia_crypto::{EpochKeys, SignatureScheme, Signers, VerifyingKey};
+use vidalia_crypto::{EntropySource, EpochKeys, SignatureScheme, Signers, VerifyingKey};
 use vidalia_types::{
     BlockDigest, Checkpoint, Height, Now, OperatorId, Period, Recipient, SealedPeriods,
     limits::MAX_BACKLOG_PERIODS,
@@ -40,6 +40,7 @@ struct ActiveKeys {
 pub struct ThresholdSigner {
     scheme: Arc<dyn SignatureScheme>,
     operator: OperatorId,
+    entropy: EntropySource,
     active: Option<ActiveKeys>,
     leader: Option<OperatorId>,
     is_signing: bool,
@@ -65,10 +66,15 @@ pub struct ThresholdSigner {
 
 impl ThresholdSigner {
     /// Returns a signer that releases no share until `set_keys` and `set_signing` allow it.
-    pub fn new(scheme: Arc<dyn SignatureScheme>, operator: OperatorId) -> Self {
+    pub fn new(
+        scheme: Arc<dyn SignatureScheme>,
+        operator: OperatorId,
+        entropy: EntropySource,
+    ) -> Self {
         Self {
             scheme,
             operator,
+            entropy,
             active: None,
             leader: None,
             is_signing: false,
@@ -219,6 +225,7 @@ impl ThresholdSigner {
             self.scheme.clone(),
             &sharing.public_shares,
             committee.get_quorum(),
+            &mut self.entropy.create_rng(),
         );
         self.active = match (signers, VerifyingKey::parse(&sharing.group_key)) {
             (Ok(signers), Ok(group_key)) => Some(ActiveKeys {

@@ -82,11 +82,17 @@ impl Context {
             .iter()
             .map(|member| member.vote_key)
             .collect();
-        let signers = Signers::new(local.scheme.clone(), &keys, committee.get_quorum())
-            .expect("governance validates vote keys");
+        let mut rng = ChaCha12Rng::from_seed(secret_seed);
+        let signers = Signers::new(
+            local.scheme.clone(),
+            &keys,
+            committee.get_quorum(),
+            &mut rng,
+        )
+        .expect("governance validates vote keys");
         Self {
             own_member: committee.find_index(local.id),
-            rng: ChaCha12Rng::from_seed(secret_seed),
+            rng,
             actions: Vec::new(),
             ignored_until_ms: vec![0; keys.len()],
             signers,

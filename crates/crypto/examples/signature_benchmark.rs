@@ -75,7 +75,7 @@ fn time_request_signatures(rng: &mut StdRng) {
 fn time_multisignatures(rng: &mut StdRng) {
     let keys: Vec<_> = (0..100).map(|_| BlsSecretKey::generate(rng)).collect();
     let public_keys: Vec<_> = keys.iter().map(BlsSecretKey::get_public_key).collect();
-    let mut signers = Signers::new(Arc::new(Bls), &public_keys, 67).unwrap();
+    let mut signers = Signers::new(Arc::new(Bls), &public_keys, 67, rng).unwrap();
     let sign_shares = || {
         Vec::from_iter(
             keys.iter()

@@ -10,7 +10,7 @@ use crate::{
     KEY_OPERATION_STACK_BYTES,
     curve::{G1Affine, G2, G2Affine, Scalar, compute_lagrange_coefficients, hash_to_g1},
     run_and_zeroize_stack,
-    share_search::{compute_residual, compute_share_verdicts},
+    share_search::{WeightedKey, compute_residual, compute_share_verdicts},
 };
 
 /// Hash-to-curve domain separation tag of proofs of possession.
@@ -98,13 +98,13 @@ pub trait SignatureScheme: Send + Sync {
     /// Returns the verdict of `verify` for each of `shares`, under its own key.
     fn verify_shares(
         &self,
-        shares: &[(&VerifyingKey, BlsSignature)],
+        shares: &[(&WeightedKey, BlsSignature)],
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {
         shares
             .iter()
-            .map(|(key, share)| self.verify(&[key], dst, message, share))
+            .map(|(key, share)| self.verify(&[key.get_key()], dst, message, share))
             .collect()
     }
 
@@ -172,12 +172,12 @@ impl SignatureScheme for Bls {
 
     fn verify_shares(
         &self,
-        shares: &[(&VerifyingKey, BlsSignature)],
+        shares: &[(&WeightedKey, BlsSignature)],
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {
         match shares {
-            [(key, share)] => vec![self.verify(&[key], dst, message, share)],
+            [(key, share)] => vec![self.verify(&[key.get_key()], dst, message, share)],
             _ => compute_share_verdicts(shares, hash_to_g1(dst, message).to_affine()),
         }
     }

@@ -11,7 +11,7 @@ pub enum EntropySource {
     /// The operating system, for every seed. The process keeps no generator state, so a disclosure
     /// of its memory determines neither earlier nor later keys and dealings.
     System,
-    /// A reproducible sequence, for simulations and tests.
+    /// A reproducible sequence, for simulations, tests and secrets that need no erasure.
     Seeded([u8; 32]),
 }
 

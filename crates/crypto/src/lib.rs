@@ -20,6 +20,7 @@ pub use bls::*;
 pub use curve::Scalar;
 pub use ed25519::*;
 pub use entropy::*;
+pub use share_search::WeightedKey;
 pub use share_set::*;
 pub use signature_batch::*;
 pub use signers::*;

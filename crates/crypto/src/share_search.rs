@@ -9,7 +9,8 @@
 
 use std::ops::Add;
 
-use vidalia_types::{BlsSignature, hash_value};
+use rand_core::CryptoRng;
+use vidalia_types::BlsSignature;
 
 use crate::{
     VerifyingKey,
@@ -27,6 +28,34 @@ pub(crate) fn compute_residual(hash: G1Affine, key: G2Affine, signature: G1) -> 
     ])
 }
 
+/// A member's key, and its product with a secret weight, which no search then has to compute.
+///
+/// Colluders cause a wrong verdict only by guessing the ratio of two weights, with a probability of
+/// at most 2^-31 for each of a group's 255 candidate sets. A wrong guess makes them suspects. A right
+/// one fails combinations at one operator, which verifies their results and asks its peers.
+#[derive(Clone)]
+pub struct WeightedKey {
+    key: VerifyingKey,
+    weight: u64,
+    weighted_point: G2,
+}
+
+impl WeightedKey {
+    pub fn new(key: VerifyingKey, rng: &mut impl CryptoRng) -> Self {
+        // The time of a product depends only on the bit length of `weight`.
+        let weight = u64::from(rng.next_u32() | 1 << 31);
+        Self {
+            weighted_point: key.get_point().to_projective().multiply_small(weight),
+            weight,
+            key,
+        }
+    }
+
+    pub fn get_key(&self) -> &VerifyingKey {
+        &self.key
+    }
+}
+
 /// A well-formed share and its key, both multiplied by the same weight.
 #[derive(Clone, Copy)]
 struct WeightedShare {
@@ -36,36 +65,21 @@ struct WeightedShare {
 }
 
 /// Returns whether each of `shares` is a valid signature on the message that hashes to `hash`.
-///
-/// The 63-bit weights are hashes of all inputs, so that a wrong candidate set is accepted only after
-/// about 2^63 tested candidates for one message. Even then only this combination fails: its result
-/// is verified.
 pub(crate) fn compute_share_verdicts(
-    shares: &[(&VerifyingKey, BlsSignature)],
+    shares: &[(&WeightedKey, BlsSignature)],
     hash: G1Affine,
 ) -> Vec<bool> {
-    let transcript: Vec<_> = shares
-        .iter()
-        .map(|(key, share)| (key.get_encoding(), share))
-        .collect();
-    let seed = hash_value("vidalia/share-weights/v1", &(hash.compress(), transcript));
-    let decode_share = |(position, (key, share)): (usize, &(&VerifyingKey, BlsSignature))| {
+    let decode_share = |(position, (key, share)): (usize, &(&WeightedKey, BlsSignature))| {
+        let signature = G1Affine::decompress(&share.0)?.to_projective();
         Some(WeightedShare {
             position,
-            key: key.get_point().to_projective(),
-            signature: G1Affine::decompress(&share.0)?.to_projective(),
+            key: key.weighted_point,
+            signature: signature.multiply_small(key.weight),
         })
     };
     let mut decoded: Vec<_> = shares.iter().enumerate().filter_map(decode_share).collect();
     let mut verdicts = vec![false; shares.len()];
     for group in decoded.chunks_mut(GROUP_LENGTH) {
-        // Only the ratios of the weights matter, so the first share keeps the weight 1.
-        for share in &mut group[1..] {
-            let bytes = hash_value("vidalia/share-weight/v1", &(seed, share.position)).0;
-            let weight = u64::from_le_bytes(std::array::from_fn(|index| bytes[index])) | 1;
-            share.key = share.key.multiply_small(weight);
-            share.signature = share.signature.multiply_small(weight);
-        }
         let invalid_set = find_invalid_set(group, hash);
         for (index, share) in group.iter().enumerate() {
             verdicts[share.position] = (invalid_set >> index) & 1 == 0;

@@ -2,9 +2,10 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use rand_core::CryptoRng;
 use vidalia_types::{BlsPublicKey, BlsSignature, Multisignature, limits::MAX_OPERATORS};
 
-use crate::{InvalidKeyError, SignatureScheme, VerifyingKey};
+use crate::{InvalidKeyError, SignatureScheme, VerifyingKey, WeightedKey};
 
 /// Consecutive valid shares that end a member's first suspicion. The number doubles with each
 /// later suspicion, so that alternating valid and invalid shares defeats ever fewer combinations.
@@ -24,7 +25,7 @@ pub enum SignersError {
 
 #[derive(Clone)]
 struct Member {
-    key: VerifyingKey,
+    key: WeightedKey,
     is_suspect: bool,
     invalid_share_count: u64,
     /// Shares verified singly since the last invalid one.
@@ -43,19 +44,22 @@ pub struct Signers {
 }
 
 impl Signers {
+    /// The members must be unable to predict `rng`.
     pub fn new(
         scheme: Arc<dyn SignatureScheme>,
         keys: &[BlsPublicKey],
         quorum: usize,
+        rng: &mut impl CryptoRng,
     ) -> Result<Self, SignersError> {
         let key_count = keys.len();
         if quorum == 0 || quorum > key_count || key_count > MAX_OPERATORS {
             return Err(SignersError::Size { quorum, key_count });
         }
         let parse_member = |(index, key)| {
+            let key =
+                VerifyingKey::parse(key).map_err(|source| SignersError::Key { index, source })?;
             Ok(Member {
-                key: VerifyingKey::parse(key)
-                    .map_err(|source| SignersError::Key { index, source })?,
+                key: WeightedKey::new(key, rng),
                 is_suspect: false,
                 invalid_share_count: 0,
                 valid_share_count: 0,
@@ -98,7 +102,7 @@ impl Signers {
         let members = self.members.iter().enumerate();
         let keys: Vec<_> = members
             .filter(|(index, _)| (signers >> index) & 1 == 1)
-            .map(|(_, member)| &member.key)
+            .map(|(_, member)| member.key.get_key())
             .collect();
         keys.len() == signers.count_ones() as usize
             && keys.len() >= self.quorum
@@ -115,7 +119,10 @@ impl Signers {
         share: &BlsSignature,
     ) -> bool {
         let member = self.members.get(index);
-        member.is_some_and(|member| self.scheme.verify(&[&member.key], dst, message, share))
+        member.is_some_and(|member| {
+            self.scheme
+                .verify(&[member.key.get_key()], dst, message, share)
+        })
     }
 
     /// Verifies `shares`, each with the index of a member, and records and returns the verdicts.

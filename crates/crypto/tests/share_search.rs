@@ -17,7 +17,10 @@ fn assert_verdicts(errors: &[i64]) {
         let offset = if *error < 0 { -offset } else { offset };
         let share = hash_to_g1(DST, MESSAGE) * secret.get_scalar() + offset;
         let key = VerifyingKey::parse(&secret.get_public_key()).unwrap();
-        (key, BlsSignature(share.compress()))
+        (
+            WeightedKey::new(key, &mut rng),
+            BlsSignature(share.compress()),
+        )
     };
     let signed: Vec<_> = errors.iter().map(sign_share).collect();
     let shares: Vec<_> = signed.iter().map(|(key, share)| (key, *share)).collect();

@@ -31,13 +31,14 @@ impl Fixture {
         let (sharing, keys) = deal_shares(&secret, member_count, &mut rng);
         let scheme = Arc::new(CountingScheme::default());
         Self {
-            rng,
             signers: Signers::new(
                 scheme.clone(),
                 &sharing.public_shares,
                 get_quorum(member_count),
+                &mut rng,
             )
             .unwrap(),
+            rng,
             scheme,
             group_key: VerifyingKey::parse(&sharing.group_key).unwrap(),
             shares: keys.iter().map(|key| Bls.sign(key, DST, MESSAGE)).collect(),
@@ -139,8 +140,7 @@ fn verify_each_share_once_when_invalid_shares_arrive_singly() {
         fixture.list_valid(99..100),
     ];
     fixture.assert_combines(&arrivals);
-    assert!(fixture.scheme.take_verification_count() <= 100 + 3);
-    assert_eq!(fixture.scheme.take_interpolation_count(), 3);
+    assert!(fixture.scheme.take_verification_count() <= 100 + 3); assert_eq!(fixture.scheme.take_interpolation_count(), 3);
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn match_single_verdicts_when_verifying_shares_together() {
     let keys: Vec<_> = fixture
         .public_shares
         .iter()
-        .map(|key| VerifyingKey::parse(key).unwrap())
+        .map(|key| WeightedKey::new(VerifyingKey::parse(key).unwrap(), &mut fixture.rng))
         .collect();
     for share_count in 0..=40 {
         let invalid_count = fixture.rng.random_range(0..=share_count);
@@ -314,7 +314,9 @@ fn require_quorum_and_exact_bitmap_of_multisignature() {
 #[test]
 fn refuse_invalid_committee() {
     let key = *Fixture::new(10, 1).group_key.get_encoding();
-    let create_signers = |keys: &[_], quorum| Signers::new(Arc::new(Bls), keys, quorum).err();
+    let create_signers = |keys: &[_], quorum| {
+        Signers::new(Arc::new(Bls), keys, quorum, &mut StdRng::seed_from_u64(0)).err()
+    };
     for (key_count, quorum) in [(0, 0), (4, 0), (4, 5), (129, 87)] {
         assert_eq!(
             create_signers(&vec![key; key_count], quorum),

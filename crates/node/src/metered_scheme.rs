@@ -7,7 +7,7 @@ use prometheus_client::{
     registry::{Registry, Unit},
 };
 use rustix::time::{ClockId, clock_gettime};
-use vidalia_crypto::{Bls, BlsSecretKey, SignatureScheme, VerifyingKey};
+use vidalia_crypto::{Bls, BlsSecretKey, SignatureScheme, VerifyingKey, WeightedKey};
 use vidalia_types::{BlsSignature, CHECKPOINT_DST};
 
 pub struct MeteredScheme(Counter<f64, AtomicU64>);
@@ -53,7 +53,7 @@ impl SignatureScheme for MeteredScheme {
 
     fn verify_shares(
         &self,
-        shares: &[(&VerifyingKey, BlsSignature)],
+        shares: &[(&WeightedKey, BlsSignature)],
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use vidalia_crypto::{
-    BlsSecretKey, Scalar, SignatureScheme, VerifyingKey,
+    BlsSecretKey, Scalar, SignatureScheme, VerifyingKey, WeightedKey,
     curve::{G2, G2Affine, compute_lagrange_coefficients},
 };
 use vidalia_types::{BlsPublicKey, BlsSignature, hash_parts};
@@ -139,7 +139,7 @@ impl<F: Fn(&BlsSecretKey, &[u8], &[u8]) + Send + Sync> SignatureScheme for Obser
 
     fn verify_shares(
         &self,
-        shares: &[(&VerifyingKey, BlsSignature)],
+        shares: &[(&WeightedKey, BlsSignature)],
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {

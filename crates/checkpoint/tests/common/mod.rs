@@ -70,7 +70,9 @@ impl Network {
     pub fn new(member_count: usize, follower_count: usize) -> Self {
         let create_operator = |index| {
             let scheme = Arc::new(CountingScheme::default());
-            let mut signer = ThresholdSigner::new(scheme.clone(), OperatorId(index as u16));
+            let entropy = vidalia_crypto::EntropySource::Seeded([index as u8; 32]);
+            let mut signer =
+                ThresholdSigner::new(scheme.clone(), OperatorId(index as u16), entropy);
             signer.set_leader(Now::default(), OperatorId(0));
             signer.set_signing(Now::default(), true);
             Operator {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::{RngExt, rngs::StdRng};
 use vidalia_crypto::{
-    Bls, BlsSecretKey, Scalar, SignatureScheme, VerifyingKey,
+    Bls, BlsSecretKey, Scalar, SignatureScheme, VerifyingKey, WeightedKey,
     curve::{G1Affine, evaluate_polynomial},
 };
 use vidalia_types::{BlsSignature, PublicSharing, get_quorum};
@@ -77,7 +77,7 @@ impl SignatureScheme for CountingScheme {
 
     fn verify_shares(
         &self,
-        shares: &[(&VerifyingKey, BlsSignature)],
+        shares: &[(&WeightedKey, BlsSignature)],
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {

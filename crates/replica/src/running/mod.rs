@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::RngExt;
 use vidalia_checkpoint::ThresholdSigner;
 use vidalia_consensus::{Body, Consensus, VerifiedBatches, VotedBlock};
+use vidalia_crypto::EntropySource;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader, LedgerResult, SnapshotWriter};
 use vidalia_storage::{Record, Recovered};
@@ -89,7 +90,8 @@ impl Running {
             ledger.get_governance(),
             ledger.get_reader(),
         );
-        let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id);
+        let entropy = EntropySource::Seeded(host.rng.random());
+        let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy);
         // Periods below the snapshot may still be unsigned, but their records are not trusted if
         // they can stem from a state that has diverged and been replaced.
         let min_height = summary
