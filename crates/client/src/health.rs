@@ -232,15 +232,15 @@ impl Health {
     /// Returns whether `operator` has acknowledged nothing recently, while most operators are not
     /// slow and have answered since `started_at`. A hedge is then unlikely to be a duplicate.
     pub fn is_dropping_writes(&self, now: Instant, operator: usize, started_at: Instant) -> bool {
+        if self.is_responsive(now, operator, Traffic::Write) {
+            return false;
+        }
         let operators = &self.0.lock().operators;
-        let has_answered = |health: &OperatorHealth, since| {
-            health.last_answer_at[Traffic::Write as usize] > Some(since)
-        };
-        let answering = operators
-            .iter()
-            .filter(|health| has_answered(health, started_at) && health.slow_until <= now);
-        !has_answered(&operators[operator], now - RESPONSIVE_DURATION)
-            && answering.count() > operators.len() / 2
+        let answering = operators.iter().filter(|health| {
+            health.last_answer_at[Traffic::Write as usize] > Some(started_at)
+                && health.slow_until <= now
+        });
+        answering.count() > operators.len() / 2
     }
 
     pub fn is_slow(&self, now: Instant, operator: usize) -> bool {

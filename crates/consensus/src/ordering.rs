@@ -93,7 +93,7 @@ fn find_starved_lane<'a>(
     let heads = lanes.lanes.iter().enumerate().filter_map(|(lane, state)| {
         let (head, sequence) = (state.get_head()?, state.committed_sequence + 1);
         let service_ms = compute_service_ms(context, head.get_byte_count());
-        let starved_ms = head.available_ms.max(state.committed_ms) + service_ms + STARVATION_MS;
+        let starved_ms = state.get_waiting_since_ms()? + service_ms + STARVATION_MS;
         let is_starved = now_ms >= starved_ms
             && sequence == get_next_sequence(context, parent, lane)
             && sequence <= limits[lane]

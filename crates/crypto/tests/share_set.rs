@@ -140,7 +140,8 @@ fn verify_each_share_once_when_invalid_shares_arrive_singly() {
         fixture.list_valid(99..100),
     ];
     fixture.assert_combines(&arrivals);
-    assert!(fixture.scheme.take_verification_count() <= 100 + 3); assert_eq!(fixture.scheme.take_interpolation_count(), 3);
+    assert!(fixture.scheme.take_verification_count() <= 100 + 3);
+    assert_eq!(fixture.scheme.take_interpolation_count(), 3);
 }
 
 #[test]

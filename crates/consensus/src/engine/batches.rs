@@ -49,7 +49,7 @@ impl Consensus {
         let digest = header.compute_digest(&self.context.local.registry_id);
         if sender == lane && !is_reply {
             self.intake
-                .discard_replaced_batches(lane, header.sequence, &digest);
+                .discard_replaced_batches(now_ms, lane, header.sequence, &digest);
         }
         let state = &self.lanes.lanes[lane];
         let is_late = header.sequence <= state.committed_sequence

@@ -21,6 +21,8 @@ const QUOTA_FRACTION: (u64, u64) = (5, 6);
 const BATCH_FRACTION: (u64, u64) = (1, 3);
 /// Quotas that an owner may have uncommitted, so that its next batches wait at every receiver.
 const OWNER_QUOTAS: usize = 2;
+/// Least time between two discards of a queue, each of which lets its owner fill it again.
+const DISCARD_INTERVAL_MS: u64 = 10_000;
 
 fn compute_share_bytes(
     parameters: &Parameters,
@@ -58,7 +60,7 @@ pub(crate) fn is_within_batch_limit(context: &Context, batch: &Batch) -> bool {
         && (has_one_request || compute_weight(&batch.payload) <= max_weight)
 }
 
-pub(super) fn compute_quota(context: &Context) -> usize {
+pub(crate) fn compute_quota(context: &Context) -> usize {
     let member_count = context.get_member_count();
     compute_share_bytes(&context.local.parameters, member_count, QUOTA_FRACTION).max(1)
 }
@@ -110,12 +112,14 @@ impl InFlight<'_> {
     }
 }
 
-/// The batches that wait for their predecessors or for room in flight. Each came from its lane's owner, so that no other
-/// operator can fill a lane's queue.
+/// The batches that wait for their predecessors or for room in flight. Each came from its
+/// lane's owner, so that no other operator can fill a lane's queue.
 #[derive(Default)]
 pub(crate) struct Intake {
     /// By lane and sequence. No queue is empty.
     queues: BTreeMap<usize, BTreeMap<u64, (BatchDigest, Batch)>>,
+    /// By lane.
+    next_discard_ms: BTreeMap<usize, u64>,
 }
 
 impl Intake {
@@ -130,12 +134,22 @@ impl Intake {
 
     /// Discards the queue of `lane` if its batch at `sequence` does not have `digest`. A restarted
     /// owner cannot learn deferred batches, which nobody reports, so they must not count as forks.
-    pub fn discard_replaced_batches(&mut self, lane: usize, sequence: u64, digest: &BatchDigest) {
+    pub fn discard_replaced_batches(
+        &mut self,
+        now_ms: u64,
+        lane: usize,
+        sequence: u64,
+        digest: &BatchDigest,
+    ) {
         let entry = self
             .queues
             .get(&lane)
             .and_then(|queue| queue.get(&sequence));
-        if entry.is_some_and(|(deferred_digest, _)| deferred_digest != digest) {
+        if entry.is_some_and(|(deferred_digest, _)| deferred_digest != digest)
+            && self.next_discard_ms.get(&lane) <= Some(&now_ms)
+        {
+            self.next_discard_ms
+                .insert(lane, now_ms + DISCARD_INTERVAL_MS);
             self.queues.remove(&lane);
         }
     }

@@ -8,7 +8,7 @@ use vidalia_types::{
     append_request, hash_parts,
 };
 
-use super::{InFlight, Lanes, compute_batch_limit, compute_request_weight, store::WINDOW_BATCHES};
+use super::{InFlight, Lanes, WINDOW_BATCHES, compute_batch_limit, compute_request_weight};
 use crate::{Body, context::Context};
 
 /// Requests are refused while an own batch has been passed over by commits for this long.
@@ -87,7 +87,6 @@ impl OwnLane {
     pub fn compute_budget(
         &self,
         in_flight: InFlight<'_>,
-
         own: usize,
         now_ms: u64,
         commit_run_ms: RangeInclusive<u64>,
@@ -98,7 +97,6 @@ impl OwnLane {
             last_ms > head.available_ms.max(first_ms) + MAX_QUEUEING_MS
                 || now_ms > head.available_ms + MAX_WAITING_MS
         });
-
         if is_delayed || lane.is_forked(now_ms) {
             return 0;
         }
@@ -155,7 +153,6 @@ impl OwnLane {
             let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())
                 .expect("admitted requests are well-formed");
             lanes.insert_batch(now_ms, own, Arc::new(parsed));
-
             context.broadcast_message(Body::Batch(batch));
         }
         is_due

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
 
-use super::{InFlight, Lanes, Verifier, intake::compute_quota};
+use super::{InFlight, Lanes, Verifier, WINDOW_BATCHES, compute_quota};
 use crate::{BatchQuery, Body, PeerSelector, chain::Chain, context::Context, peers::Peers};
 
 /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
@@ -40,6 +40,20 @@ struct Gap {
 struct Solicitation {
     until_ms: u64,
     unanswered_count: u64,
+}
+
+/// Returns the most batches of `lane` that one request names.
+fn compute_query_limit(in_flight: InFlight<'_>, lane: usize) -> u64 {
+    if Some(lane) == in_flight.context.own_member {
+        // A restarted owner must learn all its earlier batches before its first cut.
+        WINDOW_BATCHES
+    } else if in_flight.has_idle_capacity(0) {
+        MAX_BATCHES_PER_LANE
+    } else {
+        // Relayed batches beyond the quota are dropped.
+        let batch_bytes = in_flight.lanes.lanes[lane].last_held_bytes.max(1);
+        MAX_BATCHES_PER_LANE.min(compute_quota(in_flight.context).div_ceil(batch_bytes) as u64)
+    }
 }
 
 pub(crate) struct Repair {
@@ -156,13 +170,7 @@ impl Repair {
             {
                 continue;
             }
-            let max_batch_count = if in_flight.has_idle_capacity(0) {
-                MAX_BATCHES_PER_LANE
-            } else {
-                // Relayed batches beyond the quota are dropped.
-                let count = compute_quota(context).div_ceil(lane.last_held_bytes.max(1));
-                MAX_BATCHES_PER_LANE.min(count as u64)
-            };
+            let max_batch_count = compute_query_limit(in_flight, index);
             for peer in self.select_holders(
                 context,
                 now_ms,

@@ -14,7 +14,7 @@ use super::intake::{compute_quota, compute_weight};
 use crate::{ForkEvidence, context::Context};
 
 /// Most unordered batches of one lane.
-pub(super) const WINDOW_BATCHES: u64 = 64;
+pub(crate) const WINDOW_BATCHES: u64 = 64;
 /// Unordered bytes of all lanes together, unless that leaves a lane below `MIN_WINDOW_BYTES`.
 const TOTAL_WINDOW_BYTES: usize = 64 * 1024 * 1024;
 const MIN_WINDOW_BYTES: usize = 1024 * 1024;
@@ -83,6 +83,11 @@ impl Lane {
     /// Returns the next batch to commit.
     pub fn get_head(&self) -> Option<&Slot> {
         self.get_slot(self.committed_sequence + 1)
+    }
+
+    /// Returns since when the next batch to commit has been both held and next.
+    pub fn get_waiting_since_ms(&self) -> Option<u64> {
+        Some(self.get_head()?.available_ms.max(self.committed_ms))
     }
 
     pub fn is_forked(&self, now_ms: u64) -> bool {
@@ -224,21 +229,18 @@ impl Lanes {
             *required = Some(batch.clone());
         }
         if self.has_room(lane, header.sequence) {
-            let (lane, slot) = (
-                &mut self.lanes[lane],
-                Slot {
-                    weight: compute_weight(&batch.get_batch().payload),
-                    batch,
-                    available_ms: now_ms,
-                },
-            );
-            if header.sequence == lane.held_sequence + 1
-                || lane.compute_detached_bytes() < self.window_bytes
+            let state = &self.lanes[lane];
+            let slot = Slot {
+                weight: compute_weight(&batch.get_batch().payload),
+                batch,
+                available_ms: now_ms,
+            };
+            if header.sequence == state.held_sequence + 1
+                || state.compute_detached_bytes() < self.window_bytes
             {
-                self.byte_count -= lane.byte_count;
-                lane.slots.insert(header.sequence, slot);
-                lane.advance_held_sequence(now_ms);
-                self.byte_count += lane.byte_count;
+                self.update_lane(now_ms, lane, |lane| {
+                    lane.slots.insert(header.sequence, slot)
+                });
             }
             return None;
         }
@@ -288,14 +290,27 @@ impl Lanes {
 
     /// Moves the window of `lane` past its next sequence. Returns the batch that was held there.
     pub fn commit_head(&mut self, now_ms: u64, lane: usize) -> Option<Slot> {
+        self.update_lane(now_ms, lane, |lane| {
+            lane.committed_sequence += 1;
+            lane.committed_ms = now_ms;
+            let slot = lane.slots.remove(&lane.committed_sequence);
+            lane.byte_count -= slot.as_ref().map_or(0, Slot::get_byte_count);
+            slot
+        })
+    }
+
+    /// Applies `change` to the slots of `lane`, and updates what is derived from them.
+    fn update_lane<T>(
+        &mut self,
+        now_ms: u64,
+        lane: usize,
+        change: impl FnOnce(&mut Lane) -> T,
+    ) -> T {
         let lane = &mut self.lanes[lane];
-        lane.committed_sequence += 1;
-        lane.committed_ms = now_ms;
-        let slot = lane.slots.remove(&lane.committed_sequence);
         self.byte_count -= lane.byte_count;
-        lane.byte_count -= slot.as_ref().map_or(0, Slot::get_byte_count);
+        let result = change(lane);
         lane.advance_held_sequence(now_ms);
         self.byte_count += lane.byte_count;
-        slot
+        result
     }
 }

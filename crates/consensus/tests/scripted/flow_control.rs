@@ -26,12 +26,13 @@ fn start_flooded() -> Harness {
 }
 
 /// Proposes the first `count` batches of lane 1.
-fn propose_batches(harness: &mut Harness, count: u64) -> Block {
+fn propose_batches(harness: &mut Harness, parent: Option<&Block>, count: u64) -> Block {
+    let index = parent.map_or(1, |parent| parent.round.index + 1);
     let block = Block {
         batches: (1..=count)
             .map(|sequence| build_reference(&build_large_batch(1, sequence)))
             .collect(),
-        ..harness.build_block(None, 0, 1)
+        ..harness.build_block(parent, 0, index)
     };
     harness.deliver_block(&block, None);
     block
@@ -116,31 +117,56 @@ fn prove_fork_without_verifying_its_payload() {
 fn fetch_own_earlier_batches_beyond_quota() {
     let mut harness = start_flooded();
     let progress = Progress {
-        held_sequences: vec![0, 0, 0, 6],
+        held_sequences: vec![0, 0, 0, 20],
         ..Progress::default()
     };
     harness.deliver_message(2, Body::Progress(progress));
     harness.advance_time(200);
-    for sequence in 1..=6 {
-        harness.deliver_message(2, Body::Batch(build_large_batch(3, sequence)));
+    for query in take_queries(&mut harness).iter().take(20) {
+        harness.deliver_message(2, Body::Batch(build_large_batch(3, query.sequence)));
     }
-    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 6]);
+    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 20]);
 }
 
 #[test]
 fn discard_deferred_batches_that_owner_replaces() {
     let mut harness = start_flooded();
     harness.deliver_message(1, Body::Batch(build_batch(1, 6, &build_request(1, 0))));
-    let block = propose_batches(&mut harness, 5);
+    let block = propose_batches(&mut harness, None, 5);
     harness.extend_chain(Some(block), 2, 100);
     assert_eq!(harness.read_held_sequences()[1], 6);
     assert!(harness.throttled_peers.is_empty());
 }
 
 #[test]
+fn throttle_owner_that_replaces_deferred_batches_repeatedly() {
+    let mut harness = start_flooded();
+    for (nonce, delay_ms, expected_count) in [(1, 0, 0), (2, 0, 1), (3, 10_000, 1)] {
+        harness.advance_time(delay_ms);
+        harness.deliver_message(1, Body::Batch(build_batch(1, 6, &build_request(nonce, 0))));
+        assert_eq!(harness.throttled_peers.len(), expected_count);
+    }
+}
+
+/// A leader without idle capacity can verify batch 4 only once batch 1 has committed.
+#[test]
+fn count_batch_as_omitted_only_from_when_it_is_within_quota() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    for sequence in 1..=5 {
+        harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+    }
+    let parent = harness.extend_chain(None, 13, 100);
+    let block = propose_batches(&mut harness, Some(&parent), 3);
+    let block = harness.extend_chain(Some(block), 17, 100);
+    assert!(!harness.has_complained());
+    harness.extend_chain(Some(block), 5, 100);
+    assert!(harness.has_complained());
+}
+
+#[test]
 fn release_deferred_batches_on_commit() {
     let mut harness = start_flooded();
-    let block = propose_batches(&mut harness, 4);
+    let block = propose_batches(&mut harness, None, 4);
     harness.extend_chain(Some(block), 2, 100);
     assert_eq!(harness.read_held_sequences(), [0, 7, 3, 0]);
 }
@@ -148,7 +174,7 @@ fn release_deferred_batches_on_commit() {
 #[test]
 fn vote_for_deferred_batch_without_fetching() {
     let mut harness = start_flooded();
-    let block = propose_batches(&mut harness, 6);
+    let block = propose_batches(&mut harness, None, 6);
     assert_eq!(harness.take_votes(), [build_vote(&block)]);
 }
 
