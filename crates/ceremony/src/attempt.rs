@@ -48,7 +48,6 @@ pub(crate) struct Attempt {
     /// The operator's index in the dealing committee.
     member_index: usize,
     dealing_due_ms: u64,
-    is_resharing: bool,
     verification_start_ms: u64,
     verification_end_ms: u64,
     own_dealing: OwnDealing,
@@ -78,7 +77,6 @@ impl Attempt {
             jobs: JobBuilder::new(registry_id, ceremony),
             member_index,
             dealing_due_ms: now_ms + member_index as u64 * stagger_ms,
-            is_resharing,
             verification_start_ms: 0,
             verification_end_ms: 0,
             own_dealing: OwnDealing::Due,
@@ -209,7 +207,7 @@ impl Attempt {
     /// Returns the number of verifications that may start now.
     fn count_free_verifications(&self, pass: &mut Pass<'_>) -> usize {
         let pending_count = self.count_verdicts(Verdict::Pending);
-        if !self.is_resharing {
+        if pass.governance.get_sharing().is_none() {
             return MAX_PARALLEL_VERIFICATIONS.saturating_sub(pending_count);
         }
         let (start_ms, end_ms) = (self.verification_start_ms, self.verification_end_ms);

@@ -98,6 +98,9 @@ pub struct DriverArguments {
     /// Interval at which due writes are sent, in one batch for each operator.
     #[arg(long, value_name = "MS", default_value_t = 25, value_parser = value_parser!(u64).range(1..=1_000))]
     batch_interval_ms: u64,
+    /// Sign and send a write again after an unknown outcome, so that an overload lasts.
+    #[arg(long, conflicts_with = "workload")]
+    renew_expired: bool,
     /// Start no earlier than this Unix time, to align several drivers.
     #[arg(
         long,
@@ -128,6 +131,7 @@ impl DriverArguments {
             fault_plan,
             timeout_ms: self.timeout_ms.unwrap_or(default_timeout_ms),
             batch_interval: Duration::from_millis(self.batch_interval_ms),
+            renews_expired: self.renew_expired,
             min_start_unix_ms: self.start_unix_ms,
         })
     }

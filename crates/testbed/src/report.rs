@@ -255,7 +255,9 @@ impl RunRecords<'_> {
             let action = self.workload.steps[index as usize].action;
             let is_expected = match action {
                 Action::Write(write) => match write.expected {
-                    Expectation::Outcome(outcome) => get_outcome(record) == Some(outcome),
+                    Expectation::Outcome(outcome) => {
+                        record.is_renewed || get_outcome(record) == Some(outcome)
+                    }
                     Expectation::InvalidSignature => record.result == StepResult::Refused,
                     Expectation::Race(start) => {
                         let (commit_count, has_miss) = races.entry(start).or_default();

@@ -220,3 +220,22 @@ fn exit_with_status_2_on_invalid_input() {
         fixture.run_testbed(&arguments, 2);
     }
 }
+
+#[test]
+fn renew_writes_that_expire_during_an_outage() {
+    let fixture = Fixture::new();
+    let pause = json!({"kind": "pause", "operators": "a", "at_ms": 500, "until_ms": 6_000});
+    let faults = json!({"operator_sets": {"a": [0, 1]}, "faults": [pause]});
+    fixture.write_file("faults.json", faults);
+    let report = fixture.run_testbed(
+        &format!(
+            "run --directory cluster --receipts 10 --accounts 10 --base-port {} \
+             --report report.json --faults faults.json --rate 10 --seconds 20 --timeout-ms 1000 \
+             --renew-expired",
+            fixture.ports.base_port
+        ),
+        0,
+    );
+    // Without renewal, the outage blocks every receipt, and at most 60 writes commit.
+    assert!(report["committed_count"].as_u64() > Some(100), "{report}");
+}

@@ -40,17 +40,16 @@ pub(super) struct LaneState {
     flood_batches: BTreeMap<(Epoch, u64), Batch>,
 }
 
-impl Adversary {
-    /// Returns a request with a valid signature that execution rejects.
-    fn sign_filler(&self, nonce: u32, expires_at_ms: u64) -> Vec<u8> {
-        let receipt = VersionedReceipt {
-            id: ReceiptId(0),
-            version: 0,
-        };
-        let to = AccountId(1);
-        self.sign_operation(nonce, expires_at_ms, Operation::Transfer { receipt, to })
-    }
+/// An operation that execution rejects from an operator.
+const FILLER: Operation = Operation::Transfer {
+    receipt: VersionedReceipt {
+        id: ReceiptId(0),
+        version: 0,
+    },
+    to: AccountId(1),
+};
 
+impl Adversary {
     fn sign_operation(&self, nonce: u32, expires_at_ms: u64, operation: Operation) -> Vec<u8> {
         let body = RequestBody {
             format_version: FORMAT_VERSION,
@@ -62,15 +61,15 @@ impl Adversary {
         sign_request(&self.registry_id, &self.secrets.identity_key, &body).1
     }
 
-    fn sign_fresh_filler(&mut self, now: Now) -> Vec<u8> {
+    fn sign_fresh_request(&mut self, now: Now, operation: Operation) -> Vec<u8> {
         self.lane.nonce = self.lane.nonce.wrapping_add(1);
-        self.sign_filler(self.lane.nonce, now.unix_ms + MAX_EXPIRY_MS / 2)
+        self.sign_operation(self.lane.nonce, now.unix_ms + MAX_EXPIRY_MS / 2, operation)
     }
 
     pub(super) fn submit_filler(&mut self, now: Now) {
         if now.monotonic_ms >= self.lane.next_filler_ms {
             self.lane.next_filler_ms = now.monotonic_ms + FILLER_INTERVAL_MS;
-            let request = self.sign_fresh_filler(now);
+            let request = self.sign_fresh_request(now, FILLER);
             let (_, submission) = self.frontend.admit_requests(now, &[&request]);
             self.own_inputs.extend(submission.map(Input::Submit));
         }
@@ -109,7 +108,7 @@ impl Adversary {
 
     /// Returns another valid batch with the sequence of the own `batch`.
     pub(super) fn fork_batch(&self, batch: &Batch) -> Option<Batch> {
-        self.extend_batch(batch, &self.sign_filler(0, 0))
+        self.extend_batch(batch, &self.sign_operation(0, 0, FILLER))
     }
 
     pub(super) fn tamper_with_lane(
@@ -128,7 +127,7 @@ impl Adversary {
                     .retain(|peer| !is_reply && subset.contains(peer));
             }
             (LaneMode::InvalidSignatures, Some(Body::Batch(batch))) => {
-                let mut request = self.sign_fresh_filler(now);
+                let mut request = self.sign_fresh_request(now, FILLER);
                 request[SIGNATURE_OFFSET] ^= 1;
                 if let Some(invalid) = self.extend_batch(batch, &request) {
                     *batch = invalid;
@@ -181,11 +180,7 @@ impl Adversary {
         if mode == LaneMode::FloodLargeRequests {
             let padding =
                 Operation::Governance(ByteString(vec![0; MAX_REQUEST_BYTES - MAX_HEADER_BYTES]));
-            self.lane.nonce = self.lane.nonce.wrapping_add(1);
-            append_request(
-                &mut payload,
-                &self.sign_operation(self.lane.nonce, now.unix_ms + MAX_EXPIRY_MS / 2, padding),
-            );
+            append_request(&mut payload, &self.sign_fresh_request(now, padding));
             return payload;
         }
         let max_bytes = self.compute_batch_limit();
@@ -193,7 +188,8 @@ impl Adversary {
             sign_encoded_request(&self.registry_id, &self.secrets.identity_key, &[]);
         let mut weight = 0;
         for index in 0.. {
-            let fresh = (index % FLOOD_COPY_RATIO == 0).then(|| self.sign_fresh_filler(now));
+            let fresh =
+                (index % FLOOD_COPY_RATIO == 0).then(|| self.sign_fresh_request(now, FILLER));
             let request = fresh.as_ref().unwrap_or(&smallest);
             weight += compute_request_weight(request);
             if index > 0 && weight > max_bytes {

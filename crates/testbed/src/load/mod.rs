@@ -57,6 +57,7 @@ pub struct LoadOptions {
     /// Lifetime of a request, and timeout of a read.
     pub timeout_ms: u64,
     pub batch_interval: Duration,
+    pub renews_expired: bool,
     pub min_start_unix_ms: u64,
 }
 
@@ -113,7 +114,14 @@ pub async fn run_load<F: Future<Output = ()>>(
     let monitor = OperatorMonitor::start_polling(&client, clock, plan);
     let observer = tokio::spawn(observe_checkpoints(client.clone(), clock, duration_ms));
     let cpu_timer = CpuTimer::start();
-    let scheduler = Scheduler::new(&client, &workload, signer, clock, &mut history);
+    let scheduler = Scheduler::new(
+        &client,
+        &workload,
+        signer,
+        clock,
+        options.renews_expired,
+        &mut history,
+    );
     let records = scheduler.run_steps(options.batch_interval).await;
     let driver_cpu_seconds = cpu_timer.get_elapsed_seconds();
     history.checkpoints = observer.await?;

@@ -47,6 +47,8 @@ pub struct StepRecord {
     /// The first period with the effects of its dependencies and, once it has ended, its own.
     period: Period,
     is_blocked: bool,
+    /// An earlier request for this write has an unknown outcome, and may have applied it.
+    pub is_renewed: bool,
     pub result: StepResult,
 }
 
@@ -79,6 +81,8 @@ pub struct Scheduler<'a> {
     workload: &'a Workload,
     signer: WorkloadSigner<'a>,
     clock: LoadClock,
+    /// Whether a write with an unknown outcome is repeated until the workload's duration ends.
+    renews_expired: bool,
     history: &'a mut History,
     records: Vec<StepRecord>,
     /// By step: unfinished dependencies.
@@ -101,6 +105,7 @@ impl<'a> Scheduler<'a> {
         workload: &'a Workload,
         signer: WorkloadSigner<'a>,
         clock: LoadClock,
+        renews_expired: bool,
         history: &'a mut History,
     ) -> Self {
         let (sender, receiver) = unbounded_channel();
@@ -114,6 +119,7 @@ impl<'a> Scheduler<'a> {
             workload,
             signer,
             clock,
+            renews_expired,
             history,
             records: workload.steps.iter().map(create_record).collect(),
             dependency_counts: workload.count_dependencies(),
@@ -159,7 +165,8 @@ impl<'a> Scheduler<'a> {
             let operator = step.operator as usize % operator_count;
             let record = &mut self.records[index as usize];
             record.sent_ms = now_ms;
-            if record.is_blocked {
+            // The backlog of a renewing load has no bound, so it is not drained.
+            if record.is_blocked || (self.renews_expired && now_ms > self.workload.duration_ms) {
                 self.finish_step(index, now_ms, StepResult::Blocked);
             } else if let Action::Prove { sweep_start } = step.action {
                 let period = self.records[sweep_start.unwrap_or(index) as usize].period;
@@ -293,6 +300,13 @@ impl<'a> Scheduler<'a> {
                     finished_ms: self.clock.get_unix_ms(finished_ms),
                     execution: result.get_execution(),
                 });
+                if self.renews_expired
+                    && result == StepResult::Unknown
+                    && finished_ms < self.workload.duration_ms
+                {
+                    record.is_renewed = true;
+                    return self.ready.push(index);
+                }
                 result
             }
         };
