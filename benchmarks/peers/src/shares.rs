@@ -20,7 +20,7 @@ use vidalia_crypto::{
     Bls, BlsSecretKey, ShareSet, SignatureScheme, Signers, VerifyingKey,
     curve::{G1, G1Affine},
 };
-use vidalia_types::{BlsSignature, CHECKPOINT_DST};
+use vidalia_types::{CHECKPOINT_DST, decode, encode};
 
 use crate::{
     FAULTY_COUNT, MEMBER_COUNT, QUORUM,
@@ -51,13 +51,16 @@ struct VidaliaCombiner {
     keys: Vec<BlsSecretKey>,
     signers: Signers,
     group_key: VerifyingKey,
+    /// Checkpoint shares have proofs, and block shares do not.
+    has_proofs: bool,
 }
 
 impl VidaliaCombiner {
-    fn new(rng: &mut StdRng) -> Result<Self> {
+    fn new(rng: &mut StdRng, has_proofs: bool) -> Result<Self> {
         let (sharing, keys) = dealer::deal_shares(&BlsSecretKey::generate(rng), MEMBER_COUNT, rng);
         Ok(Self {
             keys,
+            has_proofs,
             signers: Signers::new(Arc::new(Bls), &sharing.public_shares, QUORUM, rng)?,
             group_key: VerifyingKey::parse(&sharing.group_key)?,
         })
@@ -66,9 +69,9 @@ impl VidaliaCombiner {
 
 impl Combiner for VidaliaCombiner {
     fn sign_share(&self, index: usize) -> Vec<u8> {
-        Bls.sign(&self.keys[index], CHECKPOINT_DST, MESSAGE)
-            .0
-            .to_vec()
+        let key = &self.keys[index];
+        let proof = (self.has_proofs).then(|| Bls.prove_share(key, CHECKPOINT_DST, MESSAGE));
+        encode(&(proof, Bls.sign(key, CHECKPOINT_DST, MESSAGE)))
     }
 
     fn recover_signature(&self, shares: &[Vec<u8>], known_indexes: &[usize]) -> Option<Vec<u8>> {
@@ -77,7 +80,8 @@ impl Combiner for VidaliaCombiner {
             .iter()
             .for_each(|index| signers.record_verdict(*index, false));
         shares.iter().enumerate().find_map(|(index, share)| {
-            set.insert(index, BlsSignature(*share.last_chunk()?));
+            let (proof, signature) = decode(share).ok()?;
+            set.insert_with_proof(index, signature, proof);
             let signature =
                 set.try_interpolate(&mut signers, &self.group_key, CHECKPOINT_DST, MESSAGE)?;
             Some(signature.0.to_vec())
@@ -184,14 +188,17 @@ fn time_recovery(
 
 pub fn compare_recovery(options: &Options) -> Result<()> {
     let mut rng = StdRng::seed_from_u64(0);
-    let vidalia = VidaliaCombiner::new(&mut rng)?;
+    let checkpoints = VidaliaCombiner::new(&mut rng, true)?;
+    let blocks = VidaliaCombiner::new(&mut rng, false)?;
     let fixture = standard::fixture::<MinSig, _>(&mut rng, b"benchmark", MEMBER_COUNT as u32);
     let commonware = CommonwareCombiner(fixture.schemes);
     let print_row = |name: &str, invalid_indexes: &[usize], known_indexes: &[usize]| {
-        let mut times_ms = [Vec::new(), Vec::new()];
+        let combiners: [&dyn Combiner; 3] = [&checkpoints, &blocks, &commonware];
+        let mut times_ms = combiners.map(|_| Vec::new());
         for _ in 0..options.repeat_count.get() {
-            times_ms[0].push(time_recovery(&vidalia, invalid_indexes, known_indexes)?);
-            times_ms[1].push(time_recovery(&commonware, invalid_indexes, known_indexes)?);
+            for (combiner, samples) in combiners.iter().zip(&mut times_ms) {
+                samples.push(time_recovery(*combiner, invalid_indexes, known_indexes)?);
+            }
         }
         println!(
             "| {name} | {} |",
@@ -201,7 +208,12 @@ pub fn compare_recovery(options: &Options) -> Result<()> {
         );
         anyhow::Ok(())
     };
-    print_header(&["Invalid shares", "Vidalia, ms", "commonware, ms"]);
+    print_header(&[
+        "Invalid shares",
+        "Vidalia checkpoint, ms",
+        "Vidalia block, ms",
+        "commonware, ms",
+    ]);
     for (name, invalid_indexes) in list_orders(&mut rng) {
         print_row(name, &invalid_indexes, &[])?;
     }

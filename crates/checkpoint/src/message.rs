@@ -1,6 +1,7 @@
 //! Peer messages and actions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_crypto::ShareProof;
 use vidalia_types::{
     ACKNOWLEDGMENT_DST, BlockDigest, BlsSignature, CHECKPOINT_DST, Checkpoint, Epoch, Height,
     Period, Recipient, StateRoot, build_checkpoint_message,
@@ -16,6 +17,13 @@ pub const MAX_MESSAGE_ITEMS: usize = 32;
 pub enum Subject {
     Period(Period),
     Height(Height),
+}
+
+impl Subject {
+    /// Every operator combines the shares of a period, but only one those of a height.
+    pub(crate) fn needs_proof(self) -> bool {
+        matches!(self, Self::Period(_))
+    }
 }
 
 /// What the group signs.
@@ -65,6 +73,8 @@ pub struct Share {
     /// Lets a receiver with another root set the share aside without suspecting its sender.
     pub root: StateRoot,
     pub signature: BlsSignature,
+    /// Required for a period, and ignored for a height.
+    pub proof: Option<ShareProof>,
 }
 
 /// A statement and its signature under the group key, which is the same in every epoch.

@@ -3,7 +3,7 @@
 use vidalia_crypto::ShareSet;
 use vidalia_types::{BlsSignature, Height};
 
-use crate::{GroupSignature, Statement};
+use crate::{GroupSignature, Share, Statement};
 
 /// What an operator has collected for one statement under the sharing of the current epoch.
 #[derive(Default)]
@@ -13,7 +13,7 @@ pub(crate) struct Collection {
     pub(crate) senders: u128,
     /// Bitmap of the members whose first share named another root.
     pub(crate) conflicting_senders: u128,
-    pub(crate) own_share: Option<BlsSignature>,
+    pub(crate) own_share: Option<Share>,
     /// Whether the own share of a checkpoint has gone to all peers.
     pub(crate) is_broadcast: bool,
 }

@@ -49,9 +49,12 @@ fn name_33_senders_of_invalid_shares_that_arrive_first() {
         if from < 33 {
             corrupt_shares(message);
         }
+        if let (0..16, vidalia_checkpoint::Message::Shares(shares)) = (from, message) {
+            shares[0].proof = None;
+        }
         to == 99
     });
-    for (period, verification_limit) in [(5, 70), (6, 5)] {
+    for (period, verification_limit) in [(5, 4), (6, 5)] {
         network.seal_periods(0..66, period..period + 1);
         network.seal_periods(99..100, period..period + 1);
         network.run_for(2 * STEP_MS);

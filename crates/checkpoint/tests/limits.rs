@@ -14,6 +14,7 @@ fn build_share(epoch: u32, period: u64) -> Share {
         subject: Subject::Period(Period(period)),
         root: StateRoot([1; 32]),
         signature: BlsSignature::default(),
+        proof: None,
     }
 }
 

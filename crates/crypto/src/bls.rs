@@ -10,6 +10,7 @@ use crate::{
     KEY_OPERATION_STACK_BYTES,
     curve::{G1Affine, G2, G2Affine, Scalar, compute_lagrange_coefficients, hash_to_g1},
     run_and_zeroize_stack,
+    share_proof::{ProvedShare, ShareProof, check_proofs, create_proof},
     share_search::{WeightedKey, compute_residual, compute_share_verdicts},
 };
 
@@ -108,6 +109,19 @@ pub trait SignatureScheme: Send + Sync {
             .collect()
     }
 
+    /// Returns the proof with which `screen_shares` accepts the result of `sign`.
+    fn prove_share(&self, _key: &BlsSecretKey, _dst: &[u8], _message: &[u8]) -> ShareProof {
+        ShareProof::default()
+    }
+
+    /// Returns whether each of `shares` is probably valid. It accepts every share of an honest
+    /// sender, and is quicker than `verify_shares` if many are invalid.
+    fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        (shares.iter())
+            .map(|(key, share, _)| self.verify(&[key], dst, message, share))
+            .collect()
+    }
+
     /// Returns the unverified sum of `signatures`, or `None` if one is malformed.
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature>;
 
@@ -180,6 +194,14 @@ impl SignatureScheme for Bls {
             [(key, share)] => vec![self.verify(&[key.get_key()], dst, message, share)],
             _ => compute_share_verdicts(shares, hash_to_g1(dst, message).to_affine()),
         }
+    }
+
+    fn prove_share(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> ShareProof {
+        create_proof(key, hash_to_g1(dst, message))
+    }
+
+    fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        check_proofs(shares, hash_to_g1(dst, message))
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

@@ -40,12 +40,14 @@ macro_rules! derive_operator {
 
 mod batch_addition;
 mod cofactor;
+mod fixed_base;
 mod pairing;
 mod point;
 mod polynomial;
 mod scalar;
 
 pub use cofactor::*;
+pub use fixed_base::*;
 pub use pairing::*;
 pub use point::*;
 pub use polynomial::*;

@@ -3,10 +3,12 @@
 //! A quorum of shares from members that are not suspects is combined unverified, and only the
 //! result is verified. If it is invalid, each share is verified once and the senders of invalid
 //! ones become suspects. A suspect's share is used only after its own verification.
+//!
+//! Shares with proofs are screened by them after the first failure, and verified only after a second.
 
 use vidalia_types::{BlsSignature, Multisignature, limits::MAX_OPERATORS};
 
-use crate::{Signers, VerifyingKey};
+use crate::{ShareProof, Signers, VerifyingKey};
 
 /// Failed combinations after which every share is verified first. Otherwise invalid shares that
 /// arrive one at a time would cost one combination each.
@@ -25,6 +27,8 @@ enum Verdict {
 struct Share {
     index: usize,
     signature: BlsSignature,
+    /// Present until the share is screened or verified.
+    proof: Option<ShareProof>,
     verdict: Verdict,
 }
 
@@ -47,11 +51,31 @@ fn list_signatures(shares: &[&mut Share]) -> Vec<(usize, BlsSignature)> {
 fn verify_shares(shares: &mut [&mut Share], signers: &mut Signers, dst: &[u8], message: &[u8]) {
     let verdicts = signers.verify_and_record_shares(&list_signatures(shares), dst, message);
     for (share, is_valid) in shares.iter_mut().zip(verdicts) {
+        share.proof = None;
         share.verdict = if is_valid {
             Verdict::Valid
         } else {
             Verdict::Invalid
         };
+    }
+}
+
+/// Checks and removes the proofs of `shares`, which all have one.
+fn screen_shares(shares: &mut [&mut Share], signers: &mut Signers, dst: &[u8], message: &[u8]) {
+    let proved: Vec<_> = (shares.iter_mut())
+        .map(|share| {
+            (
+                share.index,
+                share.signature,
+                share.proof.take().unwrap_or_default(),
+            )
+        })
+        .collect();
+    let verdicts = signers.screen_and_record_shares(&proved, dst, message);
+    for (share, is_accepted) in shares.iter_mut().zip(verdicts) {
+        if !is_accepted {
+            share.verdict = Verdict::Invalid;
+        }
     }
 }
 
@@ -76,6 +100,16 @@ impl ShareSet {
 
     /// Adds the first share of the member at `index`, and returns whether it was added.
     pub fn insert(&mut self, index: usize, signature: BlsSignature) -> bool {
+        self.insert_with_proof(index, signature, None)
+    }
+
+    /// Like `insert`. One invalid share without a `proof` causes the verification of all shares.
+    pub fn insert_with_proof(
+        &mut self,
+        index: usize,
+        signature: BlsSignature,
+        proof: Option<ShareProof>,
+    ) -> bool {
         if index >= MAX_OPERATORS {
             return false;
         }
@@ -87,6 +121,7 @@ impl ShareSet {
         self.shares.push(Share {
             index,
             signature,
+            proof,
             verdict: Verdict::Unverified,
         });
         true
@@ -167,7 +202,7 @@ impl ShareSet {
         }
         self.shares
             .retain(|share| share.index < signers.get_member_count());
-        // Each iteration verifies at least one share or returns.
+        // Each iteration screens or verifies at least one share or returns.
         loop {
             self.verify_suspect_shares(signers, dst, message);
             let quorum = signers.get_quorum();
@@ -180,15 +215,23 @@ impl ShareSet {
                 return None;
             }
             let is_verified = selected.iter().all(|share| share.verdict == Verdict::Valid);
-            if is_verified || self.failed_attempt_count < MAX_OPTIMISTIC_ATTEMPTS {
+            let has_proofs = selected.iter().any(|share| share.proof.is_some());
+            // The last attempt is reserved for screened shares.
+            let max_attempt_count = MAX_OPTIMISTIC_ATTEMPTS - usize::from(has_proofs);
+            if is_verified || self.failed_attempt_count < max_attempt_count {
                 let result = combine(signers, &list_signatures(&selected));
                 if result.is_some() || is_verified {
                     return result;
                 }
                 self.failed_attempt_count += 1;
             }
-            selected.retain(|share| share.verdict == Verdict::Unverified);
-            verify_shares(&mut selected, signers, dst, message);
+            if has_proofs {
+                selected.retain(|share| share.proof.is_some());
+                screen_shares(&mut selected, signers, dst, message);
+            } else {
+                selected.retain(|share| share.verdict == Verdict::Unverified);
+                verify_shares(&mut selected, signers, dst, message);
+            }
         }
     }
 

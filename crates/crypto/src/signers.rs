@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc};
 use rand_core::CryptoRng;
 use vidalia_types::{BlsPublicKey, BlsSignature, Multisignature, limits::MAX_OPERATORS};
 
-use crate::{InvalidKeyError, SignatureScheme, VerifyingKey, WeightedKey};
+use crate::{InvalidKeyError, ShareProof, SignatureScheme, VerifyingKey, WeightedKey};
 
 /// Consecutive valid shares that end a member's first suspicion. The number doubles with each
 /// later suspicion, so that alternating valid and invalid shares defeats ever fewer combinations.
@@ -139,6 +139,26 @@ impl Signers {
         let verdicts = self.scheme.verify_shares(&keyed, dst, message);
         for ((index, _), is_valid) in shares.iter().zip(&verdicts) {
             self.record_verdict(*index, *is_valid);
+        }
+        verdicts
+    }
+
+    /// Checks the proofs of `shares`, suspects the senders of invalid ones, and returns the verdicts.
+    pub(crate) fn screen_and_record_shares(
+        &mut self,
+        shares: &[(usize, BlsSignature, ShareProof)],
+        dst: &[u8],
+        message: &[u8],
+    ) -> Vec<bool> {
+        let keyed: Vec<_> = shares
+            .iter()
+            .map(|(index, share, proof)| (self.members[*index].key.get_key(), *share, *proof))
+            .collect();
+        let verdicts = self.scheme.screen_shares(&keyed, dst, message);
+        for ((index, ..), is_accepted) in shares.iter().zip(&verdicts) {
+            if !is_accepted {
+                self.record_verdict(*index, false);
+            }
         }
         verdicts
     }

@@ -21,6 +21,7 @@ struct Fixture {
     group_key: VerifyingKey,
     public_shares: Vec<BlsPublicKey>,
     shares: Vec<BlsSignature>,
+    keys: Vec<BlsSecretKey>,
     expected: BlsSignature,
 }
 
@@ -42,6 +43,7 @@ impl Fixture {
             scheme,
             group_key: VerifyingKey::parse(&sharing.group_key).unwrap(),
             shares: keys.iter().map(|key| Bls.sign(key, DST, MESSAGE)).collect(),
+            keys,
             public_shares: sharing.public_shares,
             expected: Bls.sign(&secret, DST, MESSAGE),
         }
@@ -142,6 +144,31 @@ fn verify_each_share_once_when_invalid_shares_arrive_singly() {
     fixture.assert_combines(&arrivals);
     assert!(fixture.scheme.take_verification_count() <= 100 + 3);
     assert_eq!(fixture.scheme.take_interpolation_count(), 3);
+}
+
+#[test]
+fn verify_shares_with_proofs_only_if_an_invalid_one_escapes_the_screen() {
+    for seed in 0..6 {
+        let mut fixture = Fixture::new(seed, 100);
+        let mut arrivals = [fixture.list_invalid(0..33), fixture.list_valid(33..100)].concat();
+        arrivals[1..99].shuffle(&mut fixture.rng);
+        // To a `ShareSet`, a forged proof is the same as none.
+        let forged_index = (seed % 2 == 1).then_some(0);
+        let mut set = ShareSet::new();
+        let signature = arrivals.into_iter().find_map(|(index, share)| {
+            let proof = Bls.prove_share(&fixture.keys[index], DST, MESSAGE);
+            set.insert_with_proof(index, share, (Some(index) != forged_index).then_some(proof));
+            fixture.try_interpolate(&mut set)
+        });
+        assert_eq!(signature, Some(fixture.expected));
+        assert_eq!(fixture.signers.get_suspects(), Vec::from_iter(0..33));
+        let has_searched = fixture.scheme.take_verification_count() > 2;
+        assert_eq!(has_searched, forged_index.is_some());
+        assert_eq!(
+            fixture.scheme.take_interpolation_count(),
+            2 + usize::from(has_searched)
+        );
+    }
 }
 
 #[test]

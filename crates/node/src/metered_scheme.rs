@@ -7,7 +7,9 @@ use prometheus_client::{
     registry::{Registry, Unit},
 };
 use rustix::time::{ClockId, clock_gettime};
-use vidalia_crypto::{Bls, BlsSecretKey, SignatureScheme, VerifyingKey, WeightedKey};
+use vidalia_crypto::{
+    Bls, BlsSecretKey, ProvedShare, ShareProof, SignatureScheme, VerifyingKey, WeightedKey,
+};
 use vidalia_types::{BlsSignature, CHECKPOINT_DST};
 
 pub struct MeteredScheme(Counter<f64, AtomicU64>);
@@ -58,6 +60,14 @@ impl SignatureScheme for MeteredScheme {
         message: &[u8],
     ) -> Vec<bool> {
         self.measure_work(dst, || Bls.verify_shares(shares, dst, message))
+    }
+
+    fn prove_share(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> ShareProof {
+        Bls.prove_share(key, dst, message)
+    }
+
+    fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        self.measure_work(dst, || Bls.screen_shares(shares, dst, message))
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

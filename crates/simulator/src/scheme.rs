@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use vidalia_crypto::{
-    BlsSecretKey, Scalar, SignatureScheme, VerifyingKey, WeightedKey,
+    BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureScheme, VerifyingKey, WeightedKey,
     curve::{G2, G2Affine, compute_lagrange_coefficients},
 };
 use vidalia_types::{BlsPublicKey, BlsSignature, hash_parts};
@@ -127,6 +127,14 @@ impl<F: Fn(&BlsSecretKey, &[u8], &[u8]) + Send + Sync> SignatureScheme for Obser
         signature: &BlsSignature,
     ) -> bool {
         self.inner.verify(keys, dst, message, signature)
+    }
+
+    fn prove_share(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> ShareProof {
+        self.inner.prove_share(key, dst, message)
+    }
+
+    fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        self.inner.screen_shares(shares, dst, message)
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

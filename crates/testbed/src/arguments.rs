@@ -8,7 +8,7 @@ use vidalia::{cluster::ClusterPlan, failure::UsageError};
 
 use crate::{
     files::{read_fault_plan, read_input},
-    load::{LoadOptions, MAX_LIFETIME_MS, WorkloadSource},
+    load::{LoadOptions, MAX_LIFETIME_MS, WorkloadSource, scheduler::SendOptions},
     operator::NodeArguments,
     read::ReadArguments,
     workload::{
@@ -130,8 +130,10 @@ impl DriverArguments {
             source,
             fault_plan,
             timeout_ms: self.timeout_ms.unwrap_or(default_timeout_ms),
-            batch_interval: Duration::from_millis(self.batch_interval_ms),
-            renews_expired: self.renew_expired,
+            sending: SendOptions {
+                batch_interval: Duration::from_millis(self.batch_interval_ms),
+                renews_expired: self.renew_expired,
+            },
             min_start_unix_ms: self.start_unix_ms,
         })
     }

@@ -83,6 +83,8 @@ impl ThresholdSigner {
         let (collection, sender) = (&mut slot.collection, 1 << index);
         let is_first = collection.senders & sender == 0;
         collection.senders |= sender;
+        // A missing proof counts as an invalid one.
+        let proof = (share.subject.needs_proof()).then(|| share.proof.unwrap_or_default());
         if share.root != slot.statement.get_root() {
             // Which of the two roots is wrong is unknown until one of them is signed.
             if is_first && slot.signature.is_some() {
@@ -90,7 +92,11 @@ impl ThresholdSigner {
             } else if is_first {
                 collection.conflicting_senders |= sender;
             }
-        } else if slot.signature.is_none() && collection.shares.insert(index, share.signature) {
+        } else if slot.signature.is_none()
+            && collection
+                .shares
+                .insert_with_proof(index, share.signature, proof)
+        {
             let is_median = collection.shares.len() == active.keys.committee.members.len() / 2 + 1;
             if is_median && from != self.operator && matches!(share.subject, Subject::Height(_)) {
                 self.delegation.candidate = Some(from);

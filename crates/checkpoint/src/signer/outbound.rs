@@ -50,23 +50,24 @@ impl ThresholdSigner {
             .get(&subject)
             .filter(|slot| slot.is_signable && slot.signature.is_none())?;
         let statement = slot.statement;
-        let sign = || {
-            self.scheme
-                .sign(key, statement.get_dst(), &statement.build_message())
-        };
-        let signature = slot.collection.own_share.unwrap_or_else(sign);
-        let share = Share {
-            epoch,
-            subject,
-            root: statement.get_root(),
-            signature,
-        };
+        let share = slot.collection.own_share.unwrap_or_else(|| {
+            let (dst, message) = (statement.get_dst(), statement.build_message());
+            Share {
+                epoch,
+                subject,
+                root: statement.get_root(),
+                signature: self.scheme.sign(key, dst, &message),
+                proof: subject
+                    .needs_proof()
+                    .then(|| self.scheme.prove_share(key, dst, &message)),
+            }
+        });
         if self
             .store
             .find_unsigned(subject)?
             .collection
             .own_share
-            .replace(signature)
+            .replace(share)
             .is_none()
         {
             self.handle_share(self.operator, share);

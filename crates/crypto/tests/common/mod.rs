@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::{RngExt, rngs::StdRng};
 use vidalia_crypto::{
-    Bls, BlsSecretKey, Scalar, SignatureScheme, VerifyingKey, WeightedKey,
+    Bls, BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureScheme, VerifyingKey, WeightedKey,
     curve::{G1Affine, evaluate_polynomial},
 };
 use vidalia_types::{BlsSignature, PublicSharing, get_quorum};
@@ -84,6 +84,14 @@ impl SignatureScheme for CountingScheme {
         self.verification_count
             .fetch_add(shares.len(), Ordering::Relaxed);
         Bls.verify_shares(shares, dst, message)
+    }
+
+    fn prove_share(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> ShareProof {
+        Bls.prove_share(key, dst, message)
+    }
+
+    fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        Bls.screen_shares(shares, dst, message)
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

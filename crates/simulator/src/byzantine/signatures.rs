@@ -193,6 +193,11 @@ impl Adversary {
                     subject: Subject::Period(period),
                     root,
                     signature,
+                    // Well-formed and without a zero digit, so that its check takes the longest time.
+                    proof: Some(vidalia_crypto::ShareProof {
+                        challenge: [0xff; 6],
+                        response: [0x35; 32],
+                    }),
                 };
                 self.send_message(
                     Recipient::All,

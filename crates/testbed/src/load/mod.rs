@@ -24,7 +24,7 @@ use self::{
         get_start_delay_ms, list_faults_not_run, list_liveness_exemptions, list_lying_operators,
     },
     observer::{OperatorMonitor, observe_checkpoints},
-    scheduler::Scheduler,
+    scheduler::{Scheduler, SendOptions},
     signer::WorkloadSigner,
 };
 use crate::{
@@ -56,8 +56,7 @@ pub struct LoadOptions {
     pub fault_plan: FaultPlan,
     /// Lifetime of a request, and timeout of a read.
     pub timeout_ms: u64,
-    pub batch_interval: Duration,
-    pub renews_expired: bool,
+    pub sending: SendOptions,
     pub min_start_unix_ms: u64,
 }
 
@@ -114,15 +113,8 @@ pub async fn run_load<F: Future<Output = ()>>(
     let monitor = OperatorMonitor::start_polling(&client, clock, plan);
     let observer = tokio::spawn(observe_checkpoints(client.clone(), clock, duration_ms));
     let cpu_timer = CpuTimer::start();
-    let scheduler = Scheduler::new(
-        &client,
-        &workload,
-        signer,
-        clock,
-        options.renews_expired,
-        &mut history,
-    );
-    let records = scheduler.run_steps(options.batch_interval).await;
+    let scheduler = Scheduler::new(&client, &workload, signer, clock, &mut history);
+    let records = scheduler.run_steps(options.sending).await;
     let driver_cpu_seconds = cpu_timer.get_elapsed_seconds();
     history.checkpoints = observer.await?;
     faults_ended.await;

@@ -22,6 +22,13 @@ use crate::{
 /// A proof whose required period ended longer ago than this asks for the latest checkpoint.
 const MAX_TARGET_AGE_MS: u64 = 6_000;
 
+#[derive(Clone, Copy)]
+pub struct SendOptions {
+    pub batch_interval: Duration,
+    /// Whether a write with an unknown outcome is repeated until the workload's duration ends.
+    pub renews_expired: bool,
+}
+
 /// How a step ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StepResult {
@@ -81,8 +88,6 @@ pub struct Scheduler<'a> {
     workload: &'a Workload,
     signer: WorkloadSigner<'a>,
     clock: LoadClock,
-    /// Whether a write with an unknown outcome is repeated until the workload's duration ends.
-    renews_expired: bool,
     history: &'a mut History,
     records: Vec<StepRecord>,
     /// By step: unfinished dependencies.
@@ -105,7 +110,6 @@ impl<'a> Scheduler<'a> {
         workload: &'a Workload,
         signer: WorkloadSigner<'a>,
         clock: LoadClock,
-        renews_expired: bool,
         history: &'a mut History,
     ) -> Self {
         let (sender, receiver) = unbounded_channel();
@@ -119,7 +123,6 @@ impl<'a> Scheduler<'a> {
             workload,
             signer,
             clock,
-            renews_expired,
             history,
             records: workload.steps.iter().map(create_record).collect(),
             dependency_counts: workload.count_dependencies(),
@@ -134,13 +137,15 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Runs every step, adds what was sent and received to the history, and returns the records.
-    pub async fn run_steps(mut self, batch_interval: Duration) -> Vec<StepRecord> {
+    pub async fn run_steps(mut self, options: SendOptions) -> Vec<StepRecord> {
+        let batch_interval = options.batch_interval;
+        let renewal_end_ms = options.renews_expired.then_some(self.workload.duration_ms);
         let mut ticks = tokio::time::interval_at(self.clock.get_instant(0), batch_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while self.finished_count < self.records.len() {
             ticks.tick().await;
             while let Ok(completion) = self.receiver.try_recv() {
-                self.handle_completion(completion);
+                self.handle_completion(completion, renewal_end_ms);
             }
             let now_ms = self.clock.get_elapsed_ms();
             while (self.workload.steps.get(self.due_count)).is_some_and(|step| step.at_ms <= now_ms)
@@ -150,14 +155,14 @@ impl<'a> Scheduler<'a> {
                 }
                 self.due_count += 1;
             }
-            self.send_ready_steps(now_ms);
+            self.send_ready_steps(now_ms, renewal_end_ms);
             self.send_waiting_proofs(now_ms, batch_interval);
         }
         self.history.blocks.extend(self.blocks);
         self.records
     }
 
-    fn send_ready_steps(&mut self, now_ms: u32) {
+    fn send_ready_steps(&mut self, now_ms: u32, renewal_end_ms: Option<u32>) {
         let operator_count = self.client.get_operator_count();
         let mut batches = vec![Vec::new(); operator_count];
         while let Some(index) = self.ready.pop() {
@@ -166,7 +171,7 @@ impl<'a> Scheduler<'a> {
             let record = &mut self.records[index as usize];
             record.sent_ms = now_ms;
             // The backlog of a renewing load has no bound, so it is not drained.
-            if record.is_blocked || (self.renews_expired && now_ms > self.workload.duration_ms) {
+            if record.is_blocked || renewal_end_ms.is_some_and(|end_ms| now_ms > end_ms) {
                 self.finish_step(index, now_ms, StepResult::Blocked);
             } else if let Action::Prove { sweep_start } = step.action {
                 let period = self.records[sweep_start.unwrap_or(index) as usize].period;
@@ -260,7 +265,7 @@ impl<'a> Scheduler<'a> {
         });
     }
 
-    fn handle_completion(&mut self, completion: Completion) {
+    fn handle_completion(&mut self, completion: Completion, renewal_end_ms: Option<u32>) {
         let Completion {
             index,
             finished_ms,
@@ -300,9 +305,8 @@ impl<'a> Scheduler<'a> {
                     finished_ms: self.clock.get_unix_ms(finished_ms),
                     execution: result.get_execution(),
                 });
-                if self.renews_expired
-                    && result == StepResult::Unknown
-                    && finished_ms < self.workload.duration_ms
+                if result == StepResult::Unknown
+                    && renewal_end_ms.is_some_and(|end_ms| finished_ms < end_ms)
                 {
                     record.is_renewed = true;
                     return self.ready.push(index);

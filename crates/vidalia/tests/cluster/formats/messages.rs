@@ -184,6 +184,10 @@ fn encode_signing_messages() -> Samples {
             subject: Subject::Period(PERIOD),
             root: ROOT,
             signature: SIGNATURE,
+            proof: Some(vidalia_crypto::ShareProof {
+                challenge: [26; 6],
+                response: [27; 32],
+            }),
         }]),
         signing::Message::Signatures(signatures.into()),
         signing::Message::Requests(vec![SignatureRequest {
