@@ -1,6 +1,7 @@
 //! Writes each due snapshot in small steps that are spread over time, so that it takes a small and
 //! even share of the CPU and the disk from consensus.
 
+use rand::RngExt;
 use vidalia_ledger::{LedgerError, LedgerResult, SnapshotWriter};
 use vidalia_types::{Job, Now, Queue, limits::PERIOD_MS};
 
@@ -11,10 +12,17 @@ use crate::{FatalError, host::Host};
 /// the replay after a restart, and shortens the time for which peers can fetch the snapshot.
 const MAX_SNAPSHOT_DURATION_MS: u64 = 40_000;
 
+/// A snapshot starts after a random delay of up to half the snapshot interval, and at most this
+/// long. It removes large files, which can stall `fsync`, and a quorum must not stall together.
+const MAX_START_DELAY_MS: u64 = 15_000;
+
+/// Creates the writer or returns the one of the previous step, inside a job.
+type WriterSource = Box<dyn FnOnce() -> LedgerResult<Box<SnapshotWriter>> + Send>;
+
 /// A snapshot that is being written.
 pub(super) struct PacedSnapshot {
     /// Absent while a job owns it.
-    writer: Option<Box<SnapshotWriter>>,
+    writer: Option<WriterSource>,
     next_step_ms: u64,
     end_ms: u64,
 }
@@ -28,7 +36,7 @@ impl Running {
             .writer
             .take_if(|_| now.monotonic_ms >= snapshot.next_step_ms)
         {
-            self.run_snapshot_step(host, || Ok(writer));
+            self.run_snapshot_step(host, writer);
         }
     }
 
@@ -41,23 +49,21 @@ impl Running {
             (self.snapshot_height, self.due_snapshot) = (sealed.height, None);
             let interval_ms =
                 PERIOD_MS.saturating_mul(host.local.parameters.snapshot_interval_periods);
+            let delay_ms = host
+                .rng
+                .random_range(0..=(interval_ms / 2).min(MAX_START_DELAY_MS));
+            let (start_ms, reader) = (now.monotonic_ms + delay_ms, self.reader.clone());
             self.snapshot = Some(PacedSnapshot {
-                writer: None,
-                next_step_ms: now.monotonic_ms,
-                end_ms: now.monotonic_ms + (interval_ms / 3).min(MAX_SNAPSHOT_DURATION_MS),
-            });
-            let reader = self.reader.clone();
-            self.run_snapshot_step(host, move || {
-                reader.start_snapshot(&checkpoint).map(Box::new)
+                writer: Some(Box::new(move || {
+                    reader.start_snapshot(&checkpoint).map(Box::new)
+                })),
+                next_step_ms: start_ms,
+                end_ms: start_ms + (interval_ms / 3).min(MAX_SNAPSHOT_DURATION_MS),
             });
         }
     }
 
-    fn run_snapshot_step(
-        &mut self,
-        host: &mut Host,
-        get_writer: impl FnOnce() -> LedgerResult<Box<SnapshotWriter>> + Send + 'static,
-    ) {
+    fn run_snapshot_step(&mut self, host: &mut Host, get_writer: WriterSource) {
         let archive = host.frontend.get_log().get_archive();
         let should_prune = host.settings.should_prune_history;
         let job = Job::new(Queue::Background, "write_snapshot", move || {
@@ -84,7 +90,7 @@ impl Running {
                 let pause_ms = end_ms.saturating_sub(now.monotonic_ms)
                     / (writer.get_remaining_step_count() as u64 + 1);
                 self.snapshot = Some(PacedSnapshot {
-                    writer: Some(writer),
+                    writer: Some(Box::new(|| Ok(writer))),
                     next_step_ms: now.monotonic_ms + pause_ms,
                     end_ms,
                 });
