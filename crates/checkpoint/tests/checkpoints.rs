@@ -54,7 +54,7 @@ fn name_33_senders_of_invalid_shares_that_arrive_first() {
         }
         to == 99
     });
-    for (period, verification_limit) in [(5, 4), (6, 5)] {
+    for (period, verification_limit, proof_limit) in [(5, 2, 100), (6, 1, 2)] {
         network.seal_periods(0..66, period..period + 1);
         network.seal_periods(99..100, period..period + 1);
         network.run_for(2 * STEP_MS);
@@ -62,6 +62,7 @@ fn name_33_senders_of_invalid_shares_that_arrive_first() {
         network.run_for(2 * STEP_MS);
         assert_eq!(network.list_period_holders(period), [99]);
         assert!(network.operators[99].scheme.take_verification_count() <= verification_limit);
+        assert!(network.operators[99].scheme.take_proof_count() <= proof_limit);
     }
     let expected = Vec::from_iter((0..33).map(OperatorId));
     assert_eq!(

@@ -32,7 +32,7 @@ pub(crate) fn compute_residual(hash: G1Affine, key: G2Affine, signature: G1) -> 
 ///
 /// Colluders cause a wrong verdict only by guessing the ratio of two weights, with a probability of
 /// at most 2^-31 for each of a group's 255 candidate sets. A wrong guess makes them suspects. A right
-/// one fails combinations at one operator, which verifies their results and asks its peers.
+/// one can fail one operator's combinations until its next epoch or restart, and forges nothing.
 #[derive(Clone)]
 pub struct WeightedKey {
     key: VerifyingKey,

@@ -260,6 +260,9 @@ impl ShareSet {
                 share.verdict == Verdict::Unverified && signers.is_suspect(share.index)
             });
             match candidates.min_by_key(|share| signers.get_suspicion_rank(share.index)) {
+                Some(share) if share.proof.is_some() => {
+                    screen_shares(&mut [share], signers, dst, message);
+                }
                 Some(share) => verify_shares(&mut [share], signers, dst, message),
                 None => return,
             }

@@ -256,7 +256,9 @@ impl RunRecords<'_> {
             let is_expected = match action {
                 Action::Write(write) => match write.expected {
                     Expectation::Outcome(outcome) => {
-                        record.is_renewed || get_outcome(record) == Some(outcome)
+                        get_outcome(record) == Some(outcome)
+                            || (record.is_renewed
+                                && get_outcome(record) == Some(Outcome::VersionConflict))
                     }
                     Expectation::InvalidSignature => record.result == StepResult::Refused,
                     Expectation::Race(start) => {

@@ -3,7 +3,7 @@
 //! This keeps a batch that its owner sent to only some operators off the voting path, and lets an
 //! operator assume that the leader holds every batch that it has reported for long enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
 
@@ -12,6 +12,9 @@ use crate::{BatchQuery, Body, PeerSelector, chain::Chain, context::Context, peer
 
 /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
 const SCAN_INTERVAL_MS: u64 = 75;
+/// A batch is *overdue* once an honest peer has reported it for this many scans. It is then fetched
+/// although its lane advances, or an owner could delay the leader alone and so frame it.
+const OVERDUE_SCANS: usize = 4;
 const REQUEST_TIMEOUT_MS: u64 = 220;
 /// Reports older than this are ignored.
 const MAX_REPORT_AGE_MS: u64 = 1_000;
@@ -28,11 +31,35 @@ const SERVED_WINDOWS_PER_SECOND: u64 = 2;
 /// Charged for each query, so that misses are limited too.
 const QUERY_COST_BYTES: usize = 256;
 
-/// The first missing batch of a lane.
+/// A lane of which peers report more than this operator holds.
+#[derive(Default)]
 struct Gap {
+    /// The first missing sequence.
     sequence: u64,
+    /// For each recent scan, the highest sequence that an honest peer reported; oldest first.
+    honest_sequences: VecDeque<u64>,
     asked: Vec<usize>,
+    /// The highest sequence for which they were asked.
+    last_asked_sequence: u64,
     retry_ms: u64,
+}
+
+impl Gap {
+    fn finish_request(&mut self) {
+        self.asked.clear();
+        self.retry_ms = 0;
+    }
+
+    /// Records the held sequences that peers claim at this scan, and returns the highest overdue one.
+    fn record_claims(&mut self, mut sequences: Vec<u64>, fault_limit: usize) -> u64 {
+        let index = sequences.len().checked_sub(fault_limit + 1);
+        let honest_sequence = index.map_or(0, |index| *sequences.select_nth_unstable(index).1);
+        self.honest_sequences.push_back(honest_sequence);
+        if self.honest_sequences.len() <= OVERDUE_SCANS {
+            return 0;
+        }
+        self.honest_sequences.pop_front().unwrap_or(0)
+    }
 }
 
 /// The queries to one peer for one lane.
@@ -43,16 +70,19 @@ struct Solicitation {
 }
 
 /// Returns the most batches of `lane` that one request names.
-fn compute_query_limit(in_flight: InFlight<'_>, lane: usize) -> u64 {
+fn compute_query_limit(in_flight: InFlight<'_>, lane: usize, is_overdue: bool) -> u64 {
+    // Without idle capacity, relayed batches beyond the quota are dropped.
+    let batch_bytes = in_flight.lanes.lanes[lane].last_held_bytes.max(1);
+    let quota_count = compute_quota(in_flight.context).div_ceil(batch_bytes) as u64;
     if Some(lane) == in_flight.context.own_member {
         // A restarted owner must learn all its earlier batches before its first cut.
         WINDOW_BATCHES
+    } else if is_overdue {
+        WINDOW_BATCHES.min(quota_count)
     } else if in_flight.has_idle_capacity(0) {
         MAX_BATCHES_PER_LANE
     } else {
-        // Relayed batches beyond the quota are dropped.
-        let batch_bytes = in_flight.lanes.lanes[lane].last_held_bytes.max(1);
-        MAX_BATCHES_PER_LANE.min(compute_quota(in_flight.context).div_ceil(batch_bytes) as u64)
+        MAX_BATCHES_PER_LANE.min(quota_count)
     }
 }
 
@@ -138,55 +168,32 @@ impl Repair {
             .collect();
         let mut requests = BTreeMap::<usize, Vec<BatchQuery>>::new();
         for (index, lane) in lanes.lanes.iter().enumerate() {
-            let sequence = lane.held_sequence + 1;
-            let claims = || {
-                reports
-                    .iter()
-                    .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
-                    .filter(|(_, held)| *held >= sequence)
-            };
+            let (holders, claims): (Vec<_>, Vec<_>) = (reports.iter())
+                .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
+                .filter(|(_, held)| *held > lane.held_sequence)
+                .unzip();
             let in_flight = InFlight {
                 context,
                 lanes,
                 verifier,
             };
-            if claims()
-                .next()
-                .is_none_or(|(holder, _)| !in_flight.may_verify(holder, index, sequence))
+            let sequence = lane.held_sequence + 1;
+            if (holders.first())
+                .is_none_or(|holder| !in_flight.may_verify(*holder, index, sequence))
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {
                 self.gaps.remove(&index);
                 continue;
             }
-            // Fetching what only waits for verification would add load to a busy operator. An
-            // invalid batch delays the fetch once, because its sender is then ignored.
-            let owner = context.get_operator(index);
-            let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
-            let asked = self.gaps.get(&index).into_iter().flat_map(|gap| &gap.asked);
-            if asked
-                .chain([&index])
-                .any(|sender| is_pending(*sender, sequence))
-            {
+            let queries = self.list_queries(in_flight, index, claims);
+            let Some(last) = queries.last() else {
                 continue;
-            }
-            let max_batch_count = compute_query_limit(in_flight, index);
-            for peer in self.select_holders(
-                context,
-                now_ms,
-                (index, sequence),
-                claims().map(|(peer, _)| peer),
-            ) {
-                // Deferred batches are requested too, because replies are verified only in sequence.
-                let missing = (sequence..sequence + max_batch_count).filter(|sequence| {
-                    lanes.has_room(index, *sequence) && !is_pending(index, *sequence)
-                });
-                let queries = missing.map(|sequence| BatchQuery {
-                    lane: owner,
-                    sequence,
-                    digest: None,
-                });
-                requests.entry(peer).or_default().extend(queries);
+            };
+            for peer in
+                self.select_holders(context, now_ms, (index, last.sequence), holders.into_iter())
+            {
+                requests.entry(peer).or_default().extend(&queries);
             }
         }
         for (peer, queries) in requests {
@@ -194,30 +201,70 @@ impl Repair {
         }
     }
 
-    /// Returns the `holders` to ask now for `sequence` of `lane`: none when the gap is first seen,
-    /// and twice as many after each timeout.
+    /// Updates the gap of `lane` with the peers' `claims`, and returns what to fetch: nothing while
+    /// the lane advances and no batch is overdue.
+    fn list_queries(
+        &mut self,
+        in_flight: InFlight<'_>,
+        lane: usize,
+        claims: Vec<u64>,
+    ) -> Vec<BatchQuery> {
+        let InFlight {
+            context,
+            lanes,
+            verifier,
+        } = in_flight;
+        let (owner, first) = (
+            context.get_operator(lane),
+            lanes.lanes[lane].held_sequence + 1,
+        );
+        let gap = self.gaps.entry(lane).or_default();
+        if first > gap.last_asked_sequence {
+            gap.finish_request();
+        }
+        let last_overdue = gap.record_claims(claims, context.committee.get_fault_limit());
+        // Fetching what only waits for verification would add load to a busy operator. An
+        // invalid batch delays the fetch once, because its sender is then ignored.
+        let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
+        let is_missing = |sequence: u64| {
+            lanes.has_room(lane, sequence)
+                && !(gap.asked.iter().chain([&lane])).any(|sender| is_pending(*sender, sequence))
+        };
+        let overdue = first
+            ..(first + compute_query_limit(in_flight, lane, true))
+                .min(last_overdue.saturating_add(1));
+        let sequences = if overdue.clone().any(is_missing) {
+            overdue
+        } else if !is_missing(first) {
+            return Vec::new();
+        } else if gap.sequence != first {
+            gap.sequence = first;
+            gap.finish_request();
+            return Vec::new();
+        } else {
+            first..first + compute_query_limit(in_flight, lane, false)
+        };
+        // Deferred batches are requested too, because replies are verified only in sequence.
+        sequences
+            .filter(|sequence| lanes.has_room(lane, *sequence) && !is_pending(lane, *sequence))
+            .map(|sequence| BatchQuery {
+                lane: owner,
+                sequence,
+                digest: None,
+            })
+            .collect()
+    }
+
+    /// Returns the `holders` to ask now for `lane` up to `last_sequence`: twice as many after each
+    /// timeout.
     fn select_holders(
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        (lane, sequence): (usize, u64),
+        (lane, last_sequence): (usize, u64),
         holders: impl Iterator<Item = usize>,
     ) -> Vec<usize> {
-        let Some(gap) = self
-            .gaps
-            .get_mut(&lane)
-            .filter(|gap| gap.sequence == sequence)
-        else {
-            self.gaps.insert(
-                lane,
-                Gap {
-                    sequence,
-                    asked: Vec::new(),
-                    retry_ms: now_ms,
-                },
-            );
-            return Vec::new();
-        };
+        let gap = self.gaps.entry(lane).or_default();
         if now_ms < gap.retry_ms {
             return Vec::new();
         }
@@ -228,6 +275,7 @@ impl Repair {
         gap.asked = self
             .selector
             .select_peers(now_ms, &mut context.rng, holders, peer_count);
+        gap.last_asked_sequence = last_sequence;
         gap.retry_ms = now_ms
             + if gap.asked.is_empty() {
                 0

@@ -101,6 +101,32 @@ fn repair_alternating_gaps_with_one_request() {
 }
 
 #[test]
+fn fetch_batches_that_owner_delays_for_this_operator_alone() {
+    // A single reporter may be a liar.
+    for (reporters, expected_last) in [(&[2][..], None), (&[0, 2], Some(64))] {
+        let mut harness = Harness::start_with_rate(3, RATE);
+        let progress = Progress {
+            held_sequences: vec![0, 64, 0, 0],
+            ..Progress::default()
+        };
+        for reporter in reporters {
+            harness.deliver_message(*reporter, Body::Progress(progress.clone()));
+        }
+        for sequence in 1..=8 {
+            harness.deliver_message(
+                1,
+                Body::Batch(build_batch(1, sequence, &build_request(0, 0))),
+            );
+            harness.advance_time(60);
+        }
+        assert_eq!(
+            take_queries(&mut harness).pop().map(|query| query.sequence),
+            expected_last
+        );
+    }
+}
+
+#[test]
 fn prove_fork_without_verifying_its_payload() {
     let mut harness = start_flooded();
     harness.advance_time(50);

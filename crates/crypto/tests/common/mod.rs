@@ -45,12 +45,18 @@ pub fn generate_off_subgroup_point(rng: &mut StdRng) -> G1Affine {
 pub struct CountingScheme {
     verification_count: AtomicUsize,
     interpolation_count: AtomicUsize,
+    proof_count: AtomicUsize,
 }
 
 impl CountingScheme {
     /// Returns and resets the number of verified signatures and shares.
     pub fn take_verification_count(&self) -> usize {
         self.verification_count.swap(0, Ordering::Relaxed)
+    }
+
+    /// Returns and resets the number of checked proofs.
+    pub fn take_proof_count(&self) -> usize {
+        self.proof_count.swap(0, Ordering::Relaxed)
     }
 
     /// Returns and resets the number of interpolations.
@@ -91,6 +97,7 @@ impl SignatureScheme for CountingScheme {
     }
 
     fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
+        self.proof_count.fetch_add(shares.len(), Ordering::Relaxed);
         Bls.screen_shares(shares, dst, message)
     }
 
