@@ -5,12 +5,16 @@ use std::collections::VecDeque;
 use crate::{
     context::Context,
     lanes::{EqualShare, Lanes, Slot, WINDOW_BATCHES, compute_quota, compute_service_ms},
-    ordering::compute_charge,
+    ordering::{collect_reports, compute_charge, find_quorum_sequence},
+    peers::Peers,
 };
 
 /// Commits by which an honest leader can pass over a batch: its reports, the time for its repair,
 /// and the two rounds of a commit.
 const MAX_PASSING_COMMITS: usize = 7;
+const REPORT_SCAN_INTERVAL_MS: u64 = 100;
+/// The part of the omission timeout that is meant for the peers' reports.
+const REPORT_ALLOWANCE_MS: u64 = 250;
 
 /// The history of one lane.
 #[derive(Clone, Default)]
@@ -24,17 +28,34 @@ struct LaneService {
     /// When the next batch came within the lane's quota. This operator may have verified it earlier
     /// on idle capacity, which the leader need not have had.
     within_quota_ms: u64,
+    /// Ascending sequences that a quorum has reported, each with the time of that report. The
+    /// leader is certain to find a batch only once more than `f` honest operators hold it.
+    reports: VecDeque<(u64, u64)>,
 }
 
 impl LaneService {
     /// Returns when an equal share would order `head`: after the lane's previous batch is served.
-    fn compute_due_ms(&self, context: &Context, head: &Slot) -> u64 {
+    fn compute_due_ms(&self, context: &Context, now_ms: u64, head: &Slot) -> u64 {
         let served_ms = self.finish_ms + compute_service_ms(context, self.last_bytes);
-        served_ms.max(head.available_ms).max(self.within_quota_ms)
+        let reported_ms = self.find_reported_ms(head).unwrap_or(now_ms);
+        served_ms
+            .max(head.available_ms)
+            .max(self.within_quota_ms)
+            .max(reported_ms.saturating_sub(REPORT_ALLOWANCE_MS))
+    }
+
+    fn find_reported_ms(&self, slot: &Slot) -> Option<u64> {
+        let sequence = slot.batch.get_batch().header.sequence;
+        Some(
+            self.reports
+                .iter()
+                .find(|(reported, _)| *reported >= sequence)?
+                .1,
+        )
     }
 
     fn record_commit(&mut self, context: &Context, now_ms: u64, slot: &Slot) {
-        self.finish_ms = self.compute_due_ms(context, slot).min(now_ms);
+        self.finish_ms = self.compute_due_ms(context, now_ms, slot).min(now_ms);
         self.last_bytes = compute_charge(context, slot);
         self.commits.push_front((now_ms, slot.get_byte_count()));
         self.commits.truncate(WINDOW_BATCHES as usize);
@@ -53,6 +74,7 @@ pub(crate) struct OmissionMonitor {
     /// The times of the last `MAX_PASSING_COMMITS` + 1 commits of the current leader, newest first.
     commit_times_ms: VecDeque<u64>,
     reset_ms: u64,
+    next_scan_ms: u64,
 }
 
 impl OmissionMonitor {
@@ -67,6 +89,7 @@ impl OmissionMonitor {
             ],
             commit_times_ms: VecDeque::new(),
             reset_ms: now_ms,
+            next_scan_ms: now_ms,
         }
     }
 
@@ -77,6 +100,30 @@ impl OmissionMonitor {
         }
         self.commit_times_ms.clear();
         self.reset_ms = now_ms;
+    }
+
+    /// Records the batches that a quorum has reported since the last scan.
+    pub fn scan_reports(&mut self, context: &Context, now_ms: u64, lanes: &Lanes, peers: &Peers) {
+        if now_ms < self.next_scan_ms {
+            return;
+        }
+        self.next_scan_ms = now_ms + REPORT_SCAN_INTERVAL_MS;
+        for (index, (service, lane)) in self.services.iter_mut().zip(&lanes.lanes).enumerate() {
+            let reports = &mut service.reports;
+            reports.retain(|(sequence, _)| *sequence > lane.committed_sequence);
+            let known = reports
+                .back()
+                .map_or(lane.committed_sequence, |(sequence, _)| *sequence);
+            if known == lane.held_sequence {
+                continue;
+            }
+            let sequence =
+                find_quorum_sequence(context, collect_reports(context, (lanes, peers), index))
+                    .min(lane.held_sequence);
+            if sequence > known {
+                reports.push_back((sequence, now_ms));
+            }
+        }
     }
 
     pub fn record_block(&mut self, now_ms: u64) {
@@ -103,8 +150,8 @@ impl OmissionMonitor {
 
     /// Returns when an honest leader orders `head` at the latest. Beyond its lane's equal share, it
     /// may wait for one batch of every lane.
-    fn compute_deadline_ms(&self, context: &Context, lane: usize, head: &Slot) -> u64 {
-        let due_ms = self.services[lane].compute_due_ms(context, head);
+    fn compute_deadline_ms(&self, context: &Context, now_ms: u64, lane: usize, head: &Slot) -> u64 {
+        let due_ms = self.services[lane].compute_due_ms(context, now_ms, head);
         let finish_ms = due_ms + compute_service_ms(context, compute_charge(context, head));
         if finish_ms < head.available_ms + EqualShare::BURST_MS {
             return due_ms;
@@ -131,7 +178,7 @@ impl OmissionMonitor {
                 self.services[index].finish_ms = now_ms;
             }
             lane.get_head().is_some_and(|head| {
-                now_ms > self.compute_deadline_ms(context, index, head) + timeout_ms
+                now_ms > self.compute_deadline_ms(context, now_ms, index, head) + timeout_ms
             })
         })
     }

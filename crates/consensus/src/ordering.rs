@@ -51,7 +51,11 @@ pub(crate) fn compute_charge(context: &Context, slot: &Slot) -> usize {
 }
 
 /// Returns the sequence up to which each member reports to hold `lane`.
-fn collect_reports(context: &Context, (lanes, peers): (&Lanes, &Peers), lane: usize) -> Vec<u64> {
+pub(crate) fn collect_reports(
+    context: &Context,
+    (lanes, peers): (&Lanes, &Peers),
+    lane: usize,
+) -> Vec<u64> {
     let get_report = |member| match peers.get_progress(member) {
         _ if Some(member) == context.own_member => lanes.lanes[lane].held_sequence,
         progress => progress.map_or(0, |progress| progress.held_sequences[lane]),
@@ -60,7 +64,7 @@ fn collect_reports(context: &Context, (lanes, peers): (&Lanes, &Peers), lane: us
 }
 
 /// Returns the highest sequence that a quorum of `reports` reaches.
-fn find_quorum_sequence(context: &Context, mut reports: Vec<u64>) -> u64 {
+pub(crate) fn find_quorum_sequence(context: &Context, mut reports: Vec<u64>) -> u64 {
     *reports
         .select_nth_unstable(context.committee.get_fault_limit())
         .1

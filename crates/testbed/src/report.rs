@@ -8,7 +8,7 @@ use vidalia_types::Outcome;
 
 use crate::{
     check::Violation,
-    history::{History, has_overlap},
+    history::{Change, History, has_overlap},
     load::scheduler::{StepRecord, StepResult},
     workload::{Action, Expectation, StepIndex, Workload},
 };
@@ -258,7 +258,8 @@ impl RunRecords<'_> {
                     Expectation::Outcome(outcome) => {
                         get_outcome(record) == Some(outcome)
                             || (record.is_renewed
-                                && get_outcome(record) == Some(Outcome::VersionConflict))
+                                && get_outcome(record)
+                                    == Some(get_repetition_outcome(write.change)))
                     }
                     Expectation::InvalidSignature => record.result == StepResult::Refused,
                     Expectation::Race(start) => {
@@ -374,6 +375,15 @@ impl RunRecords<'_> {
                 checkpoint_lag_ms: summarize_window(&lags),
             });
         }
+    }
+}
+
+/// Returns the outcome of `change` on a receipt to which it has just been applied.
+fn get_repetition_outcome(change: Change) -> Outcome {
+    match change {
+        Change::Transfer(_) => Outcome::NotHolder,
+        Change::Pledge(_) => Outcome::Pledged,
+        Change::Release => Outcome::NotPledgee,
     }
 }
 

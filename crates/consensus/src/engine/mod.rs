@@ -435,7 +435,7 @@ impl Consensus {
             &self.peers,
             self.chain.committed.height,
         );
-
+        (self.omissions).scan_reports(&self.context, now_ms, &self.lanes, &self.peers);
         self.send_new_view(now_ms);
         self.monitor_leader(now);
     }

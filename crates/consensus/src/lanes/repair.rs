@@ -25,11 +25,14 @@ const MAX_BATCHES_PER_LANE: u64 = 8;
 /// How long a relayed batch is accepted after it was requested.
 const SOLICITATION_MS: u64 = 2_000;
 /// Most unanswered queries that are remembered for one peer and lane.
-const MAX_UNANSWERED_QUERIES: u64 = 64;
+const MAX_UNANSWERED_QUERIES: u64 = 2 * WINDOW_BATCHES;
 /// Multiple of a lane's window that one peer may fetch per second.
 const SERVED_WINDOWS_PER_SECOND: u64 = 2;
 /// Charged for each query, so that misses are limited too.
 const QUERY_COST_BYTES: usize = 256;
+
+/// A peer, and the sequence up to which it reports to hold a lane.
+type Claim = (usize, u64);
 
 /// A lane of which peers report more than this operator holds.
 #[derive(Default)]
@@ -39,8 +42,8 @@ struct Gap {
     /// For each recent scan, the highest sequence that an honest peer reported; oldest first.
     honest_sequences: VecDeque<u64>,
     asked: Vec<usize>,
-    /// The highest sequence for which they were asked.
-    last_asked_sequence: u64,
+    /// The highest sequence that they must deliver. Each of them has claimed it.
+    owed_sequence: u64,
     retry_ms: u64,
 }
 
@@ -50,8 +53,9 @@ impl Gap {
         self.retry_ms = 0;
     }
 
-    /// Records the held sequences that peers claim at this scan, and returns the highest overdue one.
-    fn record_claims(&mut self, mut sequences: Vec<u64>, fault_limit: usize) -> u64 {
+    /// Records the `claims` of this scan, and returns the highest overdue sequence.
+    fn record_claims(&mut self, claims: &[Claim], fault_limit: usize) -> u64 {
+        let mut sequences: Vec<_> = claims.iter().map(|(_, held)| *held).collect();
         let index = sequences.len().checked_sub(fault_limit + 1);
         let honest_sequence = index.map_or(0, |index| *sequences.select_nth_unstable(index).1);
         self.honest_sequences.push_back(honest_sequence);
@@ -168,31 +172,29 @@ impl Repair {
             .collect();
         let mut requests = BTreeMap::<usize, Vec<BatchQuery>>::new();
         for (index, lane) in lanes.lanes.iter().enumerate() {
-            let (holders, claims): (Vec<_>, Vec<_>) = (reports.iter())
+            let claims: Vec<Claim> = (reports.iter())
                 .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
                 .filter(|(_, held)| *held > lane.held_sequence)
-                .unzip();
+                .collect();
             let in_flight = InFlight {
                 context,
                 lanes,
                 verifier,
             };
             let sequence = lane.held_sequence + 1;
-            if (holders.first())
-                .is_none_or(|holder| !in_flight.may_verify(*holder, index, sequence))
+            if (claims.first())
+                .is_none_or(|(holder, _)| !in_flight.may_verify(*holder, index, sequence))
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {
                 self.gaps.remove(&index);
                 continue;
             }
-            let queries = self.list_queries(in_flight, index, claims);
-            let Some(last) = queries.last() else {
+            let Some((queries, owed_sequence)) = self.plan_request(in_flight, index, &claims)
+            else {
                 continue;
             };
-            for peer in
-                self.select_holders(context, now_ms, (index, last.sequence), holders.into_iter())
-            {
+            for peer in self.select_holders(context, now_ms, (index, owed_sequence), &claims) {
                 requests.entry(peer).or_default().extend(&queries);
             }
         }
@@ -201,14 +203,14 @@ impl Repair {
         }
     }
 
-    /// Updates the gap of `lane` with the peers' `claims`, and returns what to fetch: nothing while
-    /// the lane advances and no batch is overdue.
-    fn list_queries(
+    /// Updates the gap of `lane` with `claims`, and returns the queries and the highest sequence
+    /// that a peer must deliver. There are none while the lane advances and no batch is overdue.
+    fn plan_request(
         &mut self,
         in_flight: InFlight<'_>,
         lane: usize,
-        claims: Vec<u64>,
-    ) -> Vec<BatchQuery> {
+        claims: &[Claim],
+    ) -> Option<(Vec<BatchQuery>, u64)> {
         let InFlight {
             context,
             lanes,
@@ -219,50 +221,49 @@ impl Repair {
             lanes.lanes[lane].held_sequence + 1,
         );
         let gap = self.gaps.entry(lane).or_default();
-        if first > gap.last_asked_sequence {
+        if first > gap.owed_sequence {
             gap.finish_request();
         }
         let last_overdue = gap.record_claims(claims, context.committee.get_fault_limit());
         // Fetching what only waits for verification would add load to a busy operator. An
         // invalid batch delays the fetch once, because its sender is then ignored.
         let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
-        let is_missing = |sequence: u64| {
-            lanes.has_room(lane, sequence)
-                && !(gap.asked.iter().chain([&lane])).any(|sender| is_pending(*sender, sequence))
-        };
-        let overdue = first
-            ..(first + compute_query_limit(in_flight, lane, true))
-                .min(last_overdue.saturating_add(1));
-        let sequences = if overdue.clone().any(is_missing) {
-            overdue
-        } else if !is_missing(first) {
-            return Vec::new();
-        } else if gap.sequence != first {
-            gap.sequence = first;
-            gap.finish_request();
-            return Vec::new();
-        } else {
-            first..first + compute_query_limit(in_flight, lane, false)
-        };
+        if gap.asked.iter().any(|peer| is_pending(*peer, first)) {
+            return None;
+        }
         // Deferred batches are requested too, because replies are verified only in sequence.
-        sequences
-            .filter(|sequence| lanes.has_room(lane, *sequence) && !is_pending(lane, *sequence))
+        let is_missing =
+            |sequence: &u64| lanes.has_room(lane, *sequence) && !is_pending(lane, *sequence);
+        let compute_last =
+            |is_overdue| first - 1 + compute_query_limit(in_flight, lane, is_overdue);
+        let (last, owed_sequence) =
+            match (first..=last_overdue.min(compute_last(true))).rfind(is_missing) {
+                Some(last) => (last, last),
+                None if !is_missing(&first) => return None,
+                None if gap.sequence == first => (compute_last(false), first),
+                None => {
+                    gap.sequence = first;
+                    gap.finish_request();
+                    return None;
+                }
+            };
+        let queries = (first..=last)
+            .filter(is_missing)
             .map(|sequence| BatchQuery {
                 lane: owner,
                 sequence,
                 digest: None,
-            })
-            .collect()
+            });
+        Some((queries.collect(), owed_sequence))
     }
 
-    /// Returns the `holders` to ask now for `lane` up to `last_sequence`: twice as many after each
-    /// timeout.
+    /// Returns the peers to ask now for `lane` up to `owed_sequence`: twice as many after each timeout.
     fn select_holders(
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        (lane, last_sequence): (usize, u64),
-        holders: impl Iterator<Item = usize>,
+        (lane, owed_sequence): (usize, u64),
+        claims: &[Claim],
     ) -> Vec<usize> {
         let gap = self.gaps.entry(lane).or_default();
         if now_ms < gap.retry_ms {
@@ -271,11 +272,13 @@ impl Repair {
         gap.asked
             .iter()
             .for_each(|peer| self.selector.record_failure(now_ms, *peer));
+        let holders =
+            (claims.iter()).filter_map(|(peer, held)| (*held >= owed_sequence).then_some(*peer));
         let peer_count = (gap.asked.len() * 2).clamp(1, MAX_PEERS_PER_GAP);
         gap.asked = self
             .selector
             .select_peers(now_ms, &mut context.rng, holders, peer_count);
-        gap.last_asked_sequence = last_sequence;
+        gap.owed_sequence = owed_sequence;
         gap.retry_ms = now_ms
             + if gap.asked.is_empty() {
                 0

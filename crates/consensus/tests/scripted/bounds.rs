@@ -113,6 +113,7 @@ fn keep_long_uncommitted_chain_without_voting() {
 #[test]
 fn count_forked_lane_as_omitted_only_after_longest_penalty() {
     let mut harness = Harness::start_fresh(3);
+    harness.deliver_reports(&[1, 2], [1, 1, 1, 0]);
     for lane in 0..3 {
         harness.deliver_message(
             lane,

@@ -105,13 +105,7 @@ fn fetch_batches_that_owner_delays_for_this_operator_alone() {
     // A single reporter may be a liar.
     for (reporters, expected_last) in [(&[2][..], None), (&[0, 2], Some(64))] {
         let mut harness = Harness::start_with_rate(3, RATE);
-        let progress = Progress {
-            held_sequences: vec![0, 64, 0, 0],
-            ..Progress::default()
-        };
-        for reporter in reporters {
-            harness.deliver_message(*reporter, Body::Progress(progress.clone()));
-        }
+        harness.deliver_reports(reporters, [0, 64, 0, 0]);
         for sequence in 1..=8 {
             harness.deliver_message(
                 1,
@@ -124,6 +118,19 @@ fn fetch_batches_that_owner_delays_for_this_operator_alone() {
             expected_last
         );
     }
+}
+
+#[test]
+fn count_batch_as_omitted_only_from_when_quorum_reports_it() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+    harness.deliver_reports(&[1], [0, 1, 0, 0]);
+    let block = harness.extend_chain(None, 30, 100);
+    harness.deliver_reports(&[2], [0, 1, 0, 0]);
+    let block = harness.extend_chain(Some(block), 15, 100);
+    assert!(!harness.has_complained());
+    harness.extend_chain(Some(block), 3, 100);
+    assert!(harness.has_complained());
 }
 
 #[test]
@@ -178,6 +185,7 @@ fn throttle_owner_that_replaces_deferred_batches_repeatedly() {
 #[test]
 fn count_batch_as_omitted_only_from_when_it_is_within_quota() {
     let mut harness = Harness::start_with_rate(3, RATE);
+    harness.deliver_reports(&[1, 2], [0, 5, 0, 0]);
     for sequence in 1..=5 {
         harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
     }

@@ -262,6 +262,18 @@ impl Harness {
         self.run_until_idle();
     }
 
+    /// Lets each of `peers` report `held_sequences`.
+    pub fn deliver_reports(&mut self, peers: &[u16], held_sequences: [u64; 4]) {
+        let progress = Progress {
+            held_sequences: held_sequences.into(),
+            is_voting: true,
+            ..Progress::default()
+        };
+        for peer in peers {
+            self.deliver_message(*peer, Body::Progress(progress.clone()));
+        }
+    }
+
     pub fn deliver_block(&mut self, block: &Block, opening: Option<Opening>) {
         self.deliver_message(block.proposer.0, build_proposal(block, opening));
     }

@@ -119,6 +119,7 @@ fn complain_early_only_if_many_commits_omit_most_lanes() {
 #[test]
 fn complain_about_omitted_lane_only_after_timeout() {
     let mut harness = Harness::start_fresh(3);
+    harness.deliver_reports(&[1, 2], [0, 1, 0, 0]);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
     let block = harness.extend_chain(None, 15, 100);
     assert!(!harness.has_complained());
@@ -131,6 +132,7 @@ fn complain_about_omitted_lane_only_after_timeout() {
 fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
     for (padding, expected_complaint) in [(0, true), (190_000, false)] {
         let mut harness = Harness::start_with_rate(3, 500);
+        harness.deliver_reports(&[1, 2], [0, 1, 1, 0]);
         let ordered = build_batch(1, 1, &build_request(0, 190_000));
         let mut block = harness.build_block(None, 0, 1);
         block.batches.push(build_reference(&ordered));

@@ -12,17 +12,14 @@ use crate::{FatalError, host::Host};
 /// the replay after a restart, and shortens the time for which peers can fetch the snapshot.
 const MAX_SNAPSHOT_DURATION_MS: u64 = 40_000;
 
-/// A snapshot starts after a random delay of up to half the snapshot interval, and at most this
-/// long. It removes large files, which can stall `fsync`, and a quorum must not stall together.
+/// The first step has a random delay of up to half the snapshot interval, and at most this long.
+/// It removes a large file, which can stall `fsync`, and a quorum must not stall together.
 const MAX_START_DELAY_MS: u64 = 15_000;
-
-/// Creates the writer or returns the one of the previous step, inside a job.
-type WriterSource = Box<dyn FnOnce() -> LedgerResult<Box<SnapshotWriter>> + Send>;
 
 /// A snapshot that is being written.
 pub(super) struct PacedSnapshot {
     /// Absent while a job owns it.
-    writer: Option<WriterSource>,
+    writer: Option<Box<SnapshotWriter>>,
     next_step_ms: u64,
     end_ms: u64,
 }
@@ -49,25 +46,26 @@ impl Running {
             (self.snapshot_height, self.due_snapshot) = (sealed.height, None);
             let interval_ms =
                 PERIOD_MS.saturating_mul(host.local.parameters.snapshot_interval_periods);
-            let delay_ms = host
-                .rng
-                .random_range(0..=(interval_ms / 2).min(MAX_START_DELAY_MS));
-            let (start_ms, reader) = (now.monotonic_ms + delay_ms, self.reader.clone());
+            let max_delay_ms = (interval_ms / 2).min(MAX_START_DELAY_MS);
+            let start_ms = now.monotonic_ms + host.rng.random_range(0..=max_delay_ms);
             self.snapshot = Some(PacedSnapshot {
-                writer: Some(Box::new(move || {
-                    reader.start_snapshot(&checkpoint).map(Box::new)
-                })),
+                writer: None,
                 next_step_ms: start_ms,
                 end_ms: start_ms + (interval_ms / 3).min(MAX_SNAPSHOT_DURATION_MS),
             });
+            // The writer pins the view, which catch-up could otherwise evict during the delay.
+            let reader = self.reader.clone();
+            let job = Job::new(Queue::Background, "write_snapshot", move || {
+                Ok(Some(Box::new(reader.start_snapshot(&checkpoint)?)))
+            });
+            self.run_job(host, job, RunningCompletion::SnapshotStep);
         }
     }
 
-    fn run_snapshot_step(&mut self, host: &mut Host, get_writer: WriterSource) {
+    fn run_snapshot_step(&mut self, host: &mut Host, mut writer: Box<SnapshotWriter>) {
         let archive = host.frontend.get_log().get_archive();
         let should_prune = host.settings.should_prune_history;
         let job = Job::new(Queue::Background, "write_snapshot", move || {
-            let mut writer = get_writer()?;
             match writer.write_step()? {
                 None => return Ok(Some(writer)),
                 Some(older_height) if should_prune => archive.prune_below(older_height)?,
@@ -86,12 +84,20 @@ impl Running {
         result: LedgerResult<Option<Box<SnapshotWriter>>>,
     ) -> Result<(), FatalError> {
         match (result, self.snapshot.take()) {
-            (Ok(Some(writer)), Some(PacedSnapshot { end_ms, .. })) => {
-                let pause_ms = end_ms.saturating_sub(now.monotonic_ms)
+            (
+                Ok(Some(writer)),
+                Some(PacedSnapshot {
+                    next_step_ms,
+                    end_ms,
+                    ..
+                }),
+            ) => {
+                let ready_ms = next_step_ms.max(now.monotonic_ms);
+                let pause_ms = end_ms.saturating_sub(ready_ms)
                     / (writer.get_remaining_step_count() as u64 + 1);
                 self.snapshot = Some(PacedSnapshot {
-                    writer: Some(Box::new(|| Ok(writer))),
-                    next_step_ms: now.monotonic_ms + pause_ms,
+                    writer: Some(writer),
+                    next_step_ms: ready_ms + pause_ms,
                     end_ms,
                 });
             }
