@@ -15,6 +15,8 @@ const MAX_PASSING_COMMITS: usize = 7;
 const REPORT_SCAN_INTERVAL_MS: u64 = 100;
 /// The part of the omission timeout that is meant for the peers' reports.
 const REPORT_ALLOWANCE_MS: u64 = 250;
+/// Longest wait for a quorum of reports, which liars and one absent honest operator can prevent.
+const MAX_REPORT_DELAY_MS: u64 = 5_000;
 
 /// The history of one lane.
 #[derive(Clone, Default)]
@@ -37,7 +39,10 @@ impl LaneService {
     /// Returns when an equal share would order `head`: after the lane's previous batch is served.
     fn compute_due_ms(&self, context: &Context, now_ms: u64, head: &Slot) -> u64 {
         let served_ms = self.finish_ms + compute_service_ms(context, self.last_bytes);
-        let reported_ms = self.find_reported_ms(head).unwrap_or(now_ms);
+        let reported_ms = self
+            .find_reported_ms(head)
+            .unwrap_or(now_ms)
+            .min(head.available_ms + MAX_REPORT_DELAY_MS);
         served_ms
             .max(head.available_ms)
             .max(self.within_quota_ms)

@@ -13,7 +13,9 @@ const FREE_FAILURES: u32 = 6;
 const MAX_FAILURES: u32 = FREE_FAILURES + 8;
 /// Commits within the configured timeout's half that restore the configured timeout.
 const FAST_COMMITS_TO_RESET: u32 = 10;
-/// Time in one view after which one failure is forgotten.
+/// Time in a view after which its leader may no longer use an increased timeout to delay periods.
+const BACKOFF_TERM_MS: u64 = 4_000;
+/// Time without a timeout after which one failure is forgotten.
 const DECAY_INTERVAL_MS: u64 = 10_000;
 const SAMPLE_COUNT: usize = 32;
 /// Silence after which a member's next message counts as its return from an outage.
@@ -140,6 +142,20 @@ impl Timeouts {
         (self.get_timeout_ms()..MAX_CHECKPOINT_LAG_MS).contains(&lag_ms)
     }
 
+    /// Returns whether the leader, after `term_ms`, commits within an increased timeout but has not
+    /// closed a period that ended `lag_ms` ago. Only a successor can show whether the network is
+    /// still slow. Every such leader has committed, so a slow network still makes progress.
+    pub fn is_backoff_suspect(&self, term_ms: u64, lag_ms: u64) -> bool {
+        self.failure_count > FREE_FAILURES
+            && self.progress_ms.len() > 1
+            && term_ms >= BACKOFF_TERM_MS
+            && lag_ms
+                > self
+                    .parameters
+                    .leader_timeout_ms
+                    .max(MAX_CHECKPOINT_LAG_MS / 2)
+    }
+
     /// Requires a first proposal within 2.5 recent commit intervals. That takes one round trip of
     /// the three to a first commit, so a silent successor costs less than half a timeout.
     pub fn expect_proposal(&mut self, now_ms: u64) {
@@ -175,7 +191,9 @@ impl Timeouts {
         self.progress_timestamp_ms = 0;
         self.proposal_deadline_ms = None;
         self.fast_commit_count = 0;
-        self.next_decay_ms = now_ms + DECAY_INTERVAL_MS.max(4 * self.get_timeout_ms());
+        if has_timed_out {
+            self.next_decay_ms = now_ms + DECAY_INTERVAL_MS.max(4 * self.get_timeout_ms());
+        }
     }
 
     /// Records the commit of a block with `timestamp_ms`. A stale block is no progress, because

@@ -137,7 +137,7 @@ impl Consensus {
         }
         let reason = self
             .is_voting()
-            .then(|| self.find_complaint_reason(now_ms, deadline_ms))
+            .then(|| self.find_complaint_reason(now, deadline_ms))
             .flatten();
         self.pacemaker
             .update_complaint(&mut self.context, now_ms, reason);
@@ -157,8 +157,9 @@ impl Consensus {
                     .is_some_and(|progress| !progress.is_voting))
     }
 
-    fn find_complaint_reason(&mut self, now_ms: u64, deadline_ms: u64) -> Option<ComplaintReason> {
-        let timeout_ms = self.timeouts.get_timeout_ms();
+    fn find_complaint_reason(&mut self, now: Now, deadline_ms: u64) -> Option<ComplaintReason> {
+        let (now_ms, timeout_ms) = (now.monotonic_ms, self.timeouts.get_timeout_ms());
+        let (term_ms, lag_ms) = (now_ms - self.view_start_ms, self.get_closing_lag_ms(now));
         // A view lasts for the shortest honest timeout, not the longest. That one still backs off.
         let is_late_for_peers = self.pacemaker.has_honest_complaint(&self.context)
             && now_ms >= self.timeouts.get_base_deadline_ms();
@@ -166,7 +167,7 @@ impl Consensus {
             Some(ComplaintReason::Unavailable)
         } else if is_late_for_peers || now_ms >= self.timeouts.get_deadline_ms() {
             Some(ComplaintReason::LateCommit)
-        } else if now_ms >= deadline_ms {
+        } else if now_ms >= deadline_ms || self.timeouts.is_backoff_suspect(term_ms, lag_ms) {
             Some(ComplaintReason::LatePeriod)
         } else if self.is_leader_withholding {
             Some(ComplaintReason::WithheldSignatures)

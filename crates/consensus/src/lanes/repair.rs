@@ -41,18 +41,12 @@ struct Gap {
     sequence: u64,
     /// For each recent scan, the highest sequence that an honest peer reported; oldest first.
     honest_sequences: VecDeque<u64>,
-    asked: Vec<usize>,
-    /// The highest sequence that they must deliver. Each of them has claimed it.
-    owed_sequence: u64,
+    /// The peers of the last request, each with the sequence up to which it must deliver.
+    asked: Vec<Claim>,
     retry_ms: u64,
 }
 
 impl Gap {
-    fn finish_request(&mut self) {
-        self.asked.clear();
-        self.retry_ms = 0;
-    }
-
     /// Records the `claims` of this scan, and returns the highest overdue sequence.
     fn record_claims(&mut self, claims: &[Claim], fault_limit: usize) -> u64 {
         let mut sequences: Vec<_> = claims.iter().map(|(_, held)| *held).collect();
@@ -221,14 +215,13 @@ impl Repair {
             lanes.lanes[lane].held_sequence + 1,
         );
         let gap = self.gaps.entry(lane).or_default();
-        if first > gap.owed_sequence {
-            gap.finish_request();
-        }
+        gap.asked
+            .retain(|(_, owed_sequence)| first <= *owed_sequence);
         let last_overdue = gap.record_claims(claims, context.committee.get_fault_limit());
         // Fetching what only waits for verification would add load to a busy operator. An
         // invalid batch delays the fetch once, because its sender is then ignored.
         let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
-        if gap.asked.iter().any(|peer| is_pending(*peer, first)) {
+        if gap.asked.iter().any(|(peer, _)| is_pending(*peer, first)) {
             return None;
         }
         // Deferred batches are requested too, because replies are verified only in sequence.
@@ -243,7 +236,7 @@ impl Repair {
                 None if gap.sequence == first => (compute_last(false), first),
                 None => {
                     gap.sequence = first;
-                    gap.finish_request();
+                    gap.asked.clear();
                     return None;
                 }
             };
@@ -266,26 +259,24 @@ impl Repair {
         claims: &[Claim],
     ) -> Vec<usize> {
         let gap = self.gaps.entry(lane).or_default();
-        if now_ms < gap.retry_ms {
+        if !gap.asked.is_empty() && now_ms < gap.retry_ms {
             return Vec::new();
         }
-        gap.asked
-            .iter()
-            .for_each(|peer| self.selector.record_failure(now_ms, *peer));
-        let holders =
-            (claims.iter()).filter_map(|(peer, held)| (*held >= owed_sequence).then_some(*peer));
+        for (peer, _) in &gap.asked {
+            self.selector.record_failure(now_ms, *peer);
+        }
         let peer_count = (gap.asked.len() * 2).clamp(1, MAX_PEERS_PER_GAP);
-        gap.asked = self
+        let holders = claims.iter().map(|(peer, _)| *peer);
+        let peers = self
             .selector
             .select_peers(now_ms, &mut context.rng, holders, peer_count);
-        gap.owed_sequence = owed_sequence;
-        gap.retry_ms = now_ms
-            + if gap.asked.is_empty() {
-                0
-            } else {
-                REQUEST_TIMEOUT_MS
-            };
-        gap.asked.clone()
+        gap.asked = claims
+            .iter()
+            .filter(|(peer, _)| peers.contains(peer))
+            .map(|(peer, held)| (*peer, owed_sequence.min(*held)))
+            .collect();
+        gap.retry_ms = now_ms + REQUEST_TIMEOUT_MS;
+        peers
     }
 
     /// Sends `peer` the batches of `queries` that this operator holds, within the rate limit.

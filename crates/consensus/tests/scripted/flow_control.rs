@@ -134,6 +134,32 @@ fn count_batch_as_omitted_only_from_when_quorum_reports_it() {
 }
 
 #[test]
+fn complain_late_about_omitted_batch_without_quorum_of_reports() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+    let block = harness.extend_chain(None, 64, 100);
+    assert!(!harness.has_complained());
+    harness.extend_chain(Some(block), 3, 100);
+    assert!(harness.has_complained());
+}
+
+#[test]
+fn ask_partial_holder_if_higher_claims_are_not_delivered() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    harness.deliver_reports(&[0, 1], [0, 64, 0, 0]);
+    harness.deliver_reports(&[2], [0, 5, 0, 0]);
+    let build_body = |sequence| Body::Batch(build_batch(1, sequence, &build_request(0, 0)));
+    for sequence in 1..=4 {
+        harness.advance_time(70);
+        harness.deliver_message(1, build_body(sequence));
+    }
+    harness.advance_time(600);
+    // A relayed batch is accepted only from a peer that was asked.
+    harness.deliver_message(2, build_body(5));
+    assert_eq!(harness.read_held_sequences(), [0, 5, 0, 0]);
+}
+
+#[test]
 fn prove_fork_without_verifying_its_payload() {
     let mut harness = start_flooded();
     harness.advance_time(50);

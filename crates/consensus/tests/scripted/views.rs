@@ -148,3 +148,34 @@ fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
         assert!(harness.has_complained());
     }
 }
+
+#[test]
+fn replace_leader_that_delays_periods_within_increased_timeout() {
+    let mut harness = Harness::start_fresh(3);
+    for view in 1..=10 {
+        while !harness.has_complained() {
+            harness.deliver_reports(&[0, 1, 2], [0; 4]);
+            harness.advance_time(100);
+        }
+        harness.deliver_message(
+            0,
+            Body::ViewCertificate(build_opening(view).view_certificate),
+        );
+    }
+    assert_eq!(
+        harness.consensus.get_status(harness.now).leader_timeout_ms,
+        2_400
+    );
+    let mut parent = None;
+    for (index, expected_complaint) in [(1, false), (2, false), (3, false), (4, true)] {
+        let block = harness.build_block(parent.as_ref(), 10, index);
+        harness.deliver_block(&block, (index == 1).then(|| build_opening(10)));
+        harness.advance_time(if index == 1 { 800 } else { 1_150 });
+        assert_eq!(
+            harness.has_complained(),
+            expected_complaint,
+            "block {index}"
+        );
+        parent = Some(block);
+    }
+}
