@@ -18,8 +18,10 @@ impl Consensus {
             return;
         }
         let now_ms = now.monotonic_ms;
-        self.timeouts
-            .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
+        if Some(sender) != self.context.own_member {
+            self.timeouts
+                .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
+        }
         self.peers.record_contact(now_ms, sender);
         match message.body {
             Body::Proposal(_) | Body::Block(_)

@@ -149,10 +149,10 @@ fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
     }
 }
 
-#[test]
-fn replace_leader_that_delays_periods_within_increased_timeout() {
+/// Returns operator 3 after `count` leaders have timed out.
+fn start_after_timeouts(count: u64) -> Harness {
     let mut harness = Harness::start_fresh(3);
-    for view in 1..=10 {
+    for view in 1..=count {
         while !harness.has_complained() {
             harness.deliver_reports(&[0, 1, 2], [0; 4]);
             harness.advance_time(100);
@@ -162,10 +162,21 @@ fn replace_leader_that_delays_periods_within_increased_timeout() {
             Body::ViewCertificate(build_opening(view).view_certificate),
         );
     }
+    harness
+}
+
+#[test]
+fn keep_increased_timeout_on_own_message() {
+    let harness = start_after_timeouts(12);
     assert_eq!(
         harness.consensus.get_status(harness.now).leader_timeout_ms,
-        2_400
+        4_800
     );
+}
+
+#[test]
+fn replace_leader_that_delays_periods_within_increased_timeout() {
+    let mut harness = start_after_timeouts(10);
     let mut parent = None;
     for (index, expected_complaint) in [(1, false), (2, false), (3, false), (4, true)] {
         let block = harness.build_block(parent.as_ref(), 10, index);
