@@ -3,7 +3,10 @@
 //! This keeps a batch that its owner sent to only some operators off the voting path, and lets an
 //! operator assume that the leader holds every batch that it has reported for long enough.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
 
@@ -266,10 +269,19 @@ impl Repair {
             self.selector.record_failure(now_ms, *peer);
         }
         let peer_count = (gap.asked.len() * 2).clamp(1, MAX_PEERS_PER_GAP);
-        let holders = claims.iter().map(|(peer, _)| *peer);
-        let peers = self
-            .selector
-            .select_peers(now_ms, &mut context.rng, holders, peer_count);
+        let mut select_peers = |range: Range<u64>, count| {
+            let holders = (claims.iter()).filter_map(|(peer, held)| {
+                range.contains(&owed_sequence.min(*held)).then_some(*peer)
+            });
+            self.selector
+                .select_peers(now_ms, &mut context.rng, holders, count)
+        };
+        // Liars can be most of the full holders or most of the partial ones, so a retry asks both.
+        let mut peers = select_peers(owed_sequence..u64::MAX, peer_count);
+        peers.extend(select_peers(
+            0..owed_sequence,
+            (peer_count / 2).max(peer_count - peers.len()),
+        ));
         gap.asked = claims
             .iter()
             .filter(|(peer, _)| peers.contains(peer))

@@ -144,19 +144,21 @@ fn complain_late_about_omitted_batch_without_quorum_of_reports() {
 }
 
 #[test]
-fn ask_partial_holder_if_higher_claims_are_not_delivered() {
-    let mut harness = Harness::start_with_rate(3, RATE);
-    harness.deliver_reports(&[0, 1], [0, 64, 0, 0]);
-    harness.deliver_reports(&[2], [0, 5, 0, 0]);
-    let build_body = |sequence| Body::Batch(build_batch(1, sequence, &build_request(0, 0)));
-    for sequence in 1..=4 {
-        harness.advance_time(70);
-        harness.deliver_message(1, build_body(sequence));
+fn ask_full_holder_first_and_partial_holder_after_timeout() {
+    for (delay_ms, expected) in [(300, 4), (550, 5)] {
+        let mut harness = Harness::start_with_rate(3, RATE);
+        harness.deliver_reports(&[0, 1], [0, 64, 0, 0]);
+        harness.deliver_reports(&[2], [0, 5, 0, 0]);
+        let build_body = |sequence| Body::Batch(build_batch(1, sequence, &build_request(0, 0)));
+        for sequence in 1..=4 {
+            harness.advance_time(60);
+            harness.deliver_message(1, build_body(sequence));
+        }
+        harness.advance_time(delay_ms);
+        // A relayed batch is accepted only from a peer that was asked.
+        harness.deliver_message(2, build_body(5));
+        assert_eq!(harness.read_held_sequences(), [0, expected, 0, 0]);
     }
-    harness.advance_time(600);
-    // A relayed batch is accepted only from a peer that was asked.
-    harness.deliver_message(2, build_body(5));
-    assert_eq!(harness.read_held_sequences(), [0, 5, 0, 0]);
 }
 
 #[test]

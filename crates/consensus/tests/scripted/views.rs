@@ -154,6 +154,10 @@ fn start_after_timeouts(count: u64) -> Harness {
     let mut harness = Harness::start_fresh(3);
     for view in 1..=count {
         while !harness.has_complained() {
+            assert!(
+                harness.now.monotonic_ms < 60_000,
+                "no complaint in view {view}"
+            );
             harness.deliver_reports(&[0, 1, 2], [0; 4]);
             harness.advance_time(100);
         }
@@ -189,4 +193,14 @@ fn replace_leader_that_delays_periods_within_increased_timeout() {
         );
         parent = Some(block);
     }
+}
+
+#[test]
+fn keep_leader_until_increased_timeout_if_it_has_not_committed() {
+    let mut harness = start_after_timeouts(12);
+    for _ in 0..45 {
+        harness.deliver_reports(&[0], [0; 4]);
+        harness.advance_time(100);
+    }
+    assert!(!harness.has_complained());
 }
