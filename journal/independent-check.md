@@ -214,7 +214,7 @@ partition and the last power loss started late. The verdict is the same with the
 Not run: power loss of the leader while a quorum remains, lies to a rebuilding peer, invalid dealings,
 old or corrupt disks, pauses, clock skew, the other leader and lane modes, and 80 million receipts.
 
-## Repeat after the last fix
+## Repeat by the product's author
 
 Run J used commit `232fc81`, on machines of 4 cores. The product's author ran it, once, with the unchanged
 checker and the lies of run I. All 33 operators lied throughout. Then a region lost power and one of its
@@ -230,6 +230,60 @@ operators restarted wiped, 40 operators were cut off from 60 for 10 s, and all l
 
 Signing resumed 0.3 s after the heal was complete, and 2.9 s after the restart. The machines were released
 before the load driver had written its own report.
+
+## Repeat after the last fix
+
+Run K used commit `dcef69a`, after changes to share screening, lane repair, the omission and timeout rules
+and snapshot timing. A model that wrote none of the product ran it, once, with the unchanged checker. The
+machine size, network, state and parameters were as in run I, with 25,000 accounts and 10,000 writes/s for 470 s.
+The schedule was fixed beforehand, and so was run F's exemption rule, which was applied to the actual times.
+The second client started after the last lie to clients, with no operator declared as lying.
+
+| | Whole run | From 254 s |
+|---|---|---|
+| Recorded calls | 90,723 | 41,773 |
+| Committed, rejected, unknown | 3,234, 1,227, 0 | 1,400, 521, 0 |
+| Proofs; root reports | 2,164; 29,774 | 1,120; 20,706 |
+| Invalid responses | 195, all from lying operators | 0 |
+| Periods not exempt; largest lag in them | 200 of 237; 1,217 ms | 71 of 108; 904 ms |
+| Violations | none | none |
+
+| Seconds | Fault; each fault of the 33 lasts 10 s unless stated | Signing |
+|---|---|---|
+| 6 to 78 | The six `lying_to_clients` modes, beside four kinds of invalid shares sent early, invalid votes and withheld shares | on time |
+| 80 to 139 | Lanes with `send_to_subset`, `invalid_signatures` and the three floods | on time |
+| 143 to 246 | Leaders with `no_proposal`, `send_to_subset`, `censor_lanes`, `stale_time`, `delay_proposal`, `stall` and `stall_hidden_lock`; equivocation with `altered_holder` | on time |
+| 250 to 260 | Lanes with `send_to_subset`, beside withheld votes | on time |
+| 272 to 284 | Power loss of 33 honest operators with the leader, each during a snapshot | on time; all 33 signed within 12 s of the restart |
+| 303 to 445 | Invalid dealings throughout; a share refresh starts at 308 s | the switch came after 86 s, which include the partition |
+| 308 to 340 | Three lying operators are wiped; the other 30 serve corrupt or stalled chunks for 20 s, then false heights | on time; the three signed within 12 s |
+| 345 to 358 | Partition in halves | 5 late periods; resumed 0.4 s after the heal was complete |
+| 372 to 382 | Leaders with `stale_time` | on time |
+| 400 to 405 | Power loss of all, during a snapshot and 6 s after the switch; all load a snapshot of the old epoch | 4 late periods; resumed 6.1 s after the restart |
+| 450 to 460 | Invalid shares sent early, in the new epoch | on time |
+
+The control file had lost writes at each of the 136 restarts. Each of the 67 honest operators attributed
+invalid shares to all 33 lying operators and to no other. No operator logged an error or used more than
+408 MiB. The driver committed all 4,700,000 writes and proved the final state of 20,000 receipts. With the
+planned outages exempt, it reported no violation, no unexpected outcome and no failed proof.
+
+| Driver, outside the exempt intervals | p50, ms | p99, ms | Maximum, ms |
+|---|---|---|---|
+| Acknowledgment | 443 | 1,873 | 3,920 |
+| Submit to proof | 1,547 | 3,188 | 5,547 |
+| Checkpoint lag | 267 | 911 | 1,221 |
+
+**One fault missed the latency target of 4 s.** With `send_to_subset` leaders, the p99 from submission to
+proof was 5,285 ms. Three faulty leaders in a row took 1.1, 0.9 and 0.6 s, although no lag exceeded 799 ms.
+The next worst p99 without an outage was 3,649 ms, with `censor_lanes`.
+
+**Three faults were weaker than intended.** The floods directly followed `invalid_signatures`, whose
+penalties outlast it, and honest operators then detected forks in 32 of the 33 lanes. So they probably
+dropped part of the floods. The false heights began after the rebuilds had ended. The `stale_time` leaders
+after the partition were meant to meet an increased leader timeout, but it was still 600 ms.
+
+Not run: faulty leaders within an increased timeout, `stall_hidden_opening`, `out_of_range_dealings`, a change
+of members, lost secrets, old or corrupt disks, pauses, clock skew, overload, and 80 million receipts.
 
 ## Gaps in the specification
 
