@@ -244,9 +244,35 @@ Left as they are:
 - The replacement's window grew from 100 to 150 s with its duration, so its p99 covers about 30 s after the switch.
 - That an acknowledgment of a hedged call restores no trust has no test of its own.
 
-A further model read `232fc81`, and found no safety error. Two findings are open:
+A further model read `232fc81`, and found no safety error. Two findings, both fixed in `02a9138`:
 
 - An owner that alternates two headers at one deferred sequence is never paused. Memory stays bounded, but
   not the bandwidth. Each discard should be charged to the sender's request budget.
 - Repair still sizes its requests for the own lane by the quota, so a restarted owner can cut a batch, and
   fork, before it has learned all earlier ones.
+
+## Share proofs, omission and timeouts
+
+Four models that had not written it read `e0983b0..66df0c3` in turn, and ran nothing. None found a safety error or a
+leak of the key share. Each found a way to frame an honest leader in the previous one's fix.
+
+| Finding | Resolution |
+|---|---|
+| An owner fills the idle capacity of voters alone, and the leader can take only a quota for each commit. | A batch counts as omitted only from when it is within its quota. |
+| An owner sends the leader one batch in each scan interval, so that it never fetches. | A batch that `f + 1` peers have reported for 300 ms is fetched anyway. |
+| Two owners send to 17 operators each, whose complaints add up. | A batch counts as omitted only once a quorum reports it. |
+| Liars and one absent operator then prevent that quorum for good. | The wait ends after 5 s. |
+| Repair penalized honest peers for batches that they had not claimed; then it asked only liars; then only partial holders. | Each peer is judged by its own claim. A full holder is asked first, and a retry asks both kinds. |
+| One repeated share made an operator verify 32 suspects with pairings. | Their proofs are checked first. |
+| The overload run accepted any outcome of a renewed write, had no least rate, and did not enforce its memory limit. | All three are checked. |
+| Catch-up could evict a snapshot's view during its start delay. | The view is pinned first. |
+
+Left as they are:
+
+- A faulty leader can hold a busy lane to one quota in 1.8 s without a complaint. A shorter time would let owners
+  frame a saturated leader.
+- While the ordering rate is full, an honest leader can be replaced for a request above 69 KB. The sound fix would
+  let a faulty leader block 49 lanes for 13 s.
+- Liars that report to voters but not to the leader make a demoted lane wait for the slowest honest operator.
+- A repair request names at most 512 batches, so a peer that is asked for nine full lanes is penalized.
+- The framing attacks have scripted tests, but no fault mode. The decay of the timeout across views has no test.

@@ -19,7 +19,7 @@ Figures here are the submit-to-proof p99 unless stated.
 The slow partition had inherited the backlog of the previous case, in which 33 operators restart at once.
 Whether `cd9c346` or a quieter machine cured `invalid_votes` was not separated.
 
-## The published matrix
+## The matrix before share proofs
 
 The groups `processes`, `signatures`, `lies` and `disks` ran on `7e73b76`, and the others on `232fc81`, all with
 [warm memory](one-machine.md#cold-memory). One case was repeated: no faulty operator led when the adjacent set
@@ -29,6 +29,38 @@ shares is the one miss; see [signature-schemes.md](signature-schemes.md#on-a-sat
 Under overload, a probe at high priority got a status in 1 ms at the median and 41 ms at p99. The script's
 first probe of refusals reported 3 and 189 ms, but it dropped a whole sample when one call failed, and kept
 only about a quarter of the expected samples. A failed call now counts as 5 s.
+
+## Overload that lasts
+
+The first overload runs were too easy. After an unknown outcome the driver sends nothing more for that receipt, so
+the offered load decayed; in a run of 420 s on 4 operators, 84% of the writes were never sent. `--renew-expired`
+keeps every receipt's next write outstanding. One run each, with 100 operators:
+
+| Run | Maximum lag, ms | Memory in the last two parts, MB |
+|---|---|---|
+| 300 s, pruned, a snapshot every 30 s; beside builds at idle priority | **11,279** | 445, 460 |
+| The same with a random start of each snapshot, and no builds | **5,729** | 439, **464** |
+| 150 s with the defaults | 1,622 until **the disk was full** at 140 s | 506 to 511 from 75 to 135 s |
+| 120 s with the defaults, at `66df0c3` | 2,794 | 524, 511 |
+| 360 s at 12,000/s, pruned, a snapshot every 60 s, at `8d4aeb2` | 1,041 | 319, 329 |
+
+In the first two, every late period coincided with 43 to 69% iowait. All operators share one disk, which is mounted
+with `discard`, and wrote and removed 10 GB of snapshots every 30 s. Whether the writes or the removals stalled it was
+not isolated, and neither was the gain of the random start. The second run also counted 56,271 unexpected outcomes,
+because the driver expected a version conflict from a repeated transfer, which the ledger rejects as `not_holder`.
+
+A reviewing model found the two published runs stricter than the earlier test, and less strict than the first two
+here. A saturated machine with the defaults is shown for only 120 s, because 360 s need about 120 GB of disk.
+
+## Steering beyond the fault model
+
+At `dcef69a`, `silent_leader send_to_subset` with the random set took **4,205 ms**; the other 17 cases of its group took
+at most 3,240. Faulty operators were still penalized for the invalid signatures of an earlier case, so three failed as
+leaders before the onset. The steering then made three honest successors abstain, which no fault model allows, and
+three more faulty leaders followed. A reviewing model confirmed this, and rejected the first repair, which moved
+the earlier case to the end. That case is now measured for 29 s, and a new one combines it with a silent leader.
+
+The run cannot show that four faulty leaders in a row would have stayed within 4 s. An earlier one took 4,304 ms with four.
 
 ## Earlier misses
 

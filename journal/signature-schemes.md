@@ -105,6 +105,32 @@ The first period then took 94 ms at the median and 111 ms at most, and later one
 period takes 5 ms there, so the core is about half as fast as in the benchmark. Verifying the first shares
 singly until four are valid should have been cheaper against early senders; it took 109 and 171 ms, and was reverted.
 
+## Proofs instead of pairings
+
+The search still missed its budget on a saturated machine. The first period's CPU time there, in ms at the
+median and the slowest operator, for the adjacent and the random set, one run each:
+
+| Version | Median | Slowest |
+|---|---|---|
+| Syndromes with hashed weights | 82; 104 | 114; 116 |
+| Secret 32-bit weights, applied to the keys once per epoch | 81; 102 | 105; 129 |
+| A Chaum-Pedersen proof on each checkpoint share (chosen) | 40; 41 | 48; 51 |
+
+Secret weights vanished in that noise. In the benchmark, at random order, they took 0.39 of the peer's time in
+two runs, after 0.44 to 0.46 in three. They stay for block shares and votes. One optimistic attempt instead of two
+gave 0.35 to 0.37, but lost in the order "33 first" (0.76 after 0.63), and was dropped again.
+
+Each liar costs a search at least one pairing product, so no search could halve the time. Rejected on paper:
+
+- Hints from peers: testing a false hint also costs one pairing for each liar.
+- Stopping when a peer's signature arrives: it spreads the work over periods, and adds to its total.
+- A pairing with AVX-512 IFMA: we found no published Rust crate.
+- A proof with a 128-bit challenge: about 30% quicker than the search. Only a filter, whose result is verified
+  anyway, can have 48 bits.
+
+The proof costs every operator four constant-time multiplications and 39 bytes a share. Suspects' shares were at
+first still verified with pairings; a review showed that one repeated share forces 32 of those.
+
 ## Distribution of shares
 
 Checkpoint shares go to all peers, so no aggregator can fail: 50 messages per second and operator.

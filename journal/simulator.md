@@ -85,6 +85,16 @@ slow jobs. An operator now joins `f + 1` complaints once the configured timeout 
 lasts for the shortest honest timeout, and that operator still backs off. The seed passes, and is in
 the test suite.
 
+## A faulty leader inherits a long timeout
+
+Seed 26860 broke promise 5 at `8d4aeb2`. An honest operator was slow for 22 s, so the timeout had grown. A faulty
+leader then committed once in 1.8 s, which that timeout allows, and which never restores it. Only an honest
+successor can show that the network has recovered, so such a leader is now replaced after 4 s. On a network that
+really needs 1.5 s to close a period, this rotates leaders every 4 s; that cost was not measured. The regression
+test also found that an operator took its own first message as a peer's return from an outage.
+
+Seeds 0 to 99,999 pass at `dcef69a`.
+
 ## Not fixed
 
 An operator whose root diverges waits for a snapshot above the divergence, up to one snapshot

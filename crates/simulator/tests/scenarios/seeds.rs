@@ -4,8 +4,9 @@ use vidalia_simulator::{Scenario, Setup, run_scenario};
 
 #[test]
 fn keep_every_promise_in_the_fixed_seeds() {
+    // In seed 26860, a faulty leader inherits an increased timeout.
     // In seed 42015, honest operators have different timeouts when three faulty ones lead in a row.
-    for seed in (0..60).chain([42_015]) {
+    for seed in (0..60).chain([26_860, 42_015]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
 }
