@@ -254,7 +254,8 @@ A further model read `232fc81`, and found no safety error. Two findings, both fi
 ## Share proofs, omission and timeouts
 
 Four models that had not written it read `e0983b0..66df0c3` in turn, and ran nothing. None found a safety error or a
-leak of the key share. Each found a way to frame an honest leader in the previous one's fix.
+leak of the key share. Each found a remaining way to frame an honest leader. A fifth read `dcef69a`, and found an
+inaccurate name and two missing assertions. The first row below is the author's own finding.
 
 | Finding | Resolution |
 |---|---|

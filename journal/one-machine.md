@@ -93,3 +93,11 @@ machine. A cluster that warms up needs 800 MB/s, and a backlog needs more. This 
 | `scripts/warm-memory`, which keeps the guest's free memory fragmented | A flood took 3.1 s, after 4.7 to 24.3 s in four runs without it. 44 GiB were too few for 133 operators; 80 suffice. |
 
 The last is a condition of the measurement, not a fix. Without it this machine breaks promise 5 under faults.
+
+## Throughput before and after warm memory
+
+Before flow control and without warm memory, 20,000/s held (submit to proof 2,496 ms), and three runs at 30,000/s
+committed 28,195, 14,559 and 12,977/s, the last with a lag of 3,044 ms. The published runs have both.
+
+On 32 cores without IFMA, at 30,000/s offered, three alternating runs committed 6,026, 8,387 and 7,681/s at `e0983b0`
+(lag 4,375, 1,952 and 2,115 ms) and 8,024, 8,774 and 8,597/s at `dcef69a` (2,325, 2,023 and 3,361 ms).

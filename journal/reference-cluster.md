@@ -110,3 +110,10 @@ With [flow control](lanes.md#flow-control-instead-of-rate-meters), none of 38 di
 machines, and no second after a flood exceeded 1 s. Two loads of 60,000/s, at the machines' capacity, had an
 acknowledgment p99 of 5.7 and 6.3 s instead of 1.8 s. The versions did not run alternately, and the cause
 was not investigated.
+
+The first of those fault runs had a p99 of 2,494 to 3,627 ms, a healthy load 2,542 ms (acknowledgment 587), 45,000/s an
+acknowledgment p99 of 1,099 ms, and the peak was 197,600/s. At `dcef69a`, 60,000/s took 4.6 s, and the logs show one
+cause: leaders were replaced every 1 to 2 s for withheld block signatures. That is not fixed.
+
+The 5,285 ms of the independent check are not fixed either. Three faulty leaders held the lead for 2.65 s, and the honest
+one began 50 ms before a period's end, so the backlog waited for the next period.

@@ -23,7 +23,8 @@ const REQUEST_TIMEOUT_MS: u64 = 220;
 const MAX_REPORT_AGE_MS: u64 = 1_000;
 /// Peers that have committed this many more blocks no longer hold what this operator lacks.
 const MAX_HEIGHT_LEAD: u64 = 3;
-const MAX_PEERS_PER_GAP: usize = 4;
+/// Most peers that are asked for all overdue batches; half as many may be asked for a part.
+const MAX_FULL_HOLDERS: usize = 4;
 const MAX_BATCHES_PER_LANE: u64 = 8;
 /// How long a relayed batch is accepted after it was requested.
 const SOLICITATION_MS: u64 = 2_000;
@@ -253,7 +254,7 @@ impl Repair {
         Some((queries.collect(), owed_sequence))
     }
 
-    /// Returns the peers to ask now for `lane` up to `owed_sequence`: twice as many after each timeout.
+    /// Returns the peers to ask now for `lane` up to `owed_sequence`: more after each timeout.
     fn select_holders(
         &mut self,
         context: &mut Context,
@@ -268,7 +269,7 @@ impl Repair {
         for (peer, _) in &gap.asked {
             self.selector.record_failure(now_ms, *peer);
         }
-        let peer_count = (gap.asked.len() * 2).clamp(1, MAX_PEERS_PER_GAP);
+        let peer_count = (gap.asked.len() * 2).clamp(1, MAX_FULL_HOLDERS);
         let mut select_peers = |range: Range<u64>, count| {
             let holders = (claims.iter()).filter_map(|(peer, held)| {
                 range.contains(&owed_sequence.min(*held)).then_some(*peer)

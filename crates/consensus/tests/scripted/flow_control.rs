@@ -155,6 +155,7 @@ fn ask_full_holder_first_and_partial_holder_after_timeout() {
             harness.deliver_message(1, build_body(sequence));
         }
         harness.advance_time(delay_ms);
+        assert!(!take_queries(&mut harness).is_empty());
         // A relayed batch is accepted only from a peer that was asked.
         harness.deliver_message(2, build_body(5));
         assert_eq!(harness.read_held_sequences(), [0, expected, 0, 0]);

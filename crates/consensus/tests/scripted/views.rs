@@ -203,4 +203,6 @@ fn keep_leader_until_increased_timeout_if_it_has_not_committed() {
         harness.advance_time(100);
     }
     assert!(!harness.has_complained());
+    harness.advance_time(400);
+    assert!(harness.has_complained());
 }
