@@ -149,7 +149,7 @@ impl Repair {
         context.send_message(peer, Body::BatchRequest(queries));
     }
 
-    /// Requests batches that were already missing at the previous scan.
+    /// Requests batches that are overdue, or for which a lane has waited since the previous scan.
     pub fn scan_lanes(
         &mut self,
         context: &mut Context,
