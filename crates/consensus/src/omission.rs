@@ -15,8 +15,8 @@ const MAX_PASSING_COMMITS: usize = 7;
 const REPORT_SCAN_INTERVAL_MS: u64 = 100;
 /// The part of the omission timeout that is meant for the peers' reports.
 const REPORT_ALLOWANCE_MS: u64 = 250;
-/// Longest wait for a quorum of reports, which liars and one absent honest operator can prevent.
-const MAX_REPORT_DELAY_MS: u64 = 5_000;
+/// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator can prevent.
+const QUORUM_REPORT_TIMEOUT_MS: u64 = 5_000;
 
 /// The history of one lane.
 #[derive(Clone, Default)]
@@ -42,7 +42,7 @@ impl LaneService {
         let reported_ms = self
             .find_reported_ms(head)
             .unwrap_or(now_ms)
-            .min(head.available_ms + MAX_REPORT_DELAY_MS);
+            .min(head.available_ms + QUORUM_REPORT_TIMEOUT_MS);
         served_ms
             .max(head.available_ms)
             .max(self.within_quota_ms)
@@ -62,7 +62,7 @@ impl LaneService {
     fn record_commit(&mut self, context: &Context, now_ms: u64, slot: &Slot) {
         self.finish_ms = self.compute_due_ms(context, now_ms, slot).min(now_ms);
         self.last_bytes = compute_charge(context, slot);
-        self.commits.push_front((now_ms, slot.get_byte_count()));
+        self.commits.push_front((now_ms, slot.get_weight()));
         self.commits.truncate(WINDOW_BATCHES as usize);
         let (quota, mut total_weight) = (compute_quota(context), 0);
         let releasing_commit = self.commits.iter().find(|(_, weight)| {

@@ -46,7 +46,7 @@ pub(crate) fn compute_allowance(context: &Context, elapsed_ms: u64) -> usize {
 /// small batches of a third of the lanes, bursts included, below `MAX_BLOCK_BATCHES`.
 pub(crate) fn compute_charge(context: &Context, slot: &Slot) -> usize {
     let round_bytes = compute_allowance(context, context.local.parameters.round_interval_ms);
-    slot.get_byte_count()
+    slot.get_weight()
         .max(round_bytes / SHARED_BATCHES_PER_ROUND)
 }
 
@@ -96,7 +96,7 @@ fn find_starved_lane<'a>(
 ) -> Option<(usize, &'a Slot)> {
     let heads = lanes.lanes.iter().enumerate().filter_map(|(lane, state)| {
         let (head, sequence) = (state.get_head()?, state.committed_sequence + 1);
-        let service_ms = compute_service_ms(context, head.get_byte_count());
+        let service_ms = compute_service_ms(context, head.get_weight());
         let starved_ms = state.get_waiting_since_ms()? + service_ms + STARVATION_MS;
         let is_starved = now_ms >= starved_ms
             && sequence == get_next_sequence(context, parent, lane)
@@ -224,7 +224,7 @@ impl Selector {
         let starved = find_starved_lane(context, now_ms, lanes, parent, &limits);
         if let Some((lane, slot)) = starved {
             references.push(build_reference(context, lane, slot));
-            byte_count += slot.get_byte_count();
+            byte_count += slot.get_weight();
         }
         for (lane, limit) in limits.into_iter().enumerate() {
             let is_starved = starved.is_some_and(|(starved_lane, _)| starved_lane == lane);
@@ -241,7 +241,7 @@ impl Selector {
                     .try_take_bytes(context, now_ms, compute_charge(context, slot))
             {
                 references.push(build_reference(context, lane, slot));
-                byte_count += slot.get_byte_count();
+                byte_count += slot.get_weight();
                 share.virtual_finish += compute_charge(context, slot) as u64;
                 sequence += 1;
             }
@@ -266,7 +266,7 @@ impl Selector {
                 self.next_forked_batch_ms = now_ms + FORKED_BATCH_INTERVAL_MS;
             }
             references.push(build_reference(context, lane, slot));
-            byte_count += slot.get_byte_count();
+            byte_count += slot.get_weight();
             self.virtual_time = start;
             self.shares[lane].virtual_finish = start + compute_charge(context, slot) as u64;
             candidates.push(Reverse((

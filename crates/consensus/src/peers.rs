@@ -7,7 +7,7 @@ use crate::Progress;
 /// Time before a peer is asked again after its first failure; it doubles with each further one.
 const BASE_BACKOFF_MS: u64 = 100;
 const MAX_BACKOFF_EXPONENT: u32 = 6;
-/// Time after which one failure stops counting for a peer's rank. Otherwise a liar that delivers
+/// Time after which one failure stops counting for a peer's rank. Otherwise a Byzantine peer that delivers
 /// just enough would for ever be preferred to every honest peer that has timed out once.
 const FAILURE_DECAY_MS: u64 = 10_000;
 
@@ -58,7 +58,7 @@ impl Peers {
     }
 }
 
-/// Chooses among peers that claim to hold some data, so that liars are soon asked last.
+/// Chooses among peers that claim to hold some data, so that Byzantine peers are soon asked last.
 #[derive(Default)]
 pub struct PeerSelector<P> {
     /// For each peer that has failed: its failure count and when it may be asked again.

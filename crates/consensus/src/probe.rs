@@ -94,7 +94,7 @@ impl Probe {
         }
         let Some(own) = context
             .own_member
-            .filter(|_| self.repliers.insert(member) && !safety.has_amnesia)
+            .filter(|_| self.repliers.insert(member) && !safety.is_vote_log_incomplete)
         else {
             return;
         };
@@ -117,7 +117,7 @@ impl Probe {
                 });
         if has_later_vote || has_later_certificate {
             tracing::warn!(last_vote = %safety.last_vote.round, "a peer holds a later vote than the log: the disk was rolled back");
-            safety.has_amnesia = true;
+            safety.is_vote_log_incomplete = true;
             context.persist_state(safety, None, None);
         }
     }
@@ -131,7 +131,7 @@ impl Probe {
         chain: &Chain,
     ) -> bool {
         let other_count = context.get_member_count() - 1;
-        if !safety.has_amnesia {
+        if !safety.is_vote_log_incomplete {
             let has_honest_reply = self.repliers.len() > context.committee.get_fault_limit();
             if self.repliers.len() == other_count || (has_honest_reply && now_ms >= self.timeout_ms)
             {
@@ -152,7 +152,7 @@ impl Probe {
         }
         if now_ms >= self.resend_ms {
             self.resend_ms = now_ms + RESEND_INTERVAL_MS;
-            let answered = if safety.has_amnesia {
+            let answered = if safety.is_vote_log_incomplete {
                 &self.authoritative_repliers
             } else {
                 &self.repliers

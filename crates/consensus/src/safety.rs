@@ -60,7 +60,7 @@ pub fn check_vote(
 ) -> Result<(), VoteRefusal> {
     let is_opening =
         has_opening && (1..=MAX_OPENING_INDEX).contains(&round.index) && parent_round < round;
-    if state.has_amnesia {
+    if state.is_vote_log_incomplete {
         Err(VoteRefusal::Amnesia)
     } else if round.view != state.view_certificate.view {
         Err(VoteRefusal::OtherView)
@@ -110,6 +110,6 @@ pub fn try_pass_fence(
         ..VoteData::default()
     };
     state.lock = highest;
-    state.has_amnesia = false;
+    state.is_vote_log_incomplete = false;
     true
 }

@@ -1,6 +1,6 @@
 //! Times each step of key generation on one thread, with honest and with faulty dealers.
 //!
-//! `cargo run --release -p vidalia-dealing --example dealing_benchmark -- [operator_count]`
+//! `cargo run --release -p vidalia-dealing --features testing --example dealing_benchmark -- [operator_count]`
 
 use std::{env, error::Error, time::Instant};
 

@@ -17,6 +17,7 @@
     clippy::unwrap_used
 )]
 
+#[cfg(any(test, feature = "testing"))]
 pub mod byzantine;
 mod chunking_proof;
 mod chunks;

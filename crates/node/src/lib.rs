@@ -18,7 +18,7 @@ pub mod directories;
 pub mod directory_lock;
 mod driver;
 pub mod files;
-mod history;
+mod history_service;
 pub mod http;
 mod jobs;
 pub mod listener;

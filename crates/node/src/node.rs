@@ -23,7 +23,7 @@ use crate::{
     directories::{Directories, DirectoryError},
     driver::{CoreHandle, Driver},
     files::{FileError, read_json},
-    history::HistoryService,
+    history_service::HistoryService,
     http::serve_http,
     listener::{ListenError, bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,

@@ -11,7 +11,7 @@ use vidalia_types::{
     BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
 
-use crate::{Frontend, Submission, history, running::RunningCompletion};
+use crate::{Frontend, Submission, catch_up, running::RunningCompletion};
 
 /// Settings in which operators may differ.
 #[derive(Clone, Debug, Default)]
@@ -49,7 +49,7 @@ pub enum Message {
     Consensus(vidalia_consensus::Message),
     Signing(vidalia_checkpoint::Message),
     Sync(vidalia_sync::Message),
-    History(history::Message),
+    CatchUp(catch_up::Message),
     /// A governance request of a future member, which has no lane yet.
     Forward(Vec<u8>),
 }
@@ -59,7 +59,7 @@ impl Message {
         match self {
             Self::Consensus(message) if message.is_lane_traffic() => Channel::Lane,
             Self::Consensus(_) | Self::Signing(_) | Self::Forward(_) => Channel::Control,
-            Self::History(message) => message.get_channel(),
+            Self::CatchUp(message) => message.get_channel(),
             Self::Sync(_) => Channel::Bulk,
         }
     }

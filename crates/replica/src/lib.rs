@@ -11,9 +11,9 @@
 )]
 
 mod admission;
+pub mod catch_up;
 mod executor;
 mod frontend;
-pub mod history;
 mod host;
 mod interface;
 mod known_committee;

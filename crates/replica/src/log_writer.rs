@@ -46,7 +46,7 @@ impl LogWriter {
             waiting_effects: Vec::new(),
             running_effects: Vec::new(),
             safety: safety.unwrap_or(SafetyState {
-                has_amnesia: true,
+                is_vote_log_incomplete: true,
                 ..SafetyState::default()
             }),
         }

@@ -13,7 +13,7 @@ use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
     Action, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message, Phase, Status,
-    history,
+    catch_up,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
@@ -167,10 +167,10 @@ impl Replica {
     }
 
     fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
-        if let Message::History(message) = &message
-            && let Some(request) = history::Request::from_message(message)
+        if let Message::CatchUp(message) = &message
+            && let Some(request) = catch_up::Request::from_message(message)
         {
-            return self.server.push_request(from, Request::History(request));
+            return self.server.push_request(from, Request::CatchUp(request));
         }
         match (message, &mut self.state, &mut self.host.sync_client) {
             (Message::Sync(message), ..) if message.is_request() => {

@@ -7,7 +7,7 @@ use vidalia_storage::{LogReader, StorageResult};
 use vidalia_sync::{ServingQueue, SyncServer};
 use vidalia_types::{Job, OperatorId, Queue};
 
-use crate::{Message, history};
+use crate::{Message, catch_up};
 
 /// Number of newest committed blocks that are served at normal priority.
 const RECENT_BLOCK_COUNT: u64 = 16;
@@ -17,7 +17,7 @@ const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 100_000_000;
 
 #[derive(PartialEq)]
 pub(crate) enum Request {
-    History(history::Request),
+    CatchUp(catch_up::Request),
     Sync(vidalia_sync::Message),
 }
 
@@ -63,7 +63,7 @@ impl PeerServer {
     }
 
     pub fn push_request(&mut self, from: OperatorId, request: Request) {
-        let is_recent = matches!(&request, Request::History(request)
+        let is_recent = matches!(&request, Request::CatchUp(request)
             if self.log.get_last_height().0.saturating_sub(request.get_height().0) < RECENT_BLOCK_COUNT);
         let queue = if is_recent {
             Queue::Verify
@@ -86,12 +86,12 @@ impl PeerServer {
                     queue,
                 };
                 jobs.push(match request {
-                    Request::History(request) => {
+                    Request::CatchUp(request) => {
                         let log = self.log.clone();
                         Job::new(queue, "serve_history", move || {
-                            let reply = history::build_reply(&log, &request)?;
+                            let reply = catch_up::build_reply(&log, &request)?;
                             Ok(build_response(
-                                reply.message.map(Message::History),
+                                reply.message.map(Message::CatchUp),
                                 reply.read_bytes,
                             ))
                         })
@@ -125,7 +125,7 @@ mod tests {
     use vidalia_types::{Height, RegistryId};
 
     use super::*;
-    use crate::history::assembler::tests::build_commit;
+    use crate::catch_up::assembler::tests::build_commit;
 
     #[test]
     fn serve_newest_blocks_after_one_peer_has_exhausted_the_bulk_budget() -> StorageResult<()> {
@@ -150,7 +150,7 @@ mod tests {
         };
         let mut server =
             PeerServer::new(log.get_reader(), SyncServer::new(context), 4, Some(1_000));
-        let build_request = |height| Request::History(history::Request::Blocks(Height(height)));
+        let build_request = |height| Request::CatchUp(catch_up::Request::Blocks(Height(height)));
         server.push_request(
             OperatorId(1),
             Request::Sync(vidalia_sync::Message::ListOffers),

@@ -139,7 +139,7 @@ fn check_damage_report(disks: &Disks) {
     assert!(disks.open_log().unwrap().1.is_damaged);
     disks.lose_power(1);
     let (mut log, recovered) = disks.open_log().unwrap();
-    assert!(recovered.safety.unwrap().has_amnesia);
+    assert!(recovered.safety.unwrap().is_vote_log_incomplete);
     let last_height = recovered.last_height.0;
     append_rounds(&mut log, last_height + 3..last_height + 9);
     check_history(&log, last_height + 1..last_height + 7);

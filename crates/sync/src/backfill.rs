@@ -8,8 +8,8 @@ use vidalia_types::{Hash, Height, OperatorId, RegistryId, decode};
 use crate::{
     Item, Message,
     action::Event,
+    backfill_page::{Anchor, MAX_PAGE_BLOCKS, Page, verify_page},
     fetcher::Fetcher,
-    history::{Anchor, MAX_PAGE_BLOCKS, Page, verify_page},
     offers::CheckpointVerifier,
 };
 

@@ -12,10 +12,10 @@
 
 mod action;
 mod backfill;
+mod backfill_page;
 mod client;
 mod download;
 mod fetcher;
-mod history;
 mod message;
 mod offers;
 mod progress;

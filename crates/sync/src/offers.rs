@@ -1,7 +1,7 @@
 //! Chooses the snapshot to fetch from what peers offer.
 //!
 //! An offer is *agreed* if more than `f` peers make it, so an honest peer holds that snapshot. An
-//! offer that is only signed is authentic, but a liar may be its only holder. It is the fallback
+//! offer that is only signed is authentic, but a Byzantine peer may be its only holder. It is the fallback
 //! for an operator that knows too few members of the current committee.
 
 use std::{
@@ -82,7 +82,7 @@ impl OfferTable {
         }
     }
 
-    /// Raises the number of tolerated liars to that of a committee of `member_count`.
+    /// Raises the number of tolerated Byzantine peers to that of a committee of `member_count`.
     pub(crate) fn add_committee(&mut self, member_count: usize) {
         self.fault_limit = self.fault_limit.max(get_fault_limit(member_count));
     }

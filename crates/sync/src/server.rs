@@ -12,7 +12,7 @@ use vidalia_types::{Job, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
-    history::{read_executions_hash, read_page},
+    backfill_page::{read_executions_hash, read_page},
     offers::MAX_OFFERS,
 };
 

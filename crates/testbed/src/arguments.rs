@@ -4,7 +4,8 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand, value_parser};
-use vidalia::{cluster::ClusterPlan, failure::UsageError};
+use vidalia_cli::failure::UsageError;
+use vidalia_devnet::ClusterPlan;
 
 use crate::{
     files::{read_fault_plan, read_input},

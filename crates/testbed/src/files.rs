@@ -12,7 +12,7 @@ use serde::Serialize;
 use vidalia_node::files::{FileError, read_text};
 use vidalia_simulator::FaultPlan;
 
-use crate::{arguments::DriverArguments, history::History};
+use crate::{arguments::DriverArguments, recording::History};
 
 /// Returns `parse` of the file at `path`, which may be too large to hold as text.
 pub fn read_input<T, E: Display>(

@@ -4,10 +4,10 @@ mod arguments;
 mod check;
 mod cluster;
 mod files;
-mod history;
 mod load;
 mod operator;
 mod read;
+mod recording;
 mod report;
 mod usage;
 mod workload;
@@ -17,7 +17,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Result, bail};
 use clap::Parser;
 use serde_json::json;
-use vidalia::{
+use vidalia_cli::{
     failure::{ExitStatus, report_failure},
     output::Output,
 };
@@ -101,7 +101,7 @@ async fn run_cluster(arguments: &RunArguments, output: Output) -> Result<bool> {
 }
 
 fn check_files(paths: &[PathBuf], output: Output) -> Result<bool> {
-    let read_history = |path: &PathBuf| files::read_input(path, history::History::read_lines);
+    let read_history = |path: &PathBuf| files::read_input(path, recording::History::read_lines);
     let histories = paths.iter().map(read_history).collect::<Result<Vec<_>>>()?;
     let violations = check::check_histories(&histories);
     let write_count: usize = histories.iter().map(|history| history.writes.len()).sum();

@@ -8,8 +8,8 @@ use vidalia_types::Outcome;
 
 use crate::{
     check::Violation,
-    history::{Change, History, has_overlap},
     load::scheduler::{StepRecord, StepResult},
+    recording::{Change, History, has_overlap},
     workload::{Action, Expectation, StepIndex, Workload},
 };
 
@@ -412,7 +412,7 @@ mod tests {
     use vidalia_types::Height;
 
     use super::*;
-    use crate::{history::Execution, workload::file::parse_workload};
+    use crate::{recording::Execution, workload::file::parse_workload};
 
     fn create_result(outcome: Outcome) -> StepResult {
         StepResult::Executed(Execution {

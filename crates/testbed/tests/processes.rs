@@ -3,10 +3,8 @@
 use std::{fs, path::PathBuf, process::Command};
 
 use serde_json::{Value, json};
-use vidalia::{
-    cluster::{ClusterPlan, CommandBuilder, LocalCluster, PortRange},
-    output::Progress,
-};
+use vidalia_cli::output::Progress;
+use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster, PortRange};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia-testbed");
 

@@ -7,10 +7,8 @@ use axum::{
     http::{StatusCode, Uri},
 };
 use serde_json::Value;
-use vidalia::{
-    cluster::{ClusterPlan, CommandBuilder, LocalCluster, PortRange},
-    output::Progress,
-};
+use vidalia_cli::output::Progress;
+use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster, PortRange};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia-testbed");
 

@@ -156,5 +156,5 @@ pub struct SafetyState {
     /// The operator votes only for a block whose parent certificate is at least as recent.
     pub lock: QuorumCertificate,
     /// Set while the operator may have sent votes that this state does not record.
-    pub has_amnesia: bool,
+    pub is_vote_log_incomplete: bool,
 }

@@ -83,7 +83,7 @@ impl Consensus {
 
     fn handle_vote(&mut self, sender: usize, data: VoteData, signature: BlsSignature) {
         self.evidence.record_vote(sender, data, signature);
-        for leader in self.leader.iter_mut().chain(&mut self.deposed_leader) {
+        for leader in self.leader.iter_mut().chain(&mut self.previous_leader) {
             leader.record_vote(sender, &data, signature);
         }
     }

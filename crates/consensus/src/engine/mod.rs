@@ -69,7 +69,7 @@ pub struct ConsensusStatus {
     pub committed_height: Height,
     pub is_voting: bool,
     /// The vote log was lost or rolled back, and the operator abstains.
-    pub has_amnesia: bool,
+    pub is_vote_log_incomplete: bool,
     pub leader_timeout_ms: u64,
     /// Members from which nothing has arrived for a leader timeout.
     pub silent_operators: Vec<OperatorId>,
@@ -90,7 +90,7 @@ pub struct Consensus {
     voter: Voter,
     leader: Option<Leader>,
     /// This operator's part as the leader of the previous view.
-    deposed_leader: Option<Leader>,
+    previous_leader: Option<Leader>,
     /// The block of the highest round that each member has relayed.
     relayed_blocks: Vec<Option<(BlockHash, Arc<Block>)>>,
     pacemaker: Pacemaker,
@@ -128,7 +128,7 @@ impl Consensus {
         context.own_member.take_if(|_| start.safety.epoch > epoch);
         let fresh = SafetyState {
             epoch,
-            has_amnesia: start.safety.has_amnesia,
+            is_vote_log_incomplete: start.safety.is_vote_log_incomplete,
             ..SafetyState::default()
         };
         let safety = if start.safety.epoch == epoch {
@@ -140,8 +140,8 @@ impl Consensus {
             context.get_member_count(),
             Lanes::new(&context, &start.position),
         );
-        let needs_probe =
-            context.own_member.is_some() && (!start.is_continuation || safety.has_amnesia);
+        let needs_probe = context.own_member.is_some()
+            && (!start.is_continuation || safety.is_vote_log_incomplete);
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
             own_lane: OwnLane::new(
@@ -164,7 +164,7 @@ impl Consensus {
             evidence: VoteEvidence::new(member_count),
             schedule: start.schedule,
             certified_leader: None,
-            deposed_leader: None,
+            previous_leader: None,
             relayed_blocks: vec![None; member_count],
             new_views: vec![None; member_count],
             request_budgets: vec![
@@ -332,7 +332,7 @@ impl Consensus {
             leader: self.get_leader(),
             committed_height: self.chain.committed.height,
             is_voting: self.is_voting(),
-            has_amnesia: self.safety.has_amnesia,
+            is_vote_log_incomplete: self.safety.is_vote_log_incomplete,
             leader_timeout_ms: timeout_ms,
             silent_operators: (0..self.context.get_member_count())
                 .filter(is_silent)
@@ -365,7 +365,7 @@ impl Consensus {
                 .own_lane
                 .cut_batches(&mut self.context, &mut self.lanes, now_ms, own);
             self.advance_view(now);
-            self.advance_deposed_leader(now);
+            self.advance_previous_leader(now);
             self.request_missing_block(now);
             self.advance_leader(now);
         }

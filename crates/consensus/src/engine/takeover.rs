@@ -95,8 +95,8 @@ impl Consensus {
     }
 
     /// Certifies this operator's last proposal of an ended view from the votes still in flight.
-    pub(super) fn advance_deposed_leader(&mut self, now: Now) {
-        let leader = self.deposed_leader.as_mut();
+    pub(super) fn advance_previous_leader(&mut self, now: Now) {
+        let leader = self.previous_leader.as_mut();
         if let Some(certificate) =
             leader.and_then(|leader| leader.try_certify(&mut self.context, now.monotonic_ms))
             && certificate.get_committed_hash().is_some()

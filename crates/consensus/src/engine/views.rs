@@ -86,7 +86,7 @@ impl Consensus {
         self.context
             .broadcast_message(Body::ViewCertificate(certificate));
         self.safety.view_certificate = certificate;
-        self.deposed_leader = self.leader.take();
+        self.previous_leader = self.leader.take();
         (self.certified_leader, self.is_leader_withholding) = (None, false);
         (self.view_start_ms, self.next_new_view_ms) = (now_ms, now_ms);
         self.timeouts.start_view(now_ms, has_timed_out);

@@ -27,7 +27,7 @@ const MAX_HEIGHT_LEAD: u64 = 3;
 const MAX_FULL_HOLDERS: usize = 4;
 const MAX_BATCHES_PER_LANE: u64 = 8;
 /// How long a relayed batch is accepted after it was requested.
-const SOLICITATION_MS: u64 = 2_000;
+const PENDING_REQUEST_MS: u64 = 2_000;
 /// Most unanswered queries that are remembered for one peer and lane.
 const MAX_UNANSWERED_QUERIES: u64 = 2 * WINDOW_BATCHES;
 /// Multiple of a lane's window that one peer may fetch per second.
@@ -66,7 +66,7 @@ impl Gap {
 
 /// The queries to one peer for one lane.
 #[derive(Default)]
-struct Solicitation {
+struct PendingRequest {
     until_ms: u64,
     unanswered_count: u64,
 }
@@ -91,7 +91,7 @@ fn compute_query_limit(in_flight: InFlight<'_>, lane: usize, is_overdue: bool) -
 pub(crate) struct Repair {
     gaps: BTreeMap<usize, Gap>,
     /// Keyed by `(sender, lane)`.
-    solicitations: BTreeMap<(usize, usize), Solicitation>,
+    pending_requests: BTreeMap<(usize, usize), PendingRequest>,
     selector: PeerSelector<usize>,
     served: Vec<TokenBucket>,
     next_scan_ms: u64,
@@ -102,25 +102,25 @@ impl Repair {
         let rate = lanes.window_bytes as u64 * SERVED_WINDOWS_PER_SECOND;
         Self {
             gaps: BTreeMap::new(),
-            solicitations: BTreeMap::new(),
+            pending_requests: BTreeMap::new(),
             selector: PeerSelector::default(),
             served: vec![TokenBucket::new(rate, rate); lanes.lanes.len()],
             next_scan_ms: 0,
         }
     }
 
-    pub fn is_solicited(&self, now_ms: u64, sender: usize, lane: usize) -> bool {
-        self.solicitations
+    pub fn is_requested(&self, now_ms: u64, sender: usize, lane: usize) -> bool {
+        self.pending_requests
             .get(&(sender, lane))
-            .is_some_and(|solicitation| now_ms < solicitation.until_ms)
+            .is_some_and(|pending_request| now_ms < pending_request.until_ms)
     }
 
     /// Counts a batch of `lane` from `sender` as a reply, however late, if a query is unanswered.
     pub fn try_record_reply(&mut self, sender: usize, lane: usize) -> bool {
-        let solicitation = self.solicitations.get_mut(&(sender, lane));
-        solicitation
-            .filter(|solicitation| solicitation.unanswered_count > 0)
-            .map(|solicitation| solicitation.unanswered_count -= 1)
+        let pending_request = self.pending_requests.get_mut(&(sender, lane));
+        pending_request
+            .filter(|pending_request| pending_request.unanswered_count > 0)
+            .map(|pending_request| pending_request.unanswered_count -= 1)
             .is_some()
     }
 
@@ -141,10 +141,10 @@ impl Repair {
             .iter()
             .filter_map(|query| context.committee.find_index(query.lane))
         {
-            let solicitation = self.solicitations.entry((peer, lane)).or_default();
-            solicitation.until_ms = now_ms + SOLICITATION_MS;
-            solicitation.unanswered_count =
-                MAX_UNANSWERED_QUERIES.min(solicitation.unanswered_count + 1);
+            let pending_request = self.pending_requests.entry((peer, lane)).or_default();
+            pending_request.until_ms = now_ms + PENDING_REQUEST_MS;
+            pending_request.unanswered_count =
+                MAX_UNANSWERED_QUERIES.min(pending_request.unanswered_count + 1);
         }
         context.send_message(peer, Body::BatchRequest(queries));
     }
@@ -277,7 +277,7 @@ impl Repair {
             self.selector
                 .select_peers(now_ms, &mut context.rng, holders, count)
         };
-        // Liars can be most of the full holders or most of the partial ones, so a retry asks both.
+        // Byzantine peers can be most of the full holders or most of the partial ones, so a retry asks both.
         let mut peers = select_peers(owed_sequence..u64::MAX, peer_count);
         peers.extend(select_peers(
             0..owed_sequence,

@@ -32,7 +32,7 @@ pub(crate) struct Slot {
 
 impl Slot {
     /// Returns the bytes for which the batch counts; see `compute_weight`.
-    pub fn get_byte_count(&self) -> usize {
+    pub fn get_weight(&self) -> usize {
         self.weight
     }
 }
@@ -77,7 +77,7 @@ impl Lane {
 
     pub fn has_large_batch(&self, context: &Context) -> bool {
         self.iterate_slots()
-            .any(|slot| slot.get_byte_count() > compute_quota(context))
+            .any(|slot| slot.get_weight() > compute_quota(context))
     }
 
     /// Returns the next batch to commit.
@@ -132,7 +132,7 @@ impl Lane {
     fn compute_detached_bytes(&self) -> usize {
         self.slots
             .range(self.held_sequence + 1..)
-            .map(|(_, slot)| slot.get_byte_count())
+            .map(|(_, slot)| slot.get_weight())
             .sum()
     }
 
@@ -140,8 +140,8 @@ impl Lane {
         self.held_sequence = self.held_sequence.max(self.committed_sequence);
         while let Some(slot) = self.slots.get_mut(&(self.held_sequence + 1)) {
             slot.available_ms = now_ms;
-            self.last_held_bytes = slot.get_byte_count();
-            self.byte_count += slot.get_byte_count();
+            self.last_held_bytes = slot.get_weight();
+            self.byte_count += slot.get_weight();
             self.held_sequence += 1;
         }
     }
@@ -294,7 +294,7 @@ impl Lanes {
             lane.committed_sequence += 1;
             lane.committed_ms = now_ms;
             let slot = lane.slots.remove(&lane.committed_sequence);
-            lane.byte_count -= slot.as_ref().map_or(0, Slot::get_byte_count);
+            lane.byte_count -= slot.as_ref().map_or(0, Slot::get_weight);
             slot
         })
     }

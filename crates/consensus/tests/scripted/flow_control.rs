@@ -102,7 +102,7 @@ fn repair_alternating_gaps_with_one_request() {
 
 #[test]
 fn fetch_batches_that_owner_delays_for_this_operator_alone() {
-    // A single reporter may be a liar.
+    // A single reporter may be a Byzantine peer.
     for (reporters, expected_last) in [(&[2][..], None), (&[0, 2], Some(64))] {
         let mut harness = Harness::start_with_rate(3, RATE);
         harness.deliver_reports(reporters, [0, 64, 0, 0]);

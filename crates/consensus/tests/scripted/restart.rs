@@ -48,7 +48,7 @@ fn repeat_same_vote_after_restart() {
 
 #[test]
 fn detect_rollback_only_from_own_signature() {
-    for (signer, has_amnesia) in [(3, true), (0, false)] {
+    for (signer, is_vote_log_incomplete) in [(3, true), (0, false)] {
         let mut harness = Harness::start_operator(3, SafetyState::default(), Vec::new(), false);
         let data = build_vote(&harness.build_block(None, 0, 1));
         let reply = ProbeReply {
@@ -57,8 +57,11 @@ fn detect_rollback_only_from_own_signature() {
         };
         deliver_replies(&mut harness, &[0, 1, 2], &reply);
         assert_eq!(
-            (harness.safety.has_amnesia, harness.consensus.is_voting()),
-            (has_amnesia, !has_amnesia)
+            (
+                harness.safety.is_vote_log_incomplete,
+                harness.consensus.is_voting()
+            ),
+            (is_vote_log_incomplete, !is_vote_log_incomplete)
         );
     }
 }
@@ -68,7 +71,7 @@ fn abstain_until_commit_above_fence() {
     let mut harness = Harness::start_operator(
         3,
         SafetyState {
-            has_amnesia: true,
+            is_vote_log_incomplete: true,
             ..SafetyState::default()
         },
         Vec::new(),

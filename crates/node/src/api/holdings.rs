@@ -9,7 +9,7 @@ use vidalia_types::api::ErrorCode;
 use super::build_unready_error;
 use crate::{
     config::QueriesConfig,
-    history::{CATCH_UP_INTERVAL, CATCH_UP_TIMEOUT, StartSignal, spawn_indexer},
+    history_service::{CATCH_UP_INTERVAL, CATCH_UP_TIMEOUT, StartSignal, spawn_indexer},
     http::{ApiError, ApiResult},
 };
 

@@ -22,7 +22,7 @@ use self::{holdings::HoldingsIndexer, scheduler::ReadScheduler};
 use crate::{
     config::Config,
     driver::CoreHandle,
-    history::HistoryService,
+    history_service::HistoryService,
     http::{ApiError, ApiResult, build_proof_routes, finish_router},
 };
 

@@ -5,7 +5,7 @@ use vidalia_sync::Offer;
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, RunningCompletion};
-use crate::{Message, history, host::Host};
+use crate::{Message, catch_up, host::Host};
 
 /// An operator is behind if more than `f` peers have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
@@ -48,7 +48,7 @@ impl Running {
             requests.extend(peers.into_iter().map(|peer| {
                 (
                     peer,
-                    history::Message::BlocksRequest {
+                    catch_up::Message::BlocksRequest {
                         first: committed.get_next(),
                     },
                 )
@@ -66,7 +66,7 @@ impl Running {
             self.search_for_snapshot(host, now, interval_blocks);
         }
         for (peer, request) in requests {
-            host.send_message(Recipient::Operator(peer), Message::History(request));
+            host.send_message(Recipient::Operator(peer), Message::CatchUp(request));
         }
     }
 
@@ -96,19 +96,19 @@ impl Running {
         }
     }
 
-    pub(super) fn handle_history(
+    pub(super) fn handle_catch_up(
         &mut self,
         host: &mut Host,
         now: Now,
         from: OperatorId,
-        message: history::Message,
+        message: catch_up::Message,
     ) {
         let Some(consensus) = &mut self.consensus else {
             return;
         };
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
-            history::Message::Blocks {
+            catch_up::Message::Blocks {
                 blocks,
                 certificate,
             } if self.follower.is_awaited(from) => {
@@ -119,7 +119,7 @@ impl Running {
                 self.follower
                     .record_response(now_ms, from, height, height > committed);
             }
-            history::Message::Batches { height, batches } => {
+            catch_up::Message::Batches { height, batches } => {
                 if let Some(job) = self.assembler.handle_batches(
                     now_ms,
                     host.local.registry_id,
@@ -130,7 +130,7 @@ impl Running {
                     self.run_job(host, job, RunningCompletion::Fetched);
                 }
             }
-            history::Message::Pruned { height } => {
+            catch_up::Message::Pruned { height } => {
                 let needed = self
                     .assembler
                     .get_first()

@@ -23,8 +23,8 @@ use vidalia_types::{
 
 use crate::{
     CompletionKind, FatalError, Message, Phase, Status, Submission,
+    catch_up::{Assembler, FetchedBatches, Follower, SnapshotSurvey},
     executor::{Execution, Executor},
-    history::{Assembler, FetchedBatches, Follower, SnapshotSurvey},
     host::Host,
     log_writer::Effect,
 };
@@ -195,7 +195,7 @@ impl Running {
                 consensus.handle_message(now, from, message);
             }
             Message::Signing(message) => self.signer.handle_message(now, from, message),
-            Message::History(message) => self.handle_history(host, now, from, message),
+            Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(vidalia_sync::Message::Offers(offers)) => {
                 self.handle_offers(host, now, from, &offers)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vidalia_consensus::Body;
-use vidalia_replica::{Message, history};
+use vidalia_replica::{Message, catch_up};
 use vidalia_types::{Height, Now, Period};
 
 use super::{adversary::Outgoing, get_body_mut};
@@ -50,11 +50,11 @@ fn falsify_heights(tactic: u64, message: &mut Message) {
                 }
             }
         }
-        Message::History(reply) => {
-            if let history::Message::Blocks { blocks, .. } = reply
+        Message::CatchUp(reply) => {
+            if let catch_up::Message::Blocks { blocks, .. } = reply
                 && let Some(first) = blocks.first()
             {
-                *reply = history::Message::Pruned {
+                *reply = catch_up::Message::Pruned {
                     height: first.height,
                 };
             }
@@ -70,10 +70,10 @@ fn corrupt_response(message: &mut Message) -> bool {
         Message::Sync(vidalia_sync::Message::Response {
             bytes: Some(bytes), ..
         }) => flip_bit(bytes),
-        Message::History(history::Message::Batches { batches, .. }) => batches
+        Message::CatchUp(catch_up::Message::Batches { batches, .. }) => batches
             .iter_mut()
             .for_each(|batch| flip_bit(&mut batch.payload)),
-        Message::History(history::Message::Blocks { blocks, .. }) => {
+        Message::CatchUp(catch_up::Message::Blocks { blocks, .. }) => {
             blocks
                 .iter_mut()
                 .rev()

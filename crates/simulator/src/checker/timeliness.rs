@@ -16,7 +16,7 @@ pub struct Timeliness {
     /// The founding members that are neither faulty nor replaced.
     operators: OperatorSet,
     /// Deadlines, in Unix time, that may be missed.
-    excused_deadlines: Vec<(u64, u64)>,
+    exempt_intervals: Vec<(u64, u64)>,
     /// The oldest period that is neither signed everywhere nor overdue.
     next_period: Period,
     /// All periods from this one to before `next_period` were on time.
@@ -36,7 +36,7 @@ impl Timeliness {
         let period = Period::from_timestamp(start_unix_ms);
         Self {
             operators: scenario.list_honest_operators(),
-            excused_deadlines: outages.into_iter().map(to_deadlines).collect(),
+            exempt_intervals: outages.into_iter().map(to_deadlines).collect(),
             next_period: period,
             first_timely_period: period,
             max_lag_ms: 0,
@@ -51,8 +51,8 @@ impl Timeliness {
         while let Some(lag_ms) = now_ms.checked_sub(self.next_period.get_end_ms()) {
             let (period, deadline_ms) =
                 (self.next_period, self.next_period.get_end_ms() + MAX_LAG_MS);
-            let is_excused = self
-                .excused_deadlines
+            let is_exempt = self
+                .exempt_intervals
                 .iter()
                 .any(|(first_ms, last_ms)| (*first_ms..*last_ms).contains(&deadline_ms));
             let has_checkpoint = |id: &OperatorId| {
@@ -60,7 +60,7 @@ impl Timeliness {
                     .is_some_and(|frontend| frontend.get_recent_checkpoint(period).is_some())
             };
             let lacking = self.operators.iter().find(|id| !has_checkpoint(id));
-            match (lacking, now_ms <= deadline_ms, is_excused) {
+            match (lacking, now_ms <= deadline_ms, is_exempt) {
                 (Some(_), true, _) => break,
                 (None, true, true) => {}
                 (None, true, false) => self.max_lag_ms = self.max_lag_ms.max(lag_ms),

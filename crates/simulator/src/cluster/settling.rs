@@ -57,7 +57,7 @@ impl Cluster<'_> {
         {
             return Some("the replacement is not complete".to_owned());
         }
-        let (committee, excused) = (
+        let (committee, exempt) = (
             governance.get_committee(),
             self.scenario.list_unrecovered_operators(),
         );
@@ -71,7 +71,7 @@ impl Cluster<'_> {
             .members
             .iter()
             .map(|member| member.id)
-            .filter(|id| !excused.contains(id));
+            .filter(|id| !exempt.contains(id));
         let unsettled = members.find(|id| !self.get_frontend(*id).is_some_and(is_settled))?;
         let phase = self
             .get_frontend(unsettled)

@@ -197,7 +197,7 @@ fn sign_on_time_despite_six_stalling_leaders_in_a_row() {
     }
 }
 
-/// With a fixed time for a takeover, one honest successor after another was deposed.
+/// With a fixed time for a takeover, one honest successor after another was replaced.
 #[test]
 fn keep_honest_successor_when_all_operators_are_slow() {
     for seed in 0..8 {

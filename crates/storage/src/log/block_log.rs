@@ -286,7 +286,10 @@ fn recover_active(
     let last_number = active_number.max(sealed_number);
     if let Some(number) = last_number {
         tracing::warn!("log segment {number} is damaged or has no successor; votes may be lost");
-        summary.safety.get_or_insert_default().has_amnesia = true;
+        summary
+            .safety
+            .get_or_insert_default()
+            .is_vote_log_incomplete = true;
         summary.last_height = (summary.last_height).max(listing.get_last_height(Table::Commits));
         blocks.retain(|(block, _)| block.height > summary.last_height);
     }

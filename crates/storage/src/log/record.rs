@@ -51,7 +51,7 @@ pub struct Recovered {
     pub sealed: Vec<SealedPeriods>,
     /// The most recent checkpoints, by ascending period.
     pub checkpoints: Vec<Checkpoint>,
-    /// Synced records were lost. The log has then durably set `has_amnesia` in `safety`.
+    /// Synced records were lost. The log has then durably set `is_vote_log_incomplete` in `safety`.
     pub is_damaged: bool,
 }
 

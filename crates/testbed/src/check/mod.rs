@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::history::{History, has_overlap};
+use crate::recording::{History, has_overlap};
 
 /// Longest time from the end of a period until a client has verified its checkpoint.
 const MAX_LAG_MS: u64 = vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;

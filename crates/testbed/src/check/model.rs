@@ -7,7 +7,7 @@ use rayon::slice::ParallelSliceMut;
 use vidalia_types::{Height, Outcome, ReceiptId};
 
 use super::{Check, Violations};
-use crate::history::{Change, History, ProofRecord, ReceiptState, WriteRecord};
+use crate::recording::{Change, History, ProofRecord, ReceiptState, WriteRecord};
 
 /// Orders events by receipt, height and index. Unknown writes have no height, and come first.
 type EventKey = (ReceiptId, Option<Height>, u64);

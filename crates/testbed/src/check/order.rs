@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use rayon::slice::ParallelSliceMut;
 
 use super::{Check, Violations};
-use crate::history::{History, WriteRecord};
+use crate::recording::{History, WriteRecord};
 
 /// Returns one record for each request: its earliest submission, with the execution that any
 /// submission learned. Requests without an execution come first, then the others in its order.

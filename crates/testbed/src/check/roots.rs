@@ -10,7 +10,7 @@ use vidalia_types::{Checkpoint, Height, Period, StateRoot};
 use vidalia_verify::{GroupKey, Verifier};
 
 use super::{Check, Violations};
-use crate::history::{BlockRecord, History, Statement};
+use crate::recording::{BlockRecord, History, Statement};
 
 /// Where a root comes from.
 #[derive(Clone, Copy, Debug)]

@@ -6,7 +6,7 @@ use vidalia_types::{
 };
 
 use super::*;
-use crate::history::*;
+use crate::recording::*;
 
 fn create_key() -> BlsSecretKey {
     BlsSecretKey::from_scalar(Scalar::from_u64(5))

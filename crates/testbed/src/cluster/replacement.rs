@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use vidalia::{cluster::ClusterLayout, founding::IDENTITY_FILE};
 use vidalia_ceremony::OperatorSecrets;
+use vidalia_cli::founding::IDENTITY_FILE;
 use vidalia_client::{Client, SignedRequest, SubmitError, get_unix_ms};
+use vidalia_devnet::ClusterLayout;
 use vidalia_governance::{Change, GovernanceOperation, GovernanceSummary, Proposal};
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{BlsPublicKey, OperatorId, OperatorIdentity, Outcome, get_quorum};

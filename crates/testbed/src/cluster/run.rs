@@ -11,12 +11,8 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 use serde::Serialize;
 use tokio::{sync::oneshot, task::JoinHandle};
-use vidalia::{
-    cluster::{ClusterPlan, CommandBuilder, LocalCluster},
-    failure::UsageError,
-    output::Progress,
-    probe::Probe,
-};
+use vidalia_cli::{failure::UsageError, output::Progress, probe::Probe};
+use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster};
 use vidalia_node::{config::Config, files::write_json};
 use vidalia_simulator::{Fault, FaultKind, FaultPlan};
 use vidalia_types::{OperatorId, api::RegistryFile};
@@ -27,9 +23,9 @@ use super::{
     statistics::{ClusterStatistics, OperatorStatistics},
 };
 use crate::{
-    history::History,
     load::{LoadOptions, LoadStart, run_load},
     operator::build_operator_command,
+    recording::History,
     report::Report,
 };
 

@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 use tokio::task::JoinHandle;
-use vidalia::probe::Probe;
+use vidalia_cli::probe::Probe;
 use vidalia_types::{OperatorId, api::StatusResponse};
 
 use crate::usage::{read_cpu_time, read_peak_memory_bytes};

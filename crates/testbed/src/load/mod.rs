@@ -29,7 +29,7 @@ use self::{
 };
 use crate::{
     check::check_histories,
-    history::{HISTORY_FORMAT_VERSION, Header, History, ProofRecord, ReceiptState},
+    recording::{HISTORY_FORMAT_VERSION, Header, History, ProofRecord, ReceiptState},
     report::{Report, RunRecords},
     usage::CpuTimer,
     workload::{

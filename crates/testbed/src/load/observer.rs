@@ -12,8 +12,8 @@ use vidalia_simulator::FaultPlan;
 use vidalia_types::api::{BlockResponse, StatusResponse};
 
 use super::{LOAD_START_PARAMETER, clock::LoadClock, faults::has_leader_fault};
-use crate::history::{CheckpointRecord, OperatorReport, Statement, iterate_periods};
 use crate::operator::{FAULT_STATUS_PATH, FaultStatus};
+use crate::recording::{CheckpointRecord, OperatorReport, Statement, iterate_periods};
 
 const POLL_INTERVAL_MS: u64 = 2_000;
 /// Operators are asked for the roots at multiples of this height, so that their answers overlap.

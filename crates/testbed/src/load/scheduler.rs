@@ -15,7 +15,7 @@ use vidalia_types::{Period, ReceiptId, RequestId, api::MAX_PROOF_RECEIPTS};
 
 use super::{clock::LoadClock, signer::WorkloadSigner};
 use crate::{
-    history::{BlockRecord, Execution, History, ProofRecord, WriteRecord},
+    recording::{BlockRecord, Execution, History, ProofRecord, WriteRecord},
     workload::{Action, Expectation, StepIndex, Workload},
 };
 

@@ -11,7 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    history::Change,
+    recording::Change,
     workload::{Action, Expectation, StepIndex, Workload},
 };
 

@@ -18,7 +18,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
-use vidalia::{logging::initialize_logging, output::Output};
+use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, files::read_json, run_node};
 use vidalia_replica::Replica;

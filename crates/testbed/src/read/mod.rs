@@ -15,7 +15,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep_until, timeout_at},
 };
-use vidalia::{failure::UsageError, output::Output};
+use vidalia_cli::{failure::UsageError, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::files::{FileError, read_json};
 use vidalia_types::{ReceiptId, api::MAX_PROOF_RECEIPTS};

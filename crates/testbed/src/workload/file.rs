@@ -10,7 +10,7 @@ use serde_json::Value;
 use vidalia_types::{AccountId, Outcome, ReceiptId};
 
 use super::{Action, Dependency, Expectation, Step, StepIndex, Workload, Write, sort_distinct};
-use crate::history::Change;
+use crate::recording::Change;
 
 /// A workload file that cannot be run.
 #[derive(Debug, thiserror::Error)]

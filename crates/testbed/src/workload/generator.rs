@@ -12,7 +12,7 @@ use vidalia_types::{AccountId, Outcome, ReceiptId};
 use super::{
     Action, Dependency, Expectation, InitialStates, Step, StepIndex, Workload, Write, sort_distinct,
 };
-use crate::history::{Change, ReceiptState};
+use crate::recording::{Change, ReceiptState};
 
 /// Every write at a multiple of this index is followed by a proof: 5%.
 const WRITES_PER_PROOF: usize = 20;

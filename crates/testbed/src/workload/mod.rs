@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use vidalia_types::{AccountId, Outcome, ReceiptId};
 
-use crate::history::{Change, ReceiptState};
+use crate::recording::{Change, ReceiptState};
 
 /// An index into `Workload::steps`.
 pub type StepIndex = u32;

@@ -4,6 +4,10 @@ use std::{collections::BTreeMap, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use vidalia_book::Amount;
+use vidalia_cli::{
+    failure::{CommandResult, UsageError},
+    output::Output,
+};
 use vidalia_client::ProofTarget;
 use vidalia_types::{
     AccountId, Operation, Receipt, ReceiptId, VersionedReceipt, format_quantity,
@@ -13,10 +17,6 @@ use vidalia_types::{
 use super::{
     registry::SignerArguments,
     writes::{WriteArguments, report_outcome},
-};
-use crate::{
-    failure::{CommandResult, UsageError},
-    output::Output,
 };
 
 #[derive(Debug, clap::Args)]

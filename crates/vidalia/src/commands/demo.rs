@@ -4,18 +4,18 @@ use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::{Output, Progress},
+};
 use vidalia_client::{Client, ProofTarget, get_unix_ms};
+use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
 use vidalia_node::shutdown::listen_for_shutdown;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 use vidalia_verify::{Expectation, Freshness, GroupKey, verify_receipt_proof};
 
 use super::proofs::describe_proof;
-use crate::{
-    cluster::{ClusterPlan, LocalCluster, PortRange, build_node_command},
-    failure::{CommandResult, ExitStatus},
-    key_file::KeyFile,
-    output::{Output, Progress},
-};
+use crate::key_file::KeyFile;
 
 const RECEIPT: ReceiptId = ReceiptId(7);
 const SELLER: AccountId = AccountId(7);

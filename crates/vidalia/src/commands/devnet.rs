@@ -4,16 +4,16 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, UsageError},
+    output::{Output, Progress},
+};
+use vidalia_devnet::{ClusterLayout, ClusterPlan, LocalCluster, build_node_command};
 use vidalia_node::shutdown::listen_for_shutdown;
 use vidalia_types::AccountId;
 
 use super::block_on;
-use crate::{
-    cluster::{ClusterLayout, ClusterPlan, LocalCluster, build_node_command},
-    failure::{CommandResult, ExitStatus, UsageError},
-    key_file::KeyFile,
-    output::{Output, Progress},
-};
+use crate::key_file::KeyFile;
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -13,6 +13,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::Output,
+    probe::Probe,
+};
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{GovernanceSummary, validate_genesis};
 use vidalia_node::{admin::Diagnostics, config::Config, files::read_json, load_secrets};
@@ -22,11 +27,6 @@ use vidalia_types::{Genesis, OperatorIdentity};
 use super::{
     node::ConfigArguments,
     status::{build_local_url, join_items},
-};
-use crate::{
-    failure::{CommandResult, ExitStatus},
-    output::Output,
-    probe::Probe,
 };
 
 /// One hour of history at 30,000 requests per second.

@@ -4,9 +4,8 @@ use std::{fs::File, io::Read, path::Path};
 
 use serde_json::{Value, json};
 use vidalia_book::{RowError, TableError};
+use vidalia_cli::failure::ExitStatus;
 use vidalia_node::files::FileError;
-
-use crate::failure::ExitStatus;
 
 /// About three million rows of a book.
 const MAX_FILE_BYTES: u64 = 256 * 1024 * 1024;

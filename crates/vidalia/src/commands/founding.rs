@@ -3,6 +3,14 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    founding::{
+        CONFIG_FILE, IDENTITY_FILE, OperatorContact, ParameterOverride, apply_overrides,
+        build_genesis, generate_genesis_state, initialize_operator,
+    },
+    output::{Output, Progress},
+};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
     config::Config,
@@ -12,14 +20,6 @@ use vidalia_node::{
 use vidalia_types::{Genesis, OperatorId, Parameters, TestState};
 
 use super::node::ConfigArguments;
-use crate::{
-    failure::{CommandResult, ExitStatus},
-    founding::{
-        CONFIG_FILE, IDENTITY_FILE, OperatorContact, ParameterOverride, apply_overrides,
-        build_genesis, generate_genesis_state, initialize_operator,
-    },
-    output::{Output, Progress},
-};
 
 #[derive(Debug, clap::Args)]
 pub struct InitArguments {

@@ -4,6 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
+    output::Output,
+};
 use vidalia_client::ProofTarget;
 use vidalia_crypto::SigningKey;
 use vidalia_types::{AccountId, Operation, PublicKey};
@@ -12,11 +16,7 @@ use super::{
     registry::{RegistryArguments, Session, SignerArguments},
     writes::report_acknowledgment,
 };
-use crate::{
-    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
-    key_file::{load_key, save_key},
-    output::Output,
-};
+use crate::key_file::{load_key, save_key};
 
 #[derive(Debug, clap::Args)]
 pub struct GenerateArguments {

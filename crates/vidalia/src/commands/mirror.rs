@@ -5,6 +5,11 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use axum::{Router, body::Bytes, extract::State, routing::get};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::sync::Semaphore;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    logging::initialize_logging,
+    output::Output,
+};
 use vidalia_client::{Client, ProofTarget, ReadError, get_unix_ms};
 use vidalia_node::{
     config::ApiConfig,
@@ -22,11 +27,6 @@ use vidalia_types::{
 use vidalia_verify::Freshness;
 
 use super::registry::RegistryArguments;
-use crate::{
-    failure::{CommandResult, ExitStatus},
-    logging::initialize_logging,
-    output::Output,
-};
 
 /// About 2 days of checkpoints, in 15 MB.
 const CACHED_CHECKPOINT_COUNT: usize = 100_000;

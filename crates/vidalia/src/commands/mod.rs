@@ -20,14 +20,14 @@ mod writes;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use vidalia_cli::{
+    failure::{CommandResult, report_failure},
+    output::Output,
+};
 
 use self::{
     clerk::{accounts, export, import, totals},
     trader::{history, holdings, transfer_file},
-};
-use crate::{
-    failure::{CommandResult, report_failure},
-    output::Output,
 };
 
 /// A ledger of warehouse receipts whose state is signed by a threshold of its operators
@@ -46,7 +46,7 @@ enum Command {
     /// Start a temporary cluster, transfer a receipt, verify a proof of it, and stop
     Demo,
     /// Run a test registry on this machine, with one process for each operator
-    Devnet(crate::cluster::ClusterPlan),
+    Devnet(vidalia_devnet::ClusterPlan),
     /// Write the key file of an account of a devnet
     DevnetKey(devnet::KeyArguments),
     /// Transfer a receipt to another account

@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use vidalia_node::{config::Config, files::FileError, run_node};
-use vidalia_replica::Replica;
-
-use crate::{
+use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     logging::initialize_logging,
     output::Output,
 };
+use vidalia_node::{config::Config, files::FileError, run_node};
+use vidalia_replica::Replica;
 
 #[derive(Debug, clap::Args)]
 pub struct ConfigArguments {

@@ -7,6 +7,10 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, UsageError},
+    output::{Output, get_variant_name},
+};
 use vidalia_client::{ProofTarget, get_unix_ms};
 use vidalia_node::files::{FileError, write_json};
 use vidalia_types::{AccountId, BlsPublicKey, Period, ReceiptId, ReceiptProof, format_quantity};
@@ -16,10 +20,6 @@ use vidalia_verify::{
 };
 
 use super::registry::RegistryArguments;
-use crate::{
-    failure::{CommandResult, ExitStatus, UsageError},
-    output::{Output, get_variant_name},
-};
 
 #[derive(Debug, clap::Args)]
 pub struct ProveArguments {

@@ -3,12 +3,13 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
+use vidalia_cli::failure::RejectedError;
 use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest};
 use vidalia_crypto::SigningKey;
 use vidalia_node::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
-use crate::{failure::RejectedError, key_file::KeyFile};
+use crate::key_file::KeyFile;
 
 #[derive(Debug, clap::Args)]
 pub struct RegistryArguments {

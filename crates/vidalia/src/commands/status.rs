@@ -6,18 +6,17 @@ use std::{
     path::PathBuf,
 };
 
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::{Output, get_variant_name},
+    probe::Probe,
+};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
 };
 use vidalia_replica::Status;
-
-use crate::{
-    failure::{CommandResult, ExitStatus},
-    output::{Output, get_variant_name},
-    probe::Probe,
-};
 
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
@@ -92,7 +91,7 @@ fn describe_progress(diagnostics: &Diagnostics) -> Vec<Row> {
     let consensus = status.consensus.clone().unwrap_or_default();
     let signing = match (
         status.signing,
-        consensus.has_amnesia,
+        consensus.is_vote_log_incomplete,
         status.ceremony.has_share,
     ) {
         (true, ..) => "yes".to_owned(),

@@ -1,15 +1,15 @@
 //! `transfer`, `pledge`, `release`, `enforce` and `cancel`.
 
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::{Output, get_variant_name},
+};
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
 };
 
 use super::registry::{Session, SignerArguments};
-use crate::{
-    failure::{CommandResult, ExitStatus},
-    output::{Output, get_variant_name},
-};
 
 #[derive(Debug, clap::Args)]
 pub struct WriteArguments {

@@ -10,11 +10,9 @@ use reqwest::{Method, StatusCode, header::HeaderMap};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use vidalia::{
-    cluster::{ClusterPlan, LocalCluster, PortRange, build_node_command},
-    output::Progress,
-};
+use vidalia_cli::output::Progress;
 use vidalia_client::Client;
+use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
 use vidalia_node::files::read_json;
 use vidalia_types::{OperatorId, api::RegistryFile};
 

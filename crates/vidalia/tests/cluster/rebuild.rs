@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use vidalia::cluster::ClusterPlan;
+use vidalia_devnet::ClusterPlan;
 use vidalia_node::config::Config;
 use vidalia_storage::SEGMENT_TERMS;
 use vidalia_types::OperatorId;
@@ -146,7 +146,7 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
         .check_write(1, "transfer --receipt 1 --to 2", 0);
     wipe_target(&mut cluster);
     wait_for_status(&cluster, TARGET, |status| {
-        status["consensus"]["has_amnesia"] == false
+        status["consensus"]["is_vote_log_incomplete"] == false
     })
     .await;
     wait_for_height(&cluster, TARGET, get_height(&cluster).await + 3).await;

@@ -1,12 +1,9 @@
 //! `open-account`.
 
+use vidalia_cli::{failure::CommandResult, output::Output};
 use vidalia_types::{Operation, PublicKey};
 
-use crate::{
-    commands::{registry::SignerArguments, writes::report_acknowledgment},
-    failure::CommandResult,
-    output::Output,
-};
+use crate::commands::{registry::SignerArguments, writes::report_acknowledgment};
 
 #[derive(Debug, clap::Args)]
 pub struct OpenArguments {

@@ -5,15 +5,15 @@ use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::PathBuf};
 use anyhow::ensure;
 use serde_json::json;
 use vidalia_book::ExportWriter;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, UnavailableError},
+    output::{Output, Progress},
+};
 use vidalia_client::{ProofTarget, ReadError};
 use vidalia_node::files::FileError;
 use vidalia_types::{ReceiptStatus, SiteId, api::ErrorCode};
 
-use crate::{
-    commands::registry::RegistryArguments,
-    failure::{CommandResult, ExitStatus, UnavailableError},
-    output::{Output, Progress},
-};
+use crate::commands::registry::RegistryArguments;
 
 /// Number of proofs that are in memory together.
 const CHUNK_RECEIPTS: usize = 8_192;

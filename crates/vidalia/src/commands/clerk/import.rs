@@ -9,17 +9,17 @@ use vidalia_book::{
     Amount, DateOrder, DecimalSeparator, Entry, ExpectedTotal, FileFormat, Row, TextEncoding,
     Totals, ValueError, parse_book, parse_text,
 };
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
+    output::Output,
+};
 use vidalia_client::ProofTarget;
 use vidalia_types::{AccountId, Commodity, SiteId};
 
 use super::issuer::Issuer;
-use crate::{
-    commands::{
-        files::{describe_ignored_columns, read_table},
-        registry::SignerArguments,
-    },
-    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
-    output::Output,
+use crate::commands::{
+    files::{describe_ignored_columns, read_table},
+    registry::SignerArguments,
 };
 
 #[derive(Debug, clap::Args)]

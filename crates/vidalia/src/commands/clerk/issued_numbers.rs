@@ -8,6 +8,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{build_number_key, parse_terms};
+use vidalia_cli::output::Progress;
 use vidalia_client::{Client, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
@@ -16,8 +17,6 @@ use vidalia_types::{
     hash_parts, hash_value,
     queries::SerialRange,
 };
-
-use crate::output::Progress;
 
 const CACHE_VERSION: u32 = 1;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.

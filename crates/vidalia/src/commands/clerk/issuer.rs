@@ -8,6 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
+use vidalia_cli::{
+    failure::RejectedError,
+    output::{Progress, get_variant_name},
+};
 use vidalia_client::{ProofTarget, SignedRequest};
 use vidalia_types::{
     Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof,
@@ -15,13 +19,9 @@ use vidalia_types::{
 };
 
 use super::issued_numbers::IssuedNumbers;
-use crate::{
-    commands::{
-        files::Problems,
-        registry::{Session, SignerArguments},
-    },
-    failure::RejectedError,
-    output::{Progress, get_variant_name},
+use crate::commands::{
+    files::Problems,
+    registry::{Session, SignerArguments},
 };
 
 /// Bounds the encoding of an issue operation without its terms.

@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use vidalia_book::Totals;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::Output,
+};
 use vidalia_client::ProofTarget;
 use vidalia_node::files::write_json;
 use vidalia_types::{Mass, SiteId, SiteProof};
 
-use crate::{
-    commands::registry::RegistryArguments,
-    failure::{CommandResult, ExitStatus},
-    output::Output,
-};
+use crate::commands::registry::RegistryArguments;
 
 const MAX_CONCURRENT_PROOFS: usize = 16;
 

@@ -9,14 +9,14 @@ use std::{fs, path::PathBuf};
 
 use anyhow::Context;
 use serde_json::json;
-use vidalia_node::files::write_json;
-
-use self::source::SourceArguments;
-use crate::{
-    cluster::REGISTRY_FILE,
+use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::Output,
 };
+use vidalia_devnet::REGISTRY_FILE;
+use vidalia_node::files::write_json;
+
+use self::source::SourceArguments;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum GovernanceCommand {

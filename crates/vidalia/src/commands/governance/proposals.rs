@@ -2,6 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, UsageError},
+    output::Output,
+};
 use vidalia_client::{Client, get_unix_ms};
 use vidalia_governance::{
     Change, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS, Proposal,
@@ -16,11 +20,7 @@ use super::{
     source::{Source, SourceArguments, build_registry_file},
     text::format_proposal,
 };
-use crate::{
-    commands::writes::report_acknowledgment,
-    failure::{CommandResult, ExitStatus, UsageError},
-    output::Output,
-};
+use crate::commands::writes::report_acknowledgment;
 
 const HOUR_MS: u64 = 3_600_000;
 

@@ -8,16 +8,15 @@ use std::{
 
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
+use vidalia_cli::{
+    failure::{UnavailableError, UsageError},
+    probe::Probe,
+};
 use vidalia_governance::{GovernanceSummary, ProposalSummary};
 use vidalia_node::config::Config;
 use vidalia_types::{
     FileVersion, Hash, Height,
     api::{RegistryFile, RegistryOperator, StatusResponse},
-};
-
-use crate::{
-    failure::{UnavailableError, UsageError},
-    probe::Probe,
 };
 
 /// Longest wait for the node to execute a block that the other operators have acknowledged.

@@ -1,12 +1,11 @@
 //! The governance state as text.
 
+use vidalia_cli::output::get_variant_name;
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{
     CeremonySummary, Change, GovernanceSummary, ProposalStatus, ProposalSummary,
 };
 use vidalia_types::{OperatorId, OperatorIdentity, SiteLimits};
-
-use crate::output::get_variant_name;
 
 fn format_ids(operators: &[OperatorId]) -> String {
     if operators.is_empty() {

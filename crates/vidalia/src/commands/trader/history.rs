@@ -2,18 +2,18 @@
 
 use jiff::Timestamp;
 use serde_json::json;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::{Output, get_variant_name},
+};
 use vidalia_client::{RequestLookup, TitleOrigin};
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
 };
 
-use crate::{
-    commands::{
-        proofs::describe_proof, registry::RegistryArguments, writes::report_acknowledgment,
-    },
-    failure::{CommandResult, ExitStatus},
-    output::{Output, get_variant_name},
+use crate::commands::{
+    proofs::describe_proof, registry::RegistryArguments, writes::report_acknowledgment,
 };
 
 /// Most pages that one `changes` reads, so that a filter with few matches still returns.

@@ -2,16 +2,16 @@
 
 use serde_json::{Value, json};
 use vidalia_book::parse_terms;
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::Output,
+};
 use vidalia_types::{
     AccountId, ReceiptProof, format_quantity,
     queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS, PageQuery},
 };
 
-use crate::{
-    commands::registry::RegistryArguments,
-    failure::{CommandResult, ExitStatus},
-    output::Output,
-};
+use crate::commands::registry::RegistryArguments;
 
 #[derive(Debug, clap::Args)]
 pub struct HoldingsArguments {

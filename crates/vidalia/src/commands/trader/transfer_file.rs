@@ -5,16 +5,16 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::{Value, json};
 use vidalia_book::{Row, RowError, TextEncoding, Transfer, parse_transfers};
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus},
+    output::{Output, Progress, get_variant_name},
+};
 use vidalia_client::{ProofTarget, SubmitError};
 use vidalia_types::{AccountId, Operation, Outcome, Receipt, ReceiptStatus, VersionedReceipt};
 
-use crate::{
-    commands::{
-        files::{Problems, describe_ignored_columns, read_table},
-        registry::{Session, SignerArguments},
-    },
-    failure::{CommandResult, ExitStatus},
-    output::{Output, Progress, get_variant_name},
+use crate::commands::{
+    files::{Problems, describe_ignored_columns, read_table},
+    registry::{Session, SignerArguments},
 };
 
 /// Number of proofs, or of requests, that are in flight together.

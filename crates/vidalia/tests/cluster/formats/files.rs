@@ -4,7 +4,7 @@ use std::{fs, process::Command, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use vidalia::founding::open_ledger_context;
+use vidalia_cli::founding::open_ledger_context;
 use vidalia_history::{HistoryIndex, IndexSettings};
 use vidalia_ledger::{Ledger, LedgerContext, read_manifests};
 use vidalia_node::{
@@ -115,7 +115,7 @@ fn open_data(workspace: &Workspace) -> (LedgerContext, BlockLog) {
     let context = open_ledger_context(genesis, &workspace.get_path("net/operator-0/data")).unwrap();
     let (log, recovered) =
         BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id).unwrap();
-    assert!(!recovered.is_damaged && !recovered.safety.unwrap().has_amnesia);
+    assert!(!recovered.is_damaged && !recovered.safety.unwrap().is_vote_log_incomplete);
     (context, log)
 }
 

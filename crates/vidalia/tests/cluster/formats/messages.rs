@@ -10,7 +10,7 @@ use vidalia_consensus::{
 };
 use vidalia_governance::{CeremonyId, Change, GovernanceOperation, Proposal};
 use vidalia_ledger::{ChunkId, Section};
-use vidalia_replica::{Message, history};
+use vidalia_replica::{Message, catch_up};
 use vidalia_sync::{self as sync, Item, Offer};
 use vidalia_types::{api::*, queries::SerialRange, *};
 
@@ -230,17 +230,17 @@ fn encode_recovery_messages() -> Samples {
         },
     ];
     let history_messages = [
-        history::Message::BlocksRequest { first: height },
-        history::Message::Blocks {
+        catch_up::Message::BlocksRequest { first: height },
+        catch_up::Message::Blocks {
             blocks: vec![build_block()],
             certificate: CERTIFICATE,
         },
-        history::Message::Pruned { height },
-        history::Message::BatchesRequest {
+        catch_up::Message::Pruned { height },
+        catch_up::Message::BatchesRequest {
             height,
             indices: vec![32],
         },
-        history::Message::Batches {
+        catch_up::Message::Batches {
             height,
             batches: vec![build_batch()],
         },
@@ -262,7 +262,7 @@ fn encode_expected_peer_messages() {
         }),
         Message::Signing(signing::Message::Shares(Vec::new())),
         Message::Sync(sync::Message::ListOffers),
-        Message::History(history::Message::Pruned { height: HEIGHT }),
+        Message::CatchUp(catch_up::Message::Pruned { height: HEIGHT }),
         Message::Forward(vec![33]),
     ];
     let statements = [

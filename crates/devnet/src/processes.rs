@@ -12,6 +12,10 @@ use std::{
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
+use vidalia_cli::{
+    output::{Progress, get_variant_name},
+    probe::Probe,
+};
 use vidalia_governance::GovernanceSummary;
 use vidalia_node::{directory_lock::DirectoryLock, files::write_json};
 use vidalia_types::{
@@ -19,11 +23,7 @@ use vidalia_types::{
     api::{RegistryFile, RegistryOperator, StatusResponse},
 };
 
-use super::{ClusterLayout, ClusterPlan, REGISTRY_FILE, ports::check_port};
-use crate::{
-    output::{Progress, get_variant_name},
-    probe::Probe,
-};
+use crate::{ClusterLayout, ClusterPlan, REGISTRY_FILE, ports::check_port};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Time from SIGTERM to SIGKILL.

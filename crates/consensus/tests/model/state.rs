@@ -74,7 +74,7 @@ impl Operator {
         safety.view_certificate.view = View(self.view.view.into());
         safety.last_vote.round = self.last_vote.into();
         safety.lock.data.round = self.lock.into();
-        safety.has_amnesia = self.memory != Memory::Intact;
+        safety.is_vote_log_incomplete = self.memory != Memory::Intact;
         safety
     }
 }

@@ -15,14 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use vidalia_node::{
-    config::Config,
-    files::{read_json, write_json},
-};
-use vidalia_types::{Genesis, OperatorId, OperatorIdentity, TestState};
-
-use super::{ClusterPlan, plan::get_machine_cpu_count, ports::get_addresses};
-use crate::{
+use vidalia_cli::{
     failure::UsageError,
     founding::{
         CONFIG_FILE, OperatorContact, build_genesis, generate_genesis_state, initialize_operator,
@@ -30,6 +23,13 @@ use crate::{
     },
     output::Progress,
 };
+use vidalia_node::{
+    config::Config,
+    files::{read_json, write_json},
+};
+use vidalia_types::{Genesis, OperatorId, OperatorIdentity, TestState};
+
+use crate::{ClusterPlan, plan::get_machine_cpu_count, ports::get_addresses};
 
 /// Number of operators from which their combined background work needs limits.
 const LARGE_CLUSTER_OPERATORS: usize = 16;
@@ -62,7 +62,7 @@ impl ClusterLayout {
             remove_incomplete_cluster(directory)?;
         }
         if !directory.join(GENESIS_FILE).exists() {
-            found_cluster(plan, progress)?;
+            create_cluster(plan, progress)?;
         }
         let layout = Self::open_directory(directory)?;
         plan.check_compatibility(&layout)?;
@@ -138,7 +138,7 @@ impl ClusterLayout {
             .filter(|other| usize::from(other.0) >= self.genesis.operators.len());
         let get_identity_file = |other| {
             self.get_operator_directory(other)
-                .join(crate::founding::IDENTITY_FILE)
+                .join(vidalia_cli::founding::IDENTITY_FILE)
         };
         config.peers.identity_files = later_operators.map(get_identity_file).collect();
         create_operator(&self.directory, &config)
@@ -192,7 +192,7 @@ fn create_operator(directory: &Path, config: &Config) -> Result<OperatorIdentity
 }
 
 /// Runs the steps of `vidalia init`, `genesis` and `genesis-state`.
-fn found_cluster(plan: &ClusterPlan, progress: &Progress) -> Result<()> {
+fn create_cluster(plan: &ClusterPlan, progress: &Progress) -> Result<()> {
     let (directory, operator_count, base_port) = (
         &plan.directory,
         plan.get_operator_count(),
@@ -268,7 +268,7 @@ fn distribute_files(source: &Path, targets: &[PathBuf], progress: &Progress) -> 
     Ok(())
 }
 
-/// Removes what an interrupted `found_cluster` left. None of it has ever been used.
+/// Removes what an interrupted `create_cluster` left. None of it has ever been used.
 fn remove_incomplete_cluster(directory: &Path) -> Result<()> {
     for operator in list_operators(directory)? {
         fs::remove_dir_all(join_operator(directory, operator))?;

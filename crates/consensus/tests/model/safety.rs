@@ -1,6 +1,6 @@
 //! The rules hold within the bounds, and each mutation is refuted within the same bounds.
 
-use vidalia_model::{Model, Mutation, Violation, search_states};
+use crate::{Model, Mutation, Violation, search_states};
 
 const AGREEMENT: Model = Model {
     epoch_count: 1,

@@ -3,14 +3,14 @@
 use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use vidalia_node::config::DEFAULT_API_PORT;
-use vidalia_types::{Parameters, TestState, limits::MAX_OPERATORS};
-
-use super::{ClusterLayout, get_port_count};
-use crate::{
+use vidalia_cli::{
     failure::UsageError,
     founding::{ParameterOverride, apply_overrides},
 };
+use vidalia_node::config::DEFAULT_API_PORT;
+use vidalia_types::{Parameters, TestState, limits::MAX_OPERATORS};
+
+use crate::{ClusterLayout, get_port_count};
 
 /// Requests that one core verifies, logs and executes per second, with half of its time left for
 /// the transport and for clients.

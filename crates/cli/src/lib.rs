@@ -1,0 +1,12 @@
+//! What both binaries share: exit statuses, output, logging, probes and the founding steps.
+
+pub mod failure;
+pub mod founding;
+pub mod logging;
+pub mod output;
+pub mod probe;
+
+/// Shared by both binaries. The C library returns the scratch memory of each batch verification
+/// to the kernel, and pays page faults for the next one (`journal/one-machine.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
