@@ -28,6 +28,7 @@ mod request;
 mod runtime;
 mod site;
 mod state;
+mod tally;
 mod token_bucket;
 
 pub use account_code::*;
@@ -47,4 +48,5 @@ pub use request::*;
 pub use runtime::*;
 pub use site::*;
 pub use state::*;
+pub use tally::*;
 pub use token_bucket::*;
