@@ -23,15 +23,19 @@ impl TokenBucket {
         }
     }
 
+    fn compute_millitokens(&self, now_ms: u64) -> i64 {
+        let elapsed_ms = now_ms.saturating_sub(self.updated_ms) as i64;
+        let refill = elapsed_ms.saturating_mul(self.tokens_per_second);
+        (self.millitokens.saturating_add(refill)).min(self.max_millitokens)
+    }
+
+    pub fn is_full(&self, now_ms: u64) -> bool {
+        self.compute_millitokens(now_ms) == self.max_millitokens
+    }
+
     /// Takes `tokens` if the balance at `now_ms` is positive.
     pub fn try_take(&mut self, now_ms: u64, tokens: usize) -> bool {
-        let elapsed_ms = now_ms.saturating_sub(self.updated_ms) as i64;
-        self.updated_ms = now_ms;
-        let refill = elapsed_ms.saturating_mul(self.tokens_per_second);
-        self.millitokens = self
-            .millitokens
-            .saturating_add(refill)
-            .min(self.max_millitokens);
+        (self.millitokens, self.updated_ms) = (self.compute_millitokens(now_ms), now_ms);
         let is_available = self.millitokens > 0;
         if is_available {
             self.charge(tokens);

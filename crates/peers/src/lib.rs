@@ -1,0 +1,17 @@
+//! Policies toward peers of which `f` may be Byzantine: whom to ask for data, whom to ignore, and
+//! how much work each may cause. All are sans-I/O; time is a parameter.
+#![warn(
+    clippy::disallowed_types,
+    clippy::disallowed_methods,
+    clippy::float_arithmetic,
+    clippy::unwrap_used
+)]
+
+mod fetcher;
+mod rate_limiter;
+mod score;
+mod window;
+
+pub use fetcher::{FetchLimits, Fetcher, Verdict};
+pub use rate_limiter::RateLimiter;
+pub use score::{MIN_BAN_MS, PeerScore};

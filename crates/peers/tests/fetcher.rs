@@ -1,0 +1,263 @@
+//! Properties of the fetcher against seeded Byzantine peers, in simulated time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use vidalia_governance::testing::derive_genesis;
+use vidalia_peers::{FetchLimits, Fetcher, MIN_BAN_MS, PeerScore, Verdict};
+use vidalia_types::{Committee, Epoch, OperatorId, OperatorIdentity};
+
+const LIMITS: FetchLimits = FetchLimits {
+    min_timeout_ms: 300,
+    max_timeout_ms: 10_000,
+    min_window: 1,
+    max_window: 16,
+    max_fanout: 4,
+};
+const TICK_MS: u64 = 10;
+const MAX_HONEST_LATENCY_MS: u64 = 70;
+const MAX_OUTSTANDING: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    /// The peer is known not to be a source.
+    Absent,
+    Silent,
+    /// Valid responses just before the minimum timeout.
+    BarelyInTime,
+    /// Valid responses that take ever longer, and none for every tenth item.
+    RisingLatency,
+    /// Immediate responses with a part of the item.
+    Partial,
+    Invalid,
+    /// Immediate valid responses, except for every fourth item.
+    Intermittent,
+}
+
+const FAULTS: [Fault; 6] = [
+    Fault::Silent,
+    Fault::BarelyInTime,
+    Fault::RisingLatency,
+    Fault::Partial,
+    Fault::Invalid,
+    Fault::Intermittent,
+];
+
+fn build_committee(member_count: u16) -> Committee {
+    let template = derive_genesis(4).operators.remove(0);
+    let build_member = |id| OperatorIdentity {
+        id: OperatorId(id),
+        ..template.clone()
+    };
+    Committee {
+        epoch: Epoch(1),
+        members: (0..member_count).map(build_member).collect(),
+    }
+}
+
+/// Operator 0, which consumes items in order, and its peers, of which `f` have `fault`.
+struct Network {
+    fetcher: Fetcher<u64>,
+    faulty: Vec<OperatorId>,
+    fault: Fault,
+    /// Added to each honest response; `None` drops it.
+    honest_delay_ms: Option<u64>,
+    /// If set, no other honest peer holds any item.
+    only_holder: Option<OperatorId>,
+    responses: BTreeMap<(u64, OperatorId, u64), Verdict>,
+    complete: BTreeSet<u64>,
+    next_item: u64,
+    request_count: u64,
+    /// The number of polls that returned requests.
+    attempt_count: u64,
+    now_ms: u64,
+    rng: ChaCha8Rng,
+}
+
+impl Network {
+    fn new(committee: &Committee, fault: Fault, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let fetcher = Fetcher::new(LIMITS, committee, OperatorId(0), rng.random());
+        Self {
+            faulty: (fetcher.iterate_peers()).sample(&mut rng, committee.get_fault_limit()),
+            fetcher,
+            fault,
+            honest_delay_ms: Some(0),
+            only_holder: None,
+            responses: BTreeMap::new(),
+            complete: BTreeSet::new(),
+            next_item: 0,
+            request_count: 0,
+            attempt_count: 0,
+            now_ms: 0,
+            rng,
+        }
+    }
+
+    fn draw_response(&mut self, peer: OperatorId, item: u64) -> Option<(u64, Verdict)> {
+        if !self.faulty.contains(&peer) {
+            let latency_ms = self.rng.random_range(20..=MAX_HONEST_LATENCY_MS);
+            let verdict = match self.only_holder {
+                Some(holder) if holder != peer => Verdict::Incomplete,
+                _ => Verdict::Complete,
+            };
+            return Some((latency_ms + self.honest_delay_ms?, verdict));
+        }
+        match self.fault {
+            Fault::Absent | Fault::Silent => None,
+            Fault::BarelyInTime => Some((LIMITS.min_timeout_ms - TICK_MS, Verdict::Complete)),
+            Fault::RisingLatency => {
+                (item % 10 != 9).then_some((150 + self.now_ms / 5, Verdict::Complete))
+            }
+            Fault::Partial => Some((1, Verdict::Incomplete)),
+            Fault::Invalid => Some((1, Verdict::Invalid)),
+            Fault::Intermittent => (item % 4 != 3).then_some((1, Verdict::Complete)),
+        }
+    }
+
+    fn run_tick(&mut self, lookahead: u64) {
+        self.now_ms += TICK_MS;
+        let now_ms = self.now_ms;
+        let arrived = self.responses.extract_if(.., |key, _| key.0 <= now_ms);
+        for ((_, peer, item), verdict) in arrived {
+            if self.fetcher.accept_response(now_ms, peer, &item)
+                && self.fetcher.record_verdict(now_ms, peer, &item, verdict)
+                && verdict == Verdict::Complete
+            {
+                assert!(self.complete.insert(item), "item {item} completed twice");
+            }
+        }
+        while self.complete.contains(&self.next_item) {
+            self.next_item += 1;
+        }
+        (self.next_item..self.next_item + lookahead)
+            .filter(|item| !self.complete.contains(item))
+            .for_each(|item| self.fetcher.add_item(item));
+        let is_source = |peer, _: &u64| self.fault != Fault::Absent || !self.faulty.contains(&peer);
+        let requests = (self.fetcher).poll_requests(now_ms, MAX_OUTSTANDING, is_source);
+        self.attempt_count += u64::from(!requests.is_empty());
+        for (peer, item) in requests {
+            self.request_count += 1;
+            if let Some((latency_ms, verdict)) = self.draw_response(peer, item) {
+                (self.responses).insert((now_ms + latency_ms, peer, item), verdict);
+            }
+        }
+    }
+
+    /// Fetches `item_count` further items, `lookahead` at a time, and returns the duration.
+    fn fetch_items(&mut self, item_count: u64, lookahead: u64) -> u64 {
+        let (start_ms, end_item) = (self.now_ms, self.next_item + item_count);
+        while self.next_item < end_item {
+            assert!(self.now_ms < start_ms + 600_000, "{:?} starves", self.fault);
+            self.run_tick(lookahead);
+        }
+        self.now_ms - start_ms
+    }
+}
+
+/// Calls `check` for each committee size, fault and seed, with a description of the case.
+fn check_all_cases(check: impl Fn(&Committee, Fault, u64, String)) {
+    for committee in [4, 10, 100].map(build_committee) {
+        for (fault, seed) in FAULTS.into_iter().cycle().zip(0..60) {
+            let case = format!(
+                "{} members, {fault:?}, seed {seed}",
+                committee.members.len()
+            );
+            check(&committee, fault, seed, case);
+        }
+    }
+}
+
+#[test]
+fn keep_throughput_near_that_of_honest_peers_alone() {
+    check_all_cases(|committee, fault, seed, case| {
+        let [honest_ms, actual_ms] = [Fault::Absent, fault]
+            .map(|fault| Network::new(committee, fault, seed).fetch_items(3_000, 512));
+        assert!(
+            actual_ms <= honest_ms * 3 / 2 + 2 * LIMITS.min_timeout_ms,
+            "{case}: {actual_ms} ms against {honest_ms} ms"
+        );
+    });
+}
+
+#[test]
+fn keep_minimum_timeout_whatever_faulty_peers_do() {
+    check_all_cases(|committee, fault, seed, case| {
+        let mut network = Network::new(committee, fault, seed);
+        for _ in 0..200 {
+            let earlier_count = network.attempt_count;
+            let duration_ms = network.fetch_items(1, 1);
+            // The first attempt for an item is made in the tick that completes the previous one.
+            let max_ms = (network.attempt_count - earlier_count) * LIMITS.min_timeout_ms;
+            assert!(duration_ms <= max_ms, "{case}: {duration_ms} ms");
+        }
+        let attempt_count = network.attempt_count;
+        assert!(attempt_count <= 300, "{case}: {attempt_count} attempts");
+    });
+}
+
+#[test]
+fn find_single_honest_holder() {
+    check_all_cases(|committee, fault, seed, case| {
+        let mut network = Network::new(committee, fault, seed);
+        let holder = (network.fetcher.iterate_peers()).find(|peer| !network.faulty.contains(peer));
+        network.only_holder = holder;
+        let max_attempt_count = (committee.members.len() / LIMITS.max_fanout + 2) as u64;
+        for _ in 0..5 {
+            let duration_ms = network.fetch_items(1, 1);
+            let max_ms = max_attempt_count * LIMITS.min_timeout_ms;
+            assert!(duration_ms <= max_ms, "{case}: {duration_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn use_honest_peers_after_all_of_them_have_timed_out() {
+    for (committee, seed) in [4, 10].map(build_committee).iter().cycle().zip(0..20) {
+        let mut network = Network::new(committee, Fault::BarelyInTime, seed);
+        network.honest_delay_ms = None;
+        (0..20_000).for_each(|_| network.run_tick(512));
+        network.honest_delay_ms = Some(0);
+        let duration_ms = network.fetch_items(3_000, 512);
+        let max_ms = LIMITS.max_timeout_ms + 10_000;
+        assert!(duration_ms <= max_ms, "seed {seed}: {duration_ms} ms");
+    }
+}
+
+#[test]
+fn raise_timeout_when_honest_peers_are_slow() {
+    for (committee, seed) in [4, 10, 100].map(build_committee).iter().cycle().zip(0..9) {
+        let mut network = Network::new(committee, Fault::Absent, seed);
+        network.honest_delay_ms = Some(5 * LIMITS.min_timeout_ms);
+        network.fetch_items(1_000, 32);
+        let request_count = network.request_count;
+        assert!(request_count <= 1_400, "seed {seed}: {request_count}");
+    }
+}
+
+#[test]
+fn accept_each_requested_response_once_while_another_is_verified() {
+    let mut fetcher = Fetcher::new(LIMITS, &build_committee(4), OperatorId(0), [0; 32]);
+    fetcher.add_item(7);
+    let [late, prompt] =
+        [0, LIMITS.min_timeout_ms].map(|now_ms| fetcher.poll_requests(now_ms, 1, |_, _| true)[0].0);
+    let unasked = (fetcher.iterate_peers()).find(|peer| ![late, prompt].contains(peer));
+    let accepted =
+        [late, prompt, prompt, unasked.unwrap()].map(|peer| fetcher.accept_response(400, peer, &7));
+    assert_eq!(accepted, [true, true, false, false]);
+    assert!(fetcher.record_verdict(400, late, &7, Verdict::Invalid));
+    assert!(fetcher.record_verdict(400, prompt, &7, Verdict::Complete));
+    assert!(!fetcher.is_needed(&7) && !fetcher.is_usable(400, late));
+}
+
+#[test]
+fn double_ban_after_each_further_invalid_message() {
+    let (mut score, peer) = (PeerScore::default(), OperatorId(1));
+    for (start_ms, end_ms) in [(0, MIN_BAN_MS), (MIN_BAN_MS, 3 * MIN_BAN_MS)] {
+        score.ban_peer(start_ms, peer);
+        score.ban_peer(end_ms - 1, peer);
+        assert!(score.is_banned(end_ms - 1, peer) && !score.is_banned(end_ms, peer));
+    }
+    assert!(score.has_sent_invalid_data(peer) && !score.has_sent_invalid_data(OperatorId(2)));
+}
