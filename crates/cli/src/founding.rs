@@ -9,7 +9,7 @@ use vidalia_ledger::{LedgerContext, SNAPSHOT_SUFFIX, write_genesis_state};
 use vidalia_node::{config::Config, directories::Directories, files::write_json};
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{
-    Genesis, OperatorIdentity, Parameters, SiteDefinition, TestState, limits::FORMAT_VERSION,
+    Genesis, OperatorIdentity, Parameters, ProtocolVersion, SiteDefinition, TestState,
 };
 
 use crate::{failure::UsageError, output::Progress};
@@ -106,7 +106,7 @@ pub fn build_genesis(
 ) -> Result<Genesis, UsageError> {
     operators.sort_by_key(|operator| operator.id);
     let genesis = Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: ProtocolVersion::NEWEST.0,
         name,
         parameters,
         operators,

@@ -139,7 +139,7 @@ impl Governance {
     fn start_ceremony_if_due(&mut self, now_ms: u64) {
         let state = &self.state;
         let age_ms = now_ms.saturating_sub(state.epoch_started_ms);
-        let is_scheduled = age_ms >= self.parameters.refresh_interval_ms;
+        let is_scheduled = age_ms >= self.rules.parameters.refresh_interval_ms;
         let is_due = is_scheduled
             || self.is_change_approved(&state.committee)
             || state
@@ -149,6 +149,7 @@ impl Governance {
         let is_waiting_for_keys = || {
             age_ms
                 < self
+                    .rules
                     .parameters
                     .switch_deadline_ms
                     .min(MAX_REGISTRATION_WAIT_MS)
@@ -182,13 +183,19 @@ impl Governance {
     fn is_recovery_due(&self, operator: &OperatorState, epoch_age_ms: u64) -> bool {
         let factor = 4_u64.saturating_pow(operator.recovery_count) - 1;
         operator.has_requested_reshare
-            && epoch_age_ms >= self.parameters.switch_deadline_ms.saturating_mul(factor)
+            && epoch_age_ms
+                >= self
+                    .rules
+                    .parameters
+                    .switch_deadline_ms
+                    .saturating_mul(factor)
     }
 
     /// A quorum can always restart a ceremony. A recipient that replaced its key restarts only one
     /// that has timed out without an agreement, and the timeout doubles with each attempt.
     fn is_restart_due(&self, ceremony: &CeremonyState, now_ms: u64) -> bool {
         let timeout_ms = self
+            .rules
             .parameters
             .switch_deadline_ms
             .max(MIN_ATTEMPT_TIMEOUT_MS)
@@ -203,8 +210,9 @@ impl Governance {
 
     fn is_switch_due(&self, ceremony: &CeremonyState, now_ms: u64) -> bool {
         let deadline_ms = match self.state.sharing {
-            Some(_) => self.parameters.switch_deadline_ms,
+            Some(_) => self.rules.parameters.switch_deadline_ms,
             None => self
+                .rules
                 .parameters
                 .switch_deadline_ms
                 .min(MAX_GENESIS_DEADLINE_MS),

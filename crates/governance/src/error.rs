@@ -1,7 +1,7 @@
 //! Why a governance operation does not apply.
 
 use vidalia_types::{
-    BlsPublicKey, Epoch, Hash, OperatorId, Outcome, Period, limits::MAX_OPERATORS,
+    BlsPublicKey, Epoch, Hash, OperatorId, Outcome, Period, ProtocolVersion, limits::MAX_OPERATORS,
 };
 
 use crate::{CeremonyId, IdentityError};
@@ -53,6 +53,13 @@ pub enum GovernanceError {
     UnknownOperator(OperatorId),
     #[error("the id or a key of operator {0} is or was in use")]
     Reused(OperatorId),
+    #[error("the change needs protocol version {0}, which is not active")]
+    InactiveVersion(ProtocolVersion),
+    #[error("expected the protocol version after {current}, got {actual}")]
+    WrongProtocolVersion {
+        current: ProtocolVersion,
+        actual: ProtocolVersion,
+    },
     #[error(transparent)]
     Identity(#[from] IdentityError),
 }

@@ -2,8 +2,8 @@
 
 use vidalia_crypto::is_valid_account_key;
 use vidalia_types::{
-    Genesis, Parameters, SiteDefinition, TestState,
-    limits::{FORMAT_VERSION, MAX_TERMS_BYTES, PERIOD_MS},
+    Genesis, Parameters, SiteDefinition, TestState, UnsupportedVersion,
+    limits::{MAX_TERMS_BYTES, PERIOD_MS},
 };
 
 use crate::{
@@ -14,8 +14,8 @@ use crate::{
 /// A genesis from which no registry can start.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("expected format_version {FORMAT_VERSION}, got {0}")]
-    FormatVersion(u8),
+    #[error("invalid format_version: {0}")]
+    FormatVersion(#[from] UnsupportedVersion),
     #[error("{field} must be in {minimum}..={maximum}, got {actual}")]
     OutOfRange {
         field: &'static str,
@@ -42,9 +42,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
 
 /// Validates `genesis` and returns its operators.
 pub(crate) fn build_genesis_roster(genesis: &Genesis) -> Result<Roster, GenesisError> {
-    if genesis.format_version != FORMAT_VERSION {
-        return Err(GenesisError::FormatVersion(genesis.format_version));
-    }
+    genesis.get_initial_rules().version.check_support()?;
     check_text("name", &genesis.name)?;
     check_parameters(&genesis.parameters)?;
     check_sites(&genesis.sites, &genesis.parameters)?;

@@ -8,12 +8,12 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Genesis, Hash, LeaderSchedule,
-    OperatorId, OperatorIdentity, Outcome, Parameters, PublicKey, PublicSharing, RegistryId,
+    OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing, RegistryId, Rules,
     SiteDefinition, SiteId, SiteLimits, decode,
 };
 
 use crate::{
-    CeremonyState, GenesisError, GovernanceError, GovernanceOperation,
+    CeremonyState, GenesisError, GovernanceError, GovernanceOperation, activation::KnownApprovers,
     genesis::build_genesis_roster, leaders::Leaders, proposals::ProposalState, roster::Roster,
 };
 
@@ -54,6 +54,10 @@ pub(crate) struct ActiveSharing {
     pub public: PublicSharing,
 }
 
+/// The fields that protocol version 2 adds to `State`. Under version 1 they keep their defaults.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StateExtension {}
+
 /// The first leaf. It refers to dealings, proposals and reported sharings by their leaf hashes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
@@ -71,6 +75,9 @@ pub(crate) struct State {
     /// Oldest first.
     pub proposals: Vec<ProposalState>,
     pub leaders: Leaders,
+    /// Encoded separately, because the encoding of the fields above is that of version 1.
+    #[borsh(skip)]
+    pub extension: StateExtension,
 }
 
 impl State {
@@ -112,7 +119,10 @@ impl State {
 #[derive(Clone, Debug)]
 pub struct Governance {
     pub(crate) registry_id: RegistryId,
-    pub(crate) parameters: Parameters,
+    /// Like `scheduled_rules`, part of the first leaf: a change needs a call of `edit_state`.
+    pub(crate) rules: Rules,
+    pub(crate) scheduled_rules: Rules,
+    pub(crate) known_approvers: KnownApprovers,
     /// Changed only through `edit_state`.
     pub(crate) state: State,
     /// The leaves that `state` refers to, by leaf hash.
@@ -140,6 +150,7 @@ impl Governance {
             roster,
             operators: BTreeMap::new(),
             proposals: Vec::new(),
+            extension: StateExtension::default(),
         };
         state.update_operators();
         state.start_ceremony(0);
@@ -153,7 +164,9 @@ impl Governance {
     ) -> Self {
         Self {
             registry_id: genesis.compute_registry_id(),
-            parameters: genesis.parameters,
+            rules: genesis.get_initial_rules(),
+            scheduled_rules: genesis.get_initial_rules(),
+            known_approvers: KnownApprovers::default(),
             state,
             blobs,
             leaf_hashes: OnceLock::new(),
@@ -192,7 +205,10 @@ impl Governance {
             return Err(GovernanceError::WrongKey(signer));
         }
         let now_ms = block.timestamp_ms;
-        match decode(payload).map_err(|_| GovernanceError::Malformed)? {
+        let operation = (decode::<GovernanceOperation>(payload).ok())
+            .filter(|operation| self.rules.has_version(operation.get_first_version()))
+            .ok_or(GovernanceError::Malformed)?;
+        match operation {
             GovernanceOperation::Propose(proposal) => {
                 self.open_proposal(now_ms, signer, &proposal, sites)
             }
@@ -215,6 +231,7 @@ impl Governance {
             GovernanceOperation::ReseedLeaders(checkpoint) => {
                 self.reseed_leaders(block, signer, &checkpoint)
             }
+            GovernanceOperation::Activate(activation) => self.apply_activation(&activation),
         }
     }
 

@@ -95,7 +95,9 @@ impl Leaders {
 impl Governance {
     /// Returns whether the checkpoint of `period` starts a term that has not seeded the schedule.
     pub fn is_reseed_period(&self, period: Period) -> bool {
-        period.0.is_multiple_of(self.parameters.leader_term_periods)
+        period
+            .0
+            .is_multiple_of(self.rules.parameters.leader_term_periods)
             && Some(period) > self.state.leaders.seed_period
     }
 
@@ -124,7 +126,7 @@ impl Governance {
     ) -> Result<(), GovernanceError> {
         self.require_member(signer)?;
         let current = Period::from_timestamp(block.timestamp_ms).0;
-        let expected = Period(current - current % self.parameters.leader_term_periods);
+        let expected = Period(current - current % self.rules.parameters.leader_term_periods);
         // A term's first period is signed during its second, so terms of one period lag by one.
         let expected = expected.min(Period(current.saturating_sub(1)));
         if checkpoint.period != expected {

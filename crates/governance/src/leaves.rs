@@ -1,5 +1,7 @@
 //! The governance state as Merkle leaves: the state itself, then the byte strings that it refers
 //! to, in the order of their leaf hashes. A change therefore never rehashes a dealing.
+//!
+//! The first byte of the first leaf is the oldest protocol version that can decode it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,16 +10,24 @@ use std::{
 
 use borsh::BorshDeserialize;
 use vidalia_types::{
-    DecodeError, Genesis, Hash, decode, encode, hash_leaf, limits::FORMAT_VERSION,
+    DecodeError, Genesis, Hash, ProtocolVersion, Rules, UnsupportedVersion, decode, encode,
+    hash_leaf,
 };
 
-use crate::{Governance, governance::State};
+use crate::{
+    Governance,
+    governance::{State, StateExtension},
+};
 
 /// Leaves that are not the output of `Governance::to_leaves`.
 #[derive(Debug, thiserror::Error)]
 pub enum LeavesError {
-    #[error("expected a first governance leaf with format version {FORMAT_VERSION}, got {0:?}")]
-    FormatVersion(Option<u8>),
+    #[error("the first governance leaf is missing or empty")]
+    Empty,
+    #[error(transparent)]
+    Version(#[from] UnsupportedVersion),
+    #[error("the format of the first governance leaf is not that of its protocol version")]
+    Format,
     #[error("invalid first governance leaf: {0}")]
     Decode(#[from] DecodeError),
     #[error("the later governance leaves are not those that the first one refers to")]
@@ -36,17 +46,33 @@ impl State {
             .chain(self.proposals.iter().map(|proposal| proposal.id))
             .collect()
     }
-
-    fn encode_leaf(&self) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, self))
-    }
 }
 
 impl Governance {
+    /// The format of version 1 cannot express a scheduled version.
+    fn get_leaf_format(&self) -> ProtocolVersion {
+        (self.rules.version).max(self.scheduled_rules.version.min(ProtocolVersion::V2))
+    }
+
+    fn encode_first_leaf(&self) -> Vec<u8> {
+        let (format, state) = (self.get_leaf_format(), &self.state);
+        if format == ProtocolVersion::V1 {
+            assert_eq!(state.extension, StateExtension::default(), "version 1");
+            return encode(&(format, state));
+        }
+        encode(&(
+            format,
+            state,
+            self.rules,
+            self.scheduled_rules,
+            &state.extension,
+        ))
+    }
+
     /// Returns `hash_leaf` of each of `to_leaves`. The result is cached until the next change.
     pub fn get_leaf_hashes(&self) -> Vec<Hash> {
         let compute_hashes = || {
-            let state_hash = hash_leaf(&self.state.encode_leaf());
+            let state_hash = hash_leaf(&self.encode_first_leaf());
             [state_hash]
                 .into_iter()
                 .chain(self.state.collect_references())
@@ -61,7 +87,7 @@ impl Governance {
             .collect_references()
             .into_iter()
             .map(|hash| self.blobs[&hash].to_vec());
-        [self.state.encode_leaf()]
+        [self.encode_first_leaf()]
             .into_iter()
             .chain(blobs)
             .collect()
@@ -73,14 +99,19 @@ impl Governance {
         genesis: &Genesis,
         leaves: &[impl AsRef<[u8]>],
     ) -> Result<Self, LeavesError> {
-        let state: State = match leaves.first().and_then(|leaf| leaf.as_ref().split_first()) {
-            Some((&FORMAT_VERSION, bytes)) => decode(bytes)?,
-            other => {
-                return Err(LeavesError::FormatVersion(
-                    other.map(|(&version, _)| version),
-                ));
-            }
-        };
+        let (&format, bytes) = (leaves.first())
+            .and_then(|leaf| leaf.as_ref().split_first())
+            .ok_or(LeavesError::Empty)?;
+        let format = ProtocolVersion(format);
+        format.check_support()?;
+        let (mut state, rules, scheduled_rules, extension): (State, Rules, Rules, _) =
+            if format == ProtocolVersion::V1 {
+                let rules = genesis.get_initial_rules();
+                (decode(bytes)?, rules, rules, StateExtension::default())
+            } else {
+                decode(bytes)?
+            };
+        state.extension = extension;
         let blobs: Vec<(Hash, Arc<[u8]>)> = leaves[1..]
             .iter()
             .map(|leaf| (hash_leaf(leaf.as_ref()), leaf.as_ref().into()))
@@ -92,7 +123,14 @@ impl Governance {
         {
             return Err(LeavesError::References);
         }
-        Ok(Self::from_parts(genesis, state, BTreeMap::from_iter(blobs)))
+        let governance = Self {
+            rules,
+            scheduled_rules,
+            ..Self::from_parts(genesis, state, BTreeMap::from_iter(blobs))
+        };
+        (governance.get_leaf_format() == format)
+            .then_some(governance)
+            .ok_or(LeavesError::Format)
     }
 
     /// Stores `bytes` and returns their leaf hash. They stay while the state refers to them.

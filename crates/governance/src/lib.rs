@@ -12,6 +12,7 @@
     clippy::unwrap_used
 )]
 
+mod activation;
 mod ceremony;
 mod epochs;
 mod error;

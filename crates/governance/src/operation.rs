@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
     ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId, OperatorIdentity,
-    PublicSharing, RequestBody, Signer, SiteDefinition, SiteId, SiteLimits, encode, hash_leaf,
-    limits::FORMAT_VERSION,
+    ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer, SiteDefinition,
+    SiteId, SiteLimits, encode, hash_leaf, limits::FORMAT_VERSION,
 };
 
 /// One attempt to create the sharing of `epoch`. Later attempts compare greater.
@@ -48,6 +48,45 @@ pub enum Change {
     },
     /// Reshares the group key among the same operators, or restarts the running ceremony.
     Refresh,
+    /// Activates the next protocol version, from the block after the last approval.
+    ProtocolVersion(ProtocolVersion),
+}
+
+impl Change {
+    /// Returns the protocol version that introduced the change.
+    pub fn get_first_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Membership { .. }
+            | Self::Address { .. }
+            | Self::AddSite(_)
+            | Self::SiteLimits { .. }
+            | Self::Refresh => ProtocolVersion::V1,
+            Self::ProtocolVersion(_) => ProtocolVersion::V2,
+        }
+    }
+}
+
+/// Ed25519 namespace of an identity key's signature on an `ActivationStatement`.
+pub const ACTIVATION_NAMESPACE: &[u8] = b"vidalia/activation/v1";
+
+/// What a member signs to approve the step from version 1, which has no proposal for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActivationStatement {
+    pub registry_id: RegistryId,
+    pub epoch: Epoch,
+    pub version: ProtocolVersion,
+}
+
+impl ActivationStatement {
+    pub fn build_message(&self) -> Vec<u8> {
+        encode(self)
+    }
+}
+
+/// The signatures of exactly a quorum on the current `ActivationStatement`, sorted by signer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Activation {
+    pub signatures: Vec<(OperatorId, Signature)>,
 }
 
 /// A change that needs the approval of a quorum before `expires_at_ms`.
@@ -95,9 +134,27 @@ pub enum GovernanceOperation {
     },
     /// Reshuffles the leader schedule with the first checkpoint of the current term.
     ReseedLeaders(Checkpoint),
+    /// Activates protocol version 2 from the next block.
+    Activate(Activation),
 }
 
 impl GovernanceOperation {
+    /// Returns the first protocol version that executes the operation. Under an earlier one,
+    /// execution treats it as a payload that does not decode.
+    pub fn get_first_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Propose(proposal) => proposal.change.get_first_version(),
+            Self::Approve(_)
+            | Self::RegisterKey { .. }
+            | Self::RequestReshare { .. }
+            | Self::Deal { .. }
+            | Self::ApproveDealings { .. }
+            | Self::ReportReady { .. }
+            | Self::ReseedLeaders(_)
+            | Self::Activate(_) => ProtocolVersion::V1,
+        }
+    }
+
     /// Returns the ledger operation that carries this one.
     pub fn to_operation(&self) -> Operation {
         Operation::Governance(ByteString(encode(self)))

@@ -109,6 +109,10 @@ impl Governance {
     }
 
     fn check_change(&self, change: &Change) -> Result<(), GovernanceError> {
+        let required = change.get_first_version();
+        if !self.rules.has_version(required) {
+            return Err(GovernanceError::InactiveVersion(required));
+        }
         match change {
             Change::Membership { added, removed } => self.state.roster.check_change(added, removed),
             Change::Address {
@@ -122,6 +126,7 @@ impl Governance {
             }
             Change::AddSite(site) => Ok(check_text("site name", &site.name)?),
             Change::SiteLimits { .. } | Change::Refresh => Ok(()),
+            Change::ProtocolVersion(version) => self.check_next_version(*version),
         }
     }
 
@@ -227,6 +232,7 @@ impl Governance {
             Change::AddSite(site) => sites.add_site(site)?,
             Change::SiteLimits { site, limits } => sites.set_site_limits(*site, *limits)?,
             Change::Refresh => state.is_refresh_approved = true,
+            Change::ProtocolVersion(version) => self.schedule_version(*version),
         }
         Ok(())
     }

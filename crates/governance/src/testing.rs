@@ -5,11 +5,14 @@ use vidalia_crypto::{BlsSecretKey, Scalar, SigningKey, prove_possession, sign_re
 use vidalia_dealing::{DecryptionKey, get_dealing_length};
 use vidalia_types::{
     Block, Epoch, FileVersion, Genesis, Height, OperatorId, OperatorIdentity, Outcome, Parameters,
-    PublicKey, PublicSharing, QuorumCertificate, RegistryId, Round, SiteDefinition, SiteId,
-    SiteLimits, encode, hash_leaf, hash_value, limits::FORMAT_VERSION,
+    ProtocolVersion, PublicKey, PublicSharing, QuorumCertificate, RegistryId, Round,
+    SiteDefinition, SiteId, SiteLimits, encode, hash_leaf, hash_value,
 };
 
-use crate::{Change, Governance, GovernanceError, GovernanceOperation, Proposal, SiteTable};
+use crate::{
+    ACTIVATION_NAMESPACE, Activation, ActivationStatement, Change, Governance, GovernanceError,
+    GovernanceOperation, Proposal, SiteTable,
+};
 
 /// Returns the secret key that `label` and `index` determine.
 pub fn derive_secret_key(label: &str, index: u64) -> BlsSecretKey {
@@ -45,10 +48,10 @@ pub fn derive_identity(operator: OperatorId) -> OperatorIdentity {
     }
 }
 
-/// Returns a genesis with `operators`, the default parameters and no site.
+/// Returns a genesis with `operators`, the newest protocol version, the default parameters and no site.
 pub fn build_genesis(operators: Vec<OperatorIdentity>) -> Genesis {
     Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: ProtocolVersion::NEWEST.0,
         name: "test registry".to_owned(),
         parameters: Parameters::default(),
         operators,
@@ -76,6 +79,31 @@ pub fn sign_operation(
 ) -> Vec<u8> {
     let body = operation.build_request_body(signer, expires_at_ms);
     sign_request(registry_id, &derive_identity_key(signer), &body).1
+}
+
+/// Returns the activation in which the derived identities `signers` sign `statement`.
+pub fn sign_activation(
+    statement: &ActivationStatement,
+    signers: impl IntoIterator<Item = OperatorId>,
+) -> Activation {
+    let message = statement.build_message();
+    let sign_message = |signer| {
+        (
+            signer,
+            derive_identity_key(signer).sign(ACTIVATION_NAMESPACE, &message),
+        )
+    };
+    Activation {
+        signatures: signers.into_iter().map(sign_message).collect(),
+    }
+}
+
+/// Returns the operation that takes `governance` from protocol version 1 to 2.
+pub fn build_activation(governance: &Governance) -> GovernanceOperation {
+    let statement = (governance.build_activation_statement()).expect("the version is 1");
+    let committee = governance.get_committee();
+    let signers = committee.members[..committee.get_quorum()].iter();
+    GovernanceOperation::Activate(sign_activation(&statement, signers.map(|member| member.id)))
 }
 
 /// Returns the secret of the group key that `build_fake_ceremony` reports.
@@ -206,6 +234,7 @@ impl TestChain {
             .governance
             .get_leader_schedule()
             .get_leader(self.block.round.view);
+        (self.governance.begin_block()).expect("the scheduled version is supported");
     }
 
     /// Returns a proposal of `change` that expires in a minute.
@@ -223,6 +252,14 @@ impl TestChain {
         committee.members[..committee.get_quorum()]
             .iter()
             .try_for_each(|member| self.apply_operation(member.id, &operation))
+    }
+
+    /// Activates protocol version 2 in the current block, and starts the next block.
+    pub fn activate_version_2(&mut self) {
+        let signer = self.governance.get_committee().members[0].id;
+        self.apply_operation(signer, &build_activation(&self.governance))
+            .expect("the activation applies");
+        self.advance_block(100);
     }
 
     /// Completes the running ceremony with `build_fake_ceremony` and switches to its epoch.

@@ -2,7 +2,9 @@
 
 use vidalia_governance::GenesisError;
 use vidalia_storage::StorageError;
-use vidalia_types::{AccountId, Outcome, Period, ReceiptId, RegistryId, SiteId};
+use vidalia_types::{
+    AccountId, Height, Outcome, Period, ReceiptId, RegistryId, SiteId, UnsupportedVersion,
+};
 
 /// The result of a ledger operation.
 pub type LedgerResult<T> = Result<T, LedgerError>;
@@ -14,6 +16,14 @@ pub enum LedgerError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error(
+        "cannot execute block {height}: {cause}; the data is intact, so install a newer release \
+         and start the operator again"
+    )]
+    UnsupportedVersion {
+        height: Height,
+        cause: UnsupportedVersion,
+    },
     #[error("genesis site {index} is refused with the outcome {outcome:?}")]
     GenesisSite { index: usize, outcome: Outcome },
     #[error("test_state.{field} is {actual}, expected {minimum} to {maximum}")]

@@ -72,6 +72,11 @@ impl Execution<'_> {
         raw: RawRequest,
     ) -> Option<Request<'a>> {
         let body: RequestBody = decode(raw.get_body()).ok()?;
+        let rules = self.governance.get_rules();
+        let is_defined = |operation: &Operation| rules.has_version(operation.get_first_version());
+        if !body.operations.iter().all(is_defined) {
+            return None;
+        }
         let remaining_ms = body.expires_at_ms.saturating_sub(self.block.timestamp_ms);
         if body.format_version != FORMAT_VERSION || !(1..=MAX_EXPIRY_MS).contains(&remaining_ms) {
             return None;

@@ -11,7 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    LedgerReader, LedgerResult,
+    LedgerError, LedgerReader, LedgerResult,
     execution::Execution,
     signer_keys::SignerKeys,
     snapshot::load_newest_snapshot,
@@ -141,8 +141,9 @@ impl Ledger {
         Some(sealed)
     }
 
-    /// Executes `block`, whose hash is `block_hash` and which lists `batches`. An error means that
-    /// the terms could not be stored; the ledger is unusable afterwards.
+    /// Executes `block`, whose hash is `block_hash` and which lists `batches`. `UnsupportedVersion`
+    /// leaves the ledger unchanged. Any other error means that the terms could not be stored; the
+    /// ledger is unusable afterwards.
     ///
     /// # Panics
     /// If `block` does not have the next height.
@@ -153,6 +154,9 @@ impl Ledger {
         batches: &[Arc<ParsedBatch>],
     ) -> LedgerResult<ExecutionRecord> {
         assert_eq!(block.height, self.summary.height.get_next(), "block height");
+        let height = block.height;
+        (self.working_governance.begin_block())
+            .map_err(|cause| LedgerError::UnsupportedVersion { height, cause })?;
         let mut tables = self.shared.tables.write();
         let mut window = self.shared.window.write();
         let (first_receipt, first_account) =

@@ -3,56 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{OperatorIdentity, PublicKey, RegistryId, hash_value, limits::PERIOD_MS};
-
-/// Settings on which all operators must agree.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields, default)]
-pub struct Parameters {
-    /// Least time between two proposals.
-    pub round_interval_ms: u64,
-    /// Time without a commit after which an operator complains about the leader.
-    pub leader_timeout_ms: u64,
-    /// Rate at which blocks order requests, over all lanes.
-    pub max_requests_per_second: u64,
-    /// Operators write a snapshot at each period that is a multiple of this number.
-    pub snapshot_interval_periods: u64,
-    /// The leader schedule is reseeded at each period that is a multiple of this number.
-    pub leader_term_periods: u64,
-    /// Age of a sharing at which it is refreshed.
-    pub refresh_interval_ms: u64,
-    /// Time after which a new sharing takes effect although only a quorum reports a share.
-    pub switch_deadline_ms: u64,
-    /// Upper bound of the sum of all sites' receipt quotas.
-    pub receipt_capacity: u64,
-    /// Upper bound of the sum of all sites' account quotas.
-    pub account_capacity: u32,
-}
-
-impl Parameters {
-    /// Returns the number of blocks between two snapshots when no round is late.
-    pub fn get_snapshot_interval_blocks(&self) -> u64 {
-        self.snapshot_interval_periods.saturating_mul(PERIOD_MS) / self.round_interval_ms
-    }
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            round_interval_ms: 100,
-            leader_timeout_ms: 600,
-            max_requests_per_second: 100_000,
-            snapshot_interval_periods: 60,
-            leader_term_periods: 300,
-            refresh_interval_ms: 30 * 24 * 3_600_000,
-            switch_deadline_ms: 3_600_000,
-            receipt_capacity: 100_000_000,
-            account_capacity: 4_000_000,
-        }
-    }
-}
+use crate::{
+    OperatorIdentity, Parameters, ProtocolVersion, PublicKey, RegistryId, Rules, hash_value,
+};
 
 /// The limits within which a site issues receipts and opens accounts.
 #[derive(
@@ -96,6 +49,7 @@ pub struct TestState {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// The protocol version at which the registry starts.
     pub format_version: u8,
     pub name: String,
     pub parameters: Parameters,
@@ -107,6 +61,23 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    /// Returns the rules of the first block. Those of later blocks are in the replicated state.
+    pub fn get_initial_rules(&self) -> Rules {
+        Rules {
+            version: ProtocolVersion(self.format_version),
+            parameters: self.parameters,
+        }
+    }
+
+    /// Returns the genesis of another registry, which starts at `version`.
+    #[must_use]
+    pub fn with_protocol_version(self, version: ProtocolVersion) -> Self {
+        Self {
+            format_version: version.0,
+            ..self
+        }
+    }
+
     pub fn compute_registry_id(&self) -> RegistryId {
         RegistryId(hash_value("vidalia/genesis/v1", self).0)
     }

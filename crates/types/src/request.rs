@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ByteString, CommodityId, OperatorId, PublicKey, ReceiptId, RegistryId, RequestId,
-    Signature, SiteId, Unit, hash_parts, limits::MAX_REQUEST_BYTES,
+    AccountId, ByteString, CommodityId, OperatorId, ProtocolVersion, PublicKey, ReceiptId,
+    RegistryId, RequestId, Signature, SiteId, Unit, hash_parts, limits::MAX_REQUEST_BYTES,
 };
 
 /// A request signature covers the length of this namespace (one byte), the namespace and the
@@ -93,6 +93,27 @@ pub enum Operation {
     /// named request has committed, earlier in this block or less than `MAX_EXPIRY_MS` before it.
     /// A client can thus send a request before it has the outcome of one that it depends on.
     After(RequestId),
+}
+
+impl Operation {
+    /// Returns the protocol version that introduced the operation. Under an earlier one, execution
+    /// treats its request as one that does not decode.
+    #[inline]
+    pub fn get_first_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Transfer { .. }
+            | Self::Pledge { .. }
+            | Self::Release { .. }
+            | Self::Enforce { .. }
+            | Self::Split { .. }
+            | Self::Cancel { .. }
+            | Self::Issue(_)
+            | Self::OpenAccount { .. }
+            | Self::RotateKey { .. }
+            | Self::Governance(_)
+            | Self::After(_) => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// The signed content of a request. Its operations apply all or nothing.

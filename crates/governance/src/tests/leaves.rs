@@ -122,10 +122,7 @@ fn refuse_missing_reordered_and_mutated_leaves() {
     let genesis = derive_genesis(4);
     let leaves = create_keyed_chain(4).governance.to_leaves();
     let restore = |leaves: &[Vec<u8>]| Governance::from_leaves(&genesis, leaves);
-    assert!(matches!(
-        restore(&[]),
-        Err(LeavesError::FormatVersion(None))
-    ));
+    assert!(matches!(restore(&[]), Err(LeavesError::Empty)));
     assert!(matches!(
         restore(&leaves[..2]),
         Err(LeavesError::References)

@@ -13,7 +13,7 @@ use vidalia_ledger::{LedgerContext, write_genesis_state};
 use vidalia_replica::initialize_log;
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{
-    Genesis, OperatorId, OperatorIdentity, Parameters, TestState, limits::FORMAT_VERSION,
+    Genesis, OperatorId, OperatorIdentity, Parameters, ProtocolVersion, TestState,
 };
 
 use super::{Cluster, machine::Disks};
@@ -112,7 +112,7 @@ fn found_registry(setup: Setup) -> Image {
         ..Parameters::default()
     };
     let genesis = Arc::new(Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: ProtocolVersion::NEWEST.0,
         name: "simulation".to_owned(),
         parameters,
         operators,

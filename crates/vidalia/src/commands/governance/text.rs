@@ -65,6 +65,7 @@ fn format_change(change: &Change) -> Vec<String> {
             vec![format!("set site {site}: {}", format_limits(limits))]
         }
         Change::Refresh => vec!["reshare the group key".to_owned()],
+        Change::ProtocolVersion(version) => vec![format!("activate protocol version {version}")],
     }
 }
 
