@@ -31,7 +31,7 @@ pub(crate) fn compute_residual(hash: G1Affine, key: G2Affine, signature: G1) -> 
 /// A member's key, and its product with a secret weight, which no search then has to compute.
 ///
 /// Colluders cause a wrong verdict only by guessing the ratio of two weights, with a probability of
-/// at most 2^-31 for each of a group's 255 candidate sets. A wrong guess makes them suspects. A right
+/// at most 2^-63 for each of a group's 255 candidate sets. A wrong guess makes them suspects. A right
 /// one can fail one operator's combinations until its next epoch or restart, and forges nothing.
 #[derive(Clone)]
 pub struct WeightedKey {
@@ -43,7 +43,7 @@ pub struct WeightedKey {
 impl WeightedKey {
     pub fn new(key: VerifyingKey, rng: &mut impl CryptoRng) -> Self {
         // The time of a product depends only on the bit length of `weight`.
-        let weight = u64::from(rng.next_u32() | 1 << 31);
+        let weight = rng.next_u64() | 1 << 63;
         Self {
             weighted_point: key.get_point().to_projective().multiply_small(weight),
             weight,

@@ -15,7 +15,8 @@ const MIN_BATCH_SIZE: usize = 4;
 /// A library that evaluates the batch equation. Both run on every CPU and give the same verdicts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchBackend {
-    /// `commonware-cryptography-curve25519`, with AVX-512 IFMA, NEON or portable code.
+    /// `commonware-cryptography-curve25519`, with AVX-512 IFMA, NEON or portable code. Its authors
+    /// mark it as alpha.
     Commonware,
     /// `ed25519-zebra`, whose AVX2 code is faster than the other's portable code.
     Zebra,

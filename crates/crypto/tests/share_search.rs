@@ -1,6 +1,8 @@
 //! Verdicts on shares whose errors are chosen to cancel in the syndromes of one group.
 
-use rand::{SeedableRng, rngs::StdRng};
+use std::{collections::BTreeMap, iter};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use vidalia_crypto::{curve::*, *};
 use vidalia_types::BlsSignature;
 
@@ -57,4 +59,24 @@ fn reject_colluding_shares_and_accept_the_share_that_they_frame() {
             assert_verdicts(&errors);
         }
     }
+}
+
+#[test]
+fn reject_cancelling_shares_whose_weights_have_32_equal_bits() {
+    let mut seeds_by_word = BTreeMap::new();
+    let mut collisions = (0..).filter_map(|seed| {
+        let word = StdRng::seed_from_u64(seed).next_u32();
+        Some([seeds_by_word.insert(word, seed)?, seed])
+    });
+    let secret = BlsSecretKey::from_scalar(Scalar::from_u64(7));
+    let key = VerifyingKey::parse(&secret.get_public_key()).unwrap();
+    let keys = (collisions.next().unwrap())
+        .map(|seed| WeightedKey::new(key.clone(), &mut StdRng::seed_from_u64(seed)));
+    let valid = hash_to_g1(DST, MESSAGE) * secret.get_scalar();
+    let invalid = [valid + G1::get_generator(), valid - G1::get_generator()];
+    let shares = Vec::from_iter(iter::zip(
+        &keys,
+        invalid.map(|share| BlsSignature(share.compress())),
+    ));
+    assert_eq!(Bls.verify_shares(&shares, DST, MESSAGE), [false, false]);
 }
