@@ -201,7 +201,7 @@ impl ShareSet {
             return None;
         }
         self.shares
-            .retain(|share| share.index < signers.get_member_count());
+            .retain(|share| signers.find_key(share.index).is_some());
         // Each iteration screens or verifies at least one share or returns.
         loop {
             self.verify_suspect_shares(signers, dst, message);

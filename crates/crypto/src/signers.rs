@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc};
 use rand_core::CryptoRng;
 use vidalia_types::{BlsPublicKey, BlsSignature, Multisignature, limits::MAX_OPERATORS};
 
-use crate::{InvalidKeyError, ShareProof, SignatureScheme, VerifyingKey, WeightedKey};
+use crate::{InvalidKeyError, ShareProof, SignatureScheme, VerifyingKey, WeightedKey, curve::G2};
 
 /// Consecutive valid shares that end a member's first suspicion. The number doubles with each
 /// later suspicion, so that alternating valid and invalid shares defeats ever fewer combinations.
@@ -25,7 +25,8 @@ pub enum SignersError {
 
 #[derive(Clone)]
 struct Member {
-    key: WeightedKey,
+    /// `None` if the key is the identity.
+    key: Option<WeightedKey>,
     is_suspect: bool,
     invalid_share_count: u64,
     /// Shares verified singly since the last invalid one.
@@ -45,6 +46,9 @@ pub struct Signers {
 
 impl Signers {
     /// The members must be unable to predict `rng`.
+    ///
+    /// A faulty dealer can make the public share of a faulty member the identity. Anyone could sign
+    /// under that key, so its member is a permanent suspect whose shares never count.
     pub fn new(
         scheme: Arc<dyn SignatureScheme>,
         keys: &[BlsPublicKey],
@@ -55,12 +59,15 @@ impl Signers {
         if quorum == 0 || quorum > key_count || key_count > MAX_OPERATORS {
             return Err(SignersError::Size { quorum, key_count });
         }
-        let parse_member = |(index, key)| {
-            let key =
-                VerifyingKey::parse(key).map_err(|source| SignersError::Key { index, source })?;
+        let identity = BlsPublicKey(G2::default().compress());
+        let parse_member = |(index, key): (usize, &BlsPublicKey)| {
+            let key = (*key != identity)
+                .then(|| VerifyingKey::parse(key))
+                .transpose()
+                .map_err(|source| SignersError::Key { index, source })?;
             Ok(Member {
-                key: WeightedKey::new(key, rng),
-                is_suspect: false,
+                is_suspect: key.is_none(),
+                key: key.map(|key| WeightedKey::new(key, rng)),
                 invalid_share_count: 0,
                 valid_share_count: 0,
                 clearing_share_count: INITIAL_CLEARING_SHARE_COUNT,
@@ -102,7 +109,7 @@ impl Signers {
         let members = self.members.iter().enumerate();
         let keys: Vec<_> = members
             .filter(|(index, _)| (signers >> index) & 1 == 1)
-            .map(|(_, member)| member.key.get_key())
+            .filter_map(|(_, member)| member.key.as_ref().map(WeightedKey::get_key))
             .collect();
         keys.len() == signers.count_ones() as usize
             && keys.len() >= self.quorum
@@ -118,11 +125,18 @@ impl Signers {
         message: &[u8],
         share: &BlsSignature,
     ) -> bool {
-        let member = self.members.get(index);
-        member.is_some_and(|member| {
-            self.scheme
-                .verify(&[member.key.get_key()], dst, message, share)
-        })
+        self.find_key(index)
+            .is_some_and(|key| self.scheme.verify(&[key.get_key()], dst, message, share))
+    }
+
+    /// Returns the key of the member at `index`, if its shares can count.
+    pub(crate) fn find_key(&self, index: usize) -> Option<&WeightedKey> {
+        self.members.get(index)?.key.as_ref()
+    }
+
+    fn get_key(&self, index: usize) -> &WeightedKey {
+        self.find_key(index)
+            .expect("a ShareSet drops the shares of members without a key")
     }
 
     /// Verifies `shares`, each with the index of a member, and records and returns the verdicts.
@@ -134,7 +148,7 @@ impl Signers {
     ) -> Vec<bool> {
         let keyed: Vec<_> = shares
             .iter()
-            .map(|(index, share)| (&self.members[*index].key, *share))
+            .map(|(index, share)| (self.get_key(*index), *share))
             .collect();
         let verdicts = self.scheme.verify_shares(&keyed, dst, message);
         for ((index, _), is_valid) in shares.iter().zip(&verdicts) {
@@ -152,7 +166,7 @@ impl Signers {
     ) -> Vec<bool> {
         let keyed: Vec<_> = shares
             .iter()
-            .map(|(index, share, proof)| (self.members[*index].key.get_key(), *share, *proof))
+            .map(|(index, share, proof)| (self.get_key(*index).get_key(), *share, *proof))
             .collect();
         let verdicts = self.scheme.screen_shares(&keyed, dst, message);
         for ((index, ..), is_accepted) in shares.iter().zip(&verdicts) {

@@ -3,14 +3,16 @@
 use std::{array, iter};
 
 use rand_core::CryptoRng;
-use vidalia_crypto::BlsSecretKey;
+use vidalia_crypto::{BlsSecretKey, Scalar, curve::get_evaluation_point};
 use vidalia_types::{OperatorId, encode};
 
 use crate::{
-    DealingContext,
+    AcceptedDealing, DealingContext, DealingError, DecryptionKey,
     chunking_proof::{MaskSampling, get_chunk_bound},
     chunks::{CHUNK_BASE, CHUNK_COUNT, join_chunks, split_scalar},
+    combination::compute_dealer_weights,
     dealer::Witness,
+    decryption::decrypt_chunks,
 };
 
 /// The magnitude of the out-of-range chunks.
@@ -59,4 +61,39 @@ pub fn create_out_of_range_dealing(
     };
     let statement = witness.create_statement(context);
     encode(&witness.prove_statement(context, dealer, statement, &sampling, rng))
+}
+
+/// Returns the valid dealing of `secret` that, combined with `others`, makes the dealer's own share
+/// 0. The dealer has `index` in both committees and decrypts with `key`.
+pub fn create_zero_share_dealing(
+    context: &DealingContext,
+    (dealer, index): (OperatorId, usize),
+    (secret, key): (&BlsSecretKey, &DecryptionKey),
+    others: &[AcceptedDealing],
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Vec<u8>, DealingError> {
+    let mut dealings = others.to_vec();
+    dealings.push(AcceptedDealing {
+        dealer_index: index,
+        bytes: &[],
+    });
+    let weights = compute_dealer_weights(&dealings)?;
+    let Witness {
+        mut coefficients,
+        shares,
+        ..
+    } = Witness::generate(context, Some(secret), rng);
+    let chunks = decrypt_chunks(context, others, index, key)?;
+    let parts = chunks
+        .iter()
+        .map(join_chunks)
+        .chain([shares[index].clone()]);
+    let share: Scalar = iter::zip(parts, &weights)
+        .map(|(part, weight)| part * weight)
+        .sum();
+    // The combined share is linear in coefficient 1, with this nonzero slope.
+    let slope = get_evaluation_point(index) * &weights[others.len()];
+    coefficients[1] += -(share * slope.compute_inverse().expect("slope is nonzero"));
+    let witness = Witness::from_coefficients(context, coefficients, rng);
+    Ok(witness.encode_dealing(context, dealer, rng))
 }

@@ -25,10 +25,7 @@ pub fn create_dealing(
     secret: Option<&BlsSecretKey>,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Vec<u8> {
-    let witness = Witness::generate(context, secret, rng);
-    let sampling = MaskSampling::new(context.keys.len());
-    let statement = witness.create_statement(context);
-    encode(&witness.prove_statement(context, dealer, statement, &sampling, rng))
+    Witness::generate(context, secret, rng).encode_dealing(context, dealer, rng)
 }
 
 /// The secrets of one dealing; zeroized on drop. No list grows after its allocation.
@@ -73,6 +70,18 @@ impl Witness {
             coefficients,
             shares,
         }
+    }
+
+    /// Returns the dealing with honestly made proofs.
+    pub fn encode_dealing(
+        &self,
+        context: &DealingContext,
+        dealer: OperatorId,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<u8> {
+        let sampling = MaskSampling::new(context.keys.len());
+        let statement = self.create_statement(context);
+        encode(&self.prove_statement(context, dealer, statement, &sampling, rng))
     }
 
     pub fn create_statement(&self, context: &DealingContext) -> Statement {

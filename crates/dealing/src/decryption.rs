@@ -17,8 +17,9 @@ use crate::{
 
 /// Returns the share of `recipient_index` in `sharing`, which `dealings` define.
 ///
-/// This succeeds for every set of verified dealings. Chunks outside `0..2^16`, which only a faulty
-/// dealer sends, cost a search of up to a few seconds and 64 MiB.
+/// This succeeds for every set of verified dealings, unless a dealer that knew `key` made the share
+/// 0, which can neither sign nor be dealt. Chunks outside `0..2^16`, which only a faulty dealer
+/// sends, cost a search of up to a few seconds and 64 MiB.
 pub fn decrypt_share(
     context: &DealingContext,
     dealings: &[AcceptedDealing],
@@ -47,11 +48,14 @@ pub fn decrypt_share(
     if sharing.public_shares.get(recipient_index) != Some(&share.get_public_key()) {
         return Err(DealingError::ShareMismatch(recipient_index));
     }
+    if share.get_scalar().is_zero() {
+        return Err(DealingError::ZeroShare(recipient_index));
+    }
     Ok(share)
 }
 
 /// Returns the chunks of `recipient_index` in each of `dealings`.
-fn decrypt_chunks(
+pub(crate) fn decrypt_chunks(
     context: &DealingContext,
     dealings: &[AcceptedDealing],
     recipient_index: usize,

@@ -59,4 +59,6 @@ pub enum DealingError {
     UndecryptableChunk { bound: u64 },
     #[error("the decrypted share does not match the public share of recipient index {0}")]
     ShareMismatch(usize),
+    #[error("the share of recipient {0} is 0, so a dealer knows its decryption key")]
+    ZeroShare(usize),
 }
