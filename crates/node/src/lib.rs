@@ -14,6 +14,7 @@ pub mod admin;
 mod api;
 mod clock;
 pub mod config;
+pub mod core_dumps;
 pub mod directories;
 pub mod directory_lock;
 mod driver;

@@ -8,7 +8,6 @@ use std::{
 
 use axum::Router;
 use prometheus_client::registry::Registry;
-use rustix::process::{Resource, Rlimit, setrlimit};
 use tokio::{net::TcpListener, runtime::Runtime};
 use vidalia_ceremony::{CeremonyError, OperatorSecrets};
 use vidalia_replica::{Core, Environment, FatalError, Settings};
@@ -20,6 +19,7 @@ use crate::{
     api::build_api_router,
     clock::Clock,
     config::{ApiConfig, Config},
+    core_dumps::disable_core_dumps,
     directories::{Directories, DirectoryError},
     driver::{CoreHandle, Driver},
     files::{FileError, read_json},
@@ -134,14 +134,6 @@ async fn serve_until_shutdown(
 /// Applies the process-wide settings and returns the runtime for HTTP and handshakes.
 fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
     raise_descriptor_limit();
-    // A core file would keep key shares after their erasure.
-    setrlimit(
-        Resource::Core,
-        Rlimit {
-            current: Some(0),
-            maximum: Some(0),
-        },
-    )?;
     // A job that panics never completes, and the core would wait for it for ever.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
@@ -161,13 +153,14 @@ fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
         .build()
 }
 
-/// Loads the secrets and checks that they are those of `config.operator`.
+/// Disables core dumps, loads the secrets and checks that they are those of `config.operator`.
 pub fn load_secrets(
     config: &Config,
     genesis: &Genesis,
     directory: &dyn FileSystem,
 ) -> Result<OperatorSecrets, FileError> {
     let build_error = |error: CeremonyError| FileError::new(&config.secrets_directory, error);
+    disable_core_dumps().map_err(|error| FileError::new(&config.secrets_directory, error))?;
     let secrets = OperatorSecrets::load(directory).map_err(build_error)?;
     if secrets.identity.id != config.operator {
         let message = format!(
