@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::{EntropySource, EpochKeys};
 use vidalia_governance::{CeremonySummary, Governance, GovernanceOperation};
 use vidalia_storage::FileSystem;
-use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, Queue, RegistryId};
+use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, RegistryId};
 
 use crate::{
     CeremonyError, Completion, OperatorSecrets,
     attempt::Attempt,
     jobs::JobResult,
-    key_ring::{KeyStore, access_secrets},
+    key_ring::access_secrets,
+    key_store::{KeyFileStatus, KeyStore},
     outbox::{Outbox, Subject},
     shares::Shares,
 };
@@ -37,6 +38,8 @@ pub struct CeremonyStatus {
     pub running: Option<CeremonySummary>,
     /// Dealers whose dealing in the running ceremony this operator has found invalid.
     pub invalid_dealers: Vec<OperatorId>,
+    #[serde(default)]
+    pub key_files: KeyFileStatus,
 }
 
 /// The inputs and outputs of one comparison of the replicated state with the local one.
@@ -45,6 +48,7 @@ pub(crate) struct Pass<'a> {
     pub registry_id: RegistryId,
     pub operator: OperatorId,
     pub governance: &'a Arc<Governance>,
+    pub can_report: bool,
     pub entropy: &'a mut EntropySource,
     pub jobs: Vec<Job<Completion>>,
     outbox: &'a mut Outbox,
@@ -103,6 +107,7 @@ pub struct Ceremony {
     leader_term_periods: u64,
     governance: Option<Arc<Governance>>,
     is_caught_up: bool,
+    can_report: bool,
     entropy: EntropySource,
     outbox: Outbox,
     shares: Shares,
@@ -142,9 +147,12 @@ impl Ceremony {
             leader_term_periods: genesis.parameters.leader_term_periods,
             governance: None,
             is_caught_up: false,
+            can_report: true,
             entropy,
             outbox: Outbox::new(registry_id, operator, secrets.identity_key),
-            shares: Shares::new(access_secrets(|| KeyStore::open(secrets_directory))?),
+            shares: Shares::new(access_secrets(|| {
+                KeyStore::open(secrets_directory, &secrets.identity)
+            })?),
             attempt: None,
             leader_seed: None,
             next_pass_ms: 0,
@@ -172,6 +180,14 @@ impl Ceremony {
         self.next_pass_ms = 0;
     }
 
+    /// Sets whether the operator could serve in the next committee. While it could not, it withholds
+    /// its readiness report, and still deals, approves and decrypts.
+    pub fn set_can_report(&mut self, can_report: bool) {
+        if std::mem::replace(&mut self.can_report, can_report) != can_report {
+            self.next_pass_ms = 0;
+        }
+    }
+
     /// Takes a verified checkpoint; the first one of each term reseeds the leader schedule.
     pub fn handle_checkpoint(&mut self, now: Now, checkpoint: &Checkpoint) {
         let is_newer = self
@@ -195,16 +211,14 @@ impl Ceremony {
     ) -> Result<(), CeremonyError> {
         self.next_pass_ms = 0;
         match (completion.0, &mut self.attempt) {
-            (JobResult::Written(result), _) => {
-                result?;
-                self.shares.store.finish_write();
+            (JobResult::Stored(result), _) => {
+                access_secrets(|| self.shares.store.finish_job(result))?;
+                self.update_keys();
             }
             (JobResult::InvalidRecipients(error), _) => return Err(error.into()),
             (JobResult::Decrypted(id, result), _) => {
                 access_secrets(|| self.shares.record_decryption(id, result));
-                if let Some(governance) = &self.governance {
-                    access_secrets(|| self.shares.update_keys(governance, self.operator));
-                }
+                self.update_keys();
             }
             (JobResult::Dealt(id, dealing), Some(attempt)) if id == attempt.id => {
                 attempt.record_dealing(dealing)
@@ -220,22 +234,24 @@ impl Ceremony {
         Ok(())
     }
 
+    fn update_keys(&mut self) {
+        if let Some(governance) = &self.governance {
+            access_secrets(|| self.shares.update_keys(governance, self.operator));
+        }
+    }
+
     /// Returns the actions that are due. Call it after inputs and several times per second.
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
-        if now.monotonic_ms < self.next_pass_ms {
-            return Vec::new();
-        }
-        self.next_pass_ms = u64::MAX;
-        let mut actions = match self.governance.clone() {
-            Some(governance) if self.is_caught_up => {
-                access_secrets(|| self.run_pass(now, &governance))
+        let mut actions = Vec::new();
+        if now.monotonic_ms >= self.next_pass_ms {
+            self.next_pass_ms = u64::MAX;
+            if let Some(governance) = self.governance.clone().filter(|_| self.is_caught_up) {
+                actions = access_secrets(|| self.run_pass(now, &governance));
             }
-            _ => Vec::new(),
-        };
-        if let Some(write) = self.shares.store.start_write() {
-            let job = Job::new(Queue::Transfer, "write_secrets", || access_secrets(write));
+        }
+        if let Some(job) = self.shares.store.try_start_job(now.monotonic_ms) {
             actions.push(Action::Run(
-                job.map(|result| Completion(JobResult::Written(result))),
+                job.map(|result| Completion(JobResult::Stored(result))),
             ));
         }
         actions
@@ -247,6 +263,7 @@ impl Ceremony {
             registry_id: self.registry_id,
             operator: self.operator,
             governance,
+            can_report: self.can_report,
             entropy: &mut self.entropy,
             jobs: Vec::new(),
             outbox: &mut self.outbox,
@@ -300,6 +317,7 @@ impl Ceremony {
                 .as_ref()
                 .map(Attempt::list_invalid_dealers)
                 .unwrap_or_default(),
+            key_files: self.shares.store.get_status().clone(),
         }
     }
 }

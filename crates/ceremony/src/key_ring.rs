@@ -7,14 +7,10 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_crypto::{BlsSecretKey, KEY_OPERATION_STACK_BYTES, run_and_zeroize_stack};
-use vidalia_dealing::DecryptionKey;
+use vidalia_dealing::{DecryptionKey, verify_encryption_key};
 use vidalia_governance::{CeremonyId, Governance};
-use vidalia_storage::{FileSystem, StorageResult, read_atomic_file, write_atomic_file};
 use vidalia_types::{EncryptionKey, Epoch, OperatorId};
 use zeroize::{Zeroize, ZeroizeOnDrop};
-
-pub(crate) const KEY_RING_FILE: &str = "epoch.secret";
-const KEY_RING_FILE_VERSION: u32 = 1;
 
 /// Runs `work`, which handles shares or decryption keys, and leaves no copy of them on the stack.
 ///
@@ -24,11 +20,11 @@ pub(crate) fn access_secrets<T>(work: impl FnOnce() -> T) -> T {
     run_and_zeroize_stack::<KEY_OPERATION_STACK_BYTES, _>(work)
 }
 
-#[derive(BorshSerialize, Zeroize, ZeroizeOnDrop)]
+#[derive(PartialEq, Eq, BorshSerialize, Zeroize, ZeroizeOnDrop)]
 struct SecretBytes([u8; 32]);
 
 /// A secret in its own zeroized allocation, so that moving or cloning it leaves no copy.
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize)]
 pub(crate) struct Secret(Arc<SecretBytes>);
 
 /// Borsh decodes an `Arc` through a `Box`, which it frees without zeroizing it.
@@ -48,55 +44,46 @@ impl Secret {
     }
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct StoredKey {
     /// The only epoch in which the operator registers this key.
     epoch: Epoch,
     secret: Secret,
 }
 
-/// The content of `KEY_RING_FILE`.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyRing {
     decryption_keys: BTreeMap<EncryptionKey, StoredKey>,
     shares: BTreeMap<CeremonyId, Secret>,
 }
 
-/// Returns whether `key` is registered for `operator`, or addressed by stored or future dealings.
-fn is_key_addressed(governance: &Governance, operator: OperatorId, key: &EncryptionKey) -> bool {
+/// Iterates over the registered key of `operator`, and those that stored or future dealings address.
+pub(crate) fn iterate_addressed_keys(
+    governance: &Governance,
+    operator: OperatorId,
+) -> impl Iterator<Item = &EncryptionKey> {
     let ceremonies = [
         governance.get_completed_ceremony(),
         governance.get_running_ceremony(),
     ];
-    governance.find_registered_key(operator) == Some(key)
-        || ceremonies
-            .into_iter()
-            .flatten()
-            .any(|ceremony| ceremony.find_encryption_key(operator) == Some(key))
+    (ceremonies.into_iter().flatten())
+        .filter_map(move |ceremony| ceremony.find_encryption_key(operator))
+        .chain(governance.find_registered_key(operator))
+}
+
+fn is_key_addressed(governance: &Governance, operator: OperatorId, key: &EncryptionKey) -> bool {
+    iterate_addressed_keys(governance, operator).any(|addressed| addressed == key)
 }
 
 impl KeyRing {
-    pub fn is_stored(directory: &dyn FileSystem) -> StorageResult<bool> {
-        Ok(directory.open_file(KEY_RING_FILE)?.is_some())
+    /// Returns whether the proof of possession of every key names `operator`.
+    pub fn has_only_keys_of(&self, operator: OperatorId) -> bool {
+        (self.decryption_keys.keys()).all(|key| verify_encryption_key(operator, key).is_ok())
     }
 
-    /// Reads the key ring. A missing file is an empty ring: the operator has lost these secrets.
-    pub fn read_from(directory: &dyn FileSystem) -> StorageResult<Self> {
-        // A killed process may have renamed the file without making the rename durable.
-        directory.sync_directory()?;
-        Ok(read_atomic_file(directory, KEY_RING_FILE, KEY_RING_FILE_VERSION)?.unwrap_or_default())
-    }
-
-    /// Durably replaces the file, then overwrites the replaced one, whose blocks would otherwise
-    /// keep erased secrets until the file system reuses them.
-    pub fn write_to(&self, directory: &dyn FileSystem) -> StorageResult<()> {
-        let replaced = directory.open_writable_file(KEY_RING_FILE)?;
-        write_atomic_file(directory, KEY_RING_FILE, KEY_RING_FILE_VERSION, self)?;
-        if let Some(file) = replaced {
-            file.write_at(0, &vec![0; file.get_length()? as usize])?;
-            file.sync()?;
-        }
-        Ok(())
+    pub fn add_secrets(&mut self, other: Self) {
+        self.decryption_keys.extend(other.decryption_keys);
+        self.shares.extend(other.shares);
     }
 
     /// Adds `key`, which `operator` is to register in `epoch`, and returns its public side.
@@ -176,57 +163,5 @@ impl KeyRing {
 
     fn count_secrets(&self) -> usize {
         self.decryption_keys.len() + self.shares.len()
-    }
-}
-
-/// A key ring and its progress to disk. One write runs at a time, so writes are never reordered.
-pub(crate) struct KeyStore {
-    directory: Arc<dyn FileSystem>,
-    ring: KeyRing,
-    has_unwritten_changes: bool,
-    is_writing: bool,
-}
-
-impl KeyStore {
-    pub fn open(directory: Arc<dyn FileSystem>) -> StorageResult<Self> {
-        let ring = KeyRing::read_from(&*directory)?;
-        Ok(Self {
-            directory,
-            ring,
-            has_unwritten_changes: false,
-            is_writing: false,
-        })
-    }
-
-    pub fn get_ring(&self) -> &KeyRing {
-        &self.ring
-    }
-
-    pub fn edit_ring(&mut self) -> &mut KeyRing {
-        self.has_unwritten_changes = true;
-        &mut self.ring
-    }
-
-    pub fn erase_obsolete(&mut self, governance: &Governance, operator: OperatorId) {
-        self.has_unwritten_changes |= self.ring.erase_obsolete(governance, operator);
-    }
-
-    /// Returns whether everything in the ring survives a power loss.
-    pub fn is_durable(&self) -> bool {
-        !self.has_unwritten_changes && !self.is_writing
-    }
-
-    /// Returns the write that is due. The caller runs it and then calls `finish_write`.
-    pub fn start_write(&mut self) -> Option<impl FnOnce() -> StorageResult<()> + Send + use<>> {
-        if self.is_writing || !self.has_unwritten_changes {
-            return None;
-        }
-        (self.is_writing, self.has_unwritten_changes) = (true, false);
-        let (ring, directory) = (self.ring.clone(), self.directory.clone());
-        Some(move || ring.write_to(&*directory))
-    }
-
-    pub fn finish_write(&mut self) {
-        self.is_writing = false;
     }
 }

@@ -10,6 +10,7 @@ use vidalia_types::{Epoch, FileVersion, OperatorId, OperatorIdentity};
 
 use crate::{
     CeremonyError,
+    key_files::{KEY_FILES, KeyFile},
     key_ring::{KeyRing, Secret},
 };
 
@@ -42,8 +43,10 @@ impl OperatorSecrets {
         peer_address: impl Into<String>,
         api_url: impl Into<String>,
     ) -> Result<OperatorIdentity, CeremonyError> {
-        if directory.open_file(IDENTITY_FILE)?.is_some() || KeyRing::is_stored(directory)? {
-            return Err(CeremonyError::ExistingSecrets(directory.get_location()));
+        for name in [IDENTITY_FILE].into_iter().chain(KEY_FILES) {
+            if directory.open_file(name)?.is_some() {
+                return Err(CeremonyError::ExistingSecrets(directory.get_location()));
+            }
         }
         let identity_key = SigningKey::generate(rng);
         let vote_key = BlsSecretKey::generate(rng);
@@ -64,7 +67,7 @@ impl OperatorSecrets {
             ),
         };
         validate_identity(&identity)?;
-        key_ring.write_to(directory)?;
+        KeyFile::new(&identity, key_ring).store_copies(directory)?;
         let file = IdentityFile {
             identity,
             identity_seed: Secret::new(&identity_key.get_seed()),

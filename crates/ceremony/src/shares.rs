@@ -10,11 +10,8 @@ use vidalia_governance::{CeremonyId, CeremonyState, Governance, GovernanceOperat
 use vidalia_types::{OperatorId, PublicSharing};
 
 use crate::{
-    attempt::RESHARING_STAGGER_MS,
-    ceremony::Pass,
-    jobs::JobBuilder,
-    key_ring::{KeyStore, access_secrets},
-    outbox::Subject,
+    attempt::RESHARING_STAGGER_MS, ceremony::Pass, jobs::JobBuilder, key_ring::access_secrets,
+    key_store::KeyStore, outbox::Subject,
 };
 
 enum Decryption {
@@ -113,6 +110,13 @@ impl Shares {
     /// Takes the next steps for the registered key, the current share and the next share.
     pub fn plan_steps(&mut self, pass: &mut Pass<'_>) {
         let governance = pass.governance;
+        let has_share = self.get_current_share().is_some();
+        if !self
+            .store
+            .plan_salvage(governance, pass.operator, has_share)
+        {
+            return;
+        }
         let has_fresh_key = self.plan_registration(pass);
         if let Some(ceremony) = governance.get_completed_ceremony()
             && ceremony.committee.find_index(pass.operator).is_some()
@@ -222,6 +226,7 @@ impl Shares {
         }
         if let Some(Decryption::Finished(sharing)) = self.decryptions.get(&ceremony.id)
             && self.store.is_durable()
+            && pass.can_report
         {
             pass.require_operation(Subject::Report(ceremony.id), || {
                 GovernanceOperation::ReportReady {

@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 use vidalia_verify::{GroupKey, verify_checkpoint};
 
-use crate::{Action, Ceremony, Completion, OperatorSecrets};
+use crate::{Action, Ceremony, Completion, OperatorSecrets, key_files::KeyFile};
 
 pub const STEP_MS: u64 = 100;
 pub const SWITCH_DEADLINE_MS: u64 = 8_000;
@@ -56,6 +56,11 @@ pub fn create_secrets(id: u16, rng: &mut ChaCha8Rng) -> (MemoryFileSystem, Opera
         "http://test.invalid",
     );
     (directory, identity.unwrap())
+}
+
+pub(crate) fn read_key_file(directory: &dyn FileSystem) -> KeyFile {
+    let identity = OperatorSecrets::load(directory).unwrap().identity;
+    KeyFile::read_newest(directory, &identity).unwrap()
 }
 
 impl Cluster {

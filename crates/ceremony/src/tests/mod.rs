@@ -1,5 +1,7 @@
 mod cluster;
 mod faults;
+mod key_files;
 mod recovery;
 mod secrets;
 mod traffic;
+mod zero_share;

@@ -9,11 +9,8 @@ use vidalia_governance::{Change, GovernanceOperation};
 use vidalia_storage::FileSystem;
 use vidalia_types::OperatorId;
 
-use super::cluster::Cluster;
-use crate::{
-    build_dealing_context,
-    key_ring::{KEY_RING_FILE, KeyRing},
-};
+use super::cluster::{Cluster, read_key_file};
+use crate::{KEY_FILES, build_dealing_context};
 
 fn refresh_sharing(cluster: &mut Cluster) {
     cluster.chain.approve_change(Change::Refresh).unwrap();
@@ -23,7 +20,9 @@ fn refresh_sharing(cluster: &mut Cluster) {
 
 fn delete_key_ring(cluster: &mut Cluster, id: u16) {
     let directory = &cluster.operators[&id].directory;
-    directory.remove_file(KEY_RING_FILE).unwrap();
+    for name in KEY_FILES {
+        directory.remove_file(name).unwrap();
+    }
     directory.sync_directory().unwrap();
     cluster.restart_operator(id);
 }
@@ -172,8 +171,9 @@ fn replace_stored_share_that_is_not_on_agreed_polynomial() {
     let mut cluster = Cluster::create_keyed(0, 4);
     let (_, foreign_share) = cluster.find_share(1).unwrap();
     let directory = &cluster.operators[&0].directory;
-    let mut ring = KeyRing::read_from(directory).unwrap();
-    ring.add_share(
+    let mut file = read_key_file(directory);
+    file.generation += 1;
+    file.ring.add_share(
         cluster
             .chain
             .governance
@@ -182,7 +182,7 @@ fn replace_stored_share_that_is_not_on_agreed_polynomial() {
             .id,
         &foreign_share,
     );
-    ring.write_to(directory).unwrap();
+    file.store_copies(directory).unwrap();
     cluster.restart_operator(0);
     cluster.run_step();
     assert!(cluster.find_share(0).is_none());

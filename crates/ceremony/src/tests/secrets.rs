@@ -10,12 +10,10 @@ use vidalia_governance::Change;
 use vidalia_storage::{DiskFileSystem, FileSystem, MemoryFileSystem};
 use vidalia_types::OperatorId;
 
-use super::cluster::{Cluster, create_secrets};
+use super::cluster::{Cluster, create_secrets, read_key_file};
 use crate::{
-    Ceremony, CeremonyError, OperatorSecrets, build_dealing_context,
-    jobs::JOB_STACK_BYTES,
-    key_ring::{KEY_RING_FILE, KeyRing},
-    operator_secrets::IDENTITY_FILE,
+    Ceremony, CeremonyError, KEY_FILES, OperatorSecrets, build_dealing_context,
+    jobs::JOB_STACK_BYTES, operator_secrets::IDENTITY_FILE,
 };
 
 fn is_secret_stored(cluster: &Cluster, id: u16, secret: &[u8; 32]) -> bool {
@@ -33,7 +31,7 @@ fn is_secret_stored(cluster: &Cluster, id: u16, secret: &[u8; 32]) -> bool {
 
 /// Returns the operator's current share and the key that decrypts it.
 fn get_epoch_secrets(cluster: &mut Cluster, id: u16) -> [[u8; 32]; 2] {
-    let ring = KeyRing::read_from(&cluster.operators[&id].directory).unwrap();
+    let ring = read_key_file(&cluster.operators[&id].directory).ring;
     let ceremony = cluster.chain.governance.get_completed_ceremony().unwrap();
     let key = ring
         .find_decryption_key(ceremony.find_encryption_key(OperatorId(id)).unwrap())
@@ -100,8 +98,8 @@ fn erase_share_of_abandoned_attempt() {
     cluster.run_steps(30);
     let abandoned = cluster.chain.governance.get_running_ceremony().unwrap().id;
     let has_share = |cluster: &Cluster| {
-        KeyRing::read_from(&cluster.operators[&0].directory)
-            .unwrap()
+        read_key_file(&cluster.operators[&0].directory)
+            .ring
             .find_share(abandoned)
             .is_some()
     };
@@ -134,16 +132,20 @@ fn create_private_files_once_and_overwrite_replaced_key_ring() {
     let secrets = OperatorSecrets::load(&directory).unwrap();
     assert_eq!(secrets.identity_key.get_public_key(), identity.identity_key);
     assert_eq!(secrets.vote_key.get_public_key(), identity.vote_key);
-    for name in [".", IDENTITY_FILE, KEY_RING_FILE] {
+    for name in [".", IDENTITY_FILE, KEY_FILES[0], KEY_FILES[1]] {
         assert_eq!(
             path.join(name).metadata().unwrap().permissions().mode() & 0o077,
             0,
             "{name}"
         );
     }
-    let replaced = directory.open_file(KEY_RING_FILE).unwrap().unwrap();
-    KeyRing::default().write_to(&directory).unwrap();
-    assert!(replaced.read_all().unwrap().iter().all(|&byte| byte == 0));
+    let replaced = KEY_FILES.map(|name| directory.open_file(name).unwrap().unwrap());
+    let mut file = read_key_file(&directory);
+    file.generation += 1;
+    file.store_copies(&directory).unwrap();
+    for file in replaced {
+        assert!(file.read_all().unwrap().iter().all(|&byte| byte == 0));
+    }
 }
 
 #[test]
@@ -171,12 +173,14 @@ fn refuse_missing_foreign_and_corrupt_secrets() {
         open(create_secrets(0, &mut cluster.rng).0),
         Some(CeremonyError::WrongKeys(_))
     ));
-    for seed in 0..500 {
-        let directory = cluster.operators[&0].directory.copy_files();
-        directory.flip_random_bits(seed, 1);
+    let original = &cluster.operators[&0].directory;
+    let identity_file = original.open_file(IDENTITY_FILE).unwrap().unwrap();
+    for bit_index in 0..8 * identity_file.get_length().unwrap() {
+        let directory = original.copy_files();
+        directory.flip_bit(IDENTITY_FILE, bit_index);
         assert!(
             matches!(open(directory), Some(CeremonyError::Storage(_))),
-            "seed {seed}"
+            "bit {bit_index}"
         );
     }
 }

@@ -67,13 +67,14 @@ fn resubmit_same_dealing_at_growing_intervals() {
 }
 
 #[test]
-fn do_nothing_between_ceremonies_even_after_restart() {
+fn only_check_secrets_between_ceremonies_even_after_restart() {
     let mut cluster = Cluster::create_keyed(0, 4);
     cluster.submissions.clear();
     cluster.job_counts.clear();
     cluster.restart_operator(0);
     cluster.run_steps(200);
-    assert!(cluster.submissions.is_empty() && cluster.job_counts.is_empty());
+    assert!(cluster.submissions.is_empty());
+    assert!(cluster.job_counts.into_keys().eq(["check_secrets"]));
 }
 
 #[test]
@@ -131,4 +132,17 @@ fn fit_requests_of_largest_committee_in_their_limits() {
         let length = sign_operation(&RegistryId::default(), OperatorId(0), &operation, 0).len();
         assert!(length <= limit, "{length} > {limit}");
     }
+}
+
+#[test]
+fn withhold_only_the_report_until_operator_can_report() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    cluster.stop_operator(3);
+    cluster.get_ceremony(0).set_can_report(false);
+    cluster.chain.approve_change(Change::Refresh).unwrap();
+    cluster.run_steps(200);
+    let running = cluster.chain.governance.get_running_ceremony().unwrap();
+    assert!(running.iterate_unready().map(|id| id.0).eq([0, 3]));
+    cluster.get_ceremony(0).set_can_report(true);
+    cluster.run_until_epoch(2);
 }

@@ -1,23 +1,86 @@
 //! Erasure of old epoch secrets from the memory of running operators.
 #![cfg(target_os = "linux")]
 
-use std::{fs, ops::Range, os::unix::fs::FileExt};
+use std::{
+    fs::{self, File},
+    io::{self, Seek, Write},
+    ops::Range,
+    os::unix::{
+        fs::{FileExt, MetadataExt},
+        process::CommandExt,
+    },
+    process::{Child, Command},
+};
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use vidalia_crypto::Scalar;
 use vidalia_governance::CeremonyId;
 use vidalia_storage::{DiskFileSystem, read_atomic_file};
-use vidalia_types::{EncryptionKey, Epoch, OperatorId};
+use vidalia_types::{EncryptionKey, Epoch, OperatorId, PublicKey};
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, wait_until};
 
 const OPERATOR_COUNT: usize = 4;
 
 type Secret = [u8; 32];
-/// The decryption keys and shares in `epoch.secret`.
-type KeyRing = (
+/// The owner and generation, the decryption keys and the shares in `epoch.secret`.
+type KeyFile = (
+    (OperatorId, PublicKey, u64),
     Vec<(EncryptionKey, Epoch, Secret)>,
     Vec<(CeremonyId, Secret)>,
 );
+
+/// A running operator, and its files in `/proc`, opened before it became non-dumpable.
+struct InspectedOperator {
+    child: Child,
+    memory: File,
+    mappings: File,
+    page_map: File,
+}
+
+impl InspectedOperator {
+    /// The operator reads its configuration from a FIFO, so it waits until the files are open.
+    fn start_process(cluster: &TestCluster, index: usize) -> Self {
+        let directory = cluster.workspace.get_path(format!("net/operator-{index}"));
+        let fifo_path = directory.join("config.fifo");
+        mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+        let mut command = Command::new(EXECUTABLE);
+        if rustix::process::geteuid().is_root() {
+            // Lets `is_dumpable` tell the process's own group from that of root.
+            command.gid(1);
+        }
+        let child = command
+            .args(["node", "--config"])
+            .arg(&fifo_path)
+            .spawn()
+            .unwrap();
+        let mut fifo = File::create(&fifo_path).unwrap();
+        let [memory, mappings, page_map] = ["mem", "maps", "pagemap"]
+            .map(|name| File::open(format!("/proc/{}/{name}", child.id())).unwrap());
+        fifo.write_all(&fs::read(directory.join("config.toml")).unwrap())
+            .unwrap();
+        fs::remove_file(fifo_path).unwrap();
+        Self {
+            child,
+            memory,
+            mappings,
+            page_map,
+        }
+    }
+
+    /// Linux assigns the files of a non-dumpable process to root.
+    fn is_dumpable(&self) -> bool {
+        let metadata = fs::metadata(format!("/proc/{}/mem", self.child.id())).unwrap();
+        (metadata.uid(), metadata.gid()) != (0, 0)
+    }
+}
+
+impl Drop for InspectedOperator {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
 
 /// Waits until the operator at `index` stores only the secrets of `epoch`, and returns its share
 /// and the key that decrypts it.
@@ -28,7 +91,7 @@ async fn read_epoch_secrets(cluster: &TestCluster, index: usize, epoch: Epoch) -
     let directory = DiskFileSystem::open_private(path).unwrap();
     let description = format!("operator {index} stores only the secrets of epoch {epoch}");
     wait_until(&description, async || {
-        let (keys, shares): KeyRing = read_atomic_file(&directory, "epoch.secret", 1).ok()??;
+        let (_, keys, shares): KeyFile = read_atomic_file(&directory, "epoch.secret", 2).ok()??;
         let (_, _, key) = keys.iter().min_by_key(|(_, key_epoch, _)| *key_epoch)?;
         match shares[..] {
             [(id, share)] if id.epoch == epoch && keys.len() == 2 => Some([share, *key]),
@@ -54,10 +117,9 @@ fn list_limbs(secret: &Secret) -> Vec<u64> {
 
 /// Returns the ranges within `addresses` whose pages are resident or swapped. The allocator and the
 /// Merkle trees reserve gigabytes that they never write.
-fn list_populated_ranges(pid: u32, addresses: Range<u64>) -> Vec<Range<u64>> {
+fn list_populated_ranges(page_map: &File, addresses: Range<u64>) -> Vec<Range<u64>> {
     const PRESENT_OR_SWAPPED: u64 = 0b11 << 62;
     let page_bytes = rustix::param::page_size() as u64;
-    let page_map = fs::File::open(format!("/proc/{pid}/pagemap")).unwrap();
     let mut entries = vec![[0; 8]; ((addresses.end - addresses.start) / page_bytes) as usize];
     page_map
         .read_exact_at(entries.as_flattened_mut(), addresses.start / page_bytes * 8)
@@ -72,19 +134,23 @@ fn list_populated_ranges(pid: u32, addresses: Range<u64>) -> Vec<Range<u64>> {
     ranges
 }
 
-/// Returns the address and mapping of each limb of `secret` in the writable memory of `pid`.
-fn find_copies(pid: u32, secret: &Secret) -> Vec<String> {
+/// Returns the address and mapping of each limb of `secret` in the writable memory of `operator`.
+fn find_copies(operator: &InspectedOperator, secret: &Secret) -> Vec<String> {
     let (limbs, mut copies) = (list_limbs(secret), Vec::new());
-    let memory = fs::File::open(format!("/proc/{pid}/mem")).unwrap();
-    let mappings = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    (&operator.mappings).rewind().unwrap();
+    let mappings = io::read_to_string(&operator.mappings).unwrap();
     for mapping in mappings.lines().filter(|line| line.contains(" rw-p ")) {
         let mut addresses = mapping.split(['-', ' ']);
         let [start, end] =
             [(); 2].map(|()| u64::from_str_radix(addresses.next().unwrap(), 16).unwrap());
-        for range in list_populated_ranges(pid, start..end) {
+        for range in list_populated_ranges(&operator.page_map, start..end) {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             // The process may have removed the mapping since `mappings` was read.
-            if memory.read_exact_at(&mut bytes, range.start).is_ok() {
+            if operator
+                .memory
+                .read_exact_at(&mut bytes, range.start)
+                .is_ok()
+            {
                 let matches = range.zip(bytes.array_windows::<8>()).filter(|(_, limb)| {
                     **limb != [0; 8] && limbs.contains(&u64::from_le_bytes(**limb))
                 });
@@ -107,34 +173,50 @@ fn approve_refresh(cluster: &TestCluster) {
     }
 }
 
+async fn wait_until_signing(cluster: &TestCluster) {
+    for index in 0..OPERATOR_COUNT {
+        let arguments = format!("status --config net/operator-{index}/config.toml");
+        let is_signing = || cluster.workspace.run_command(&arguments).status.success();
+        wait_until(&format!("operator {index} signs"), async || {
+            is_signing().then_some(())
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn erase_old_share_and_decryption_key_from_memory() {
     let mut cluster = TestCluster::start().await;
+    cluster
+        .processes
+        .kill_operators(&[0, 1, 2, 3].map(OperatorId))
+        .unwrap();
+    let start_process = |index| InspectedOperator::start_process(&cluster, index);
+    let mut operators = Vec::from_iter((0..OPERATOR_COUNT).map(start_process));
+    wait_until_signing(&cluster).await;
+    approve_refresh(&cluster);
     let mut secrets = Vec::new();
     for index in 0..OPERATOR_COUNT {
-        secrets.push(read_epoch_secrets(&cluster, index, Epoch(1)).await);
+        secrets.push(read_epoch_secrets(&cluster, index, Epoch(2)).await);
     }
     // This operator reads its share from the disk; the others have decrypted theirs.
-    cluster.processes.kill_operators(&[OperatorId(3)]).unwrap();
-    cluster.processes.start_operator(OperatorId(3)).unwrap();
-    let operators = cluster.wait_until_signing().await.operators;
-    let pids: Vec<_> = operators
-        .iter()
-        .map(|operator| operator.pid.unwrap())
-        .collect();
-    for (pid, secrets) in pids.iter().zip(&secrets) {
+    operators.pop();
+    operators.push(start_process(OPERATOR_COUNT - 1));
+    wait_until_signing(&cluster).await;
+    for (operator, secrets) in operators.iter().zip(&secrets) {
         assert!(
             secrets
                 .iter()
-                .all(|secret| !find_copies(*pid, secret).is_empty())
+                .all(|secret| !find_copies(operator, secret).is_empty())
         );
+        assert!(!operator.is_dumpable());
     }
 
     approve_refresh(&cluster);
     let mut copies = Vec::new();
     for index in 0..OPERATOR_COUNT {
-        read_epoch_secrets(&cluster, index, Epoch(2)).await;
-        copies.push(secrets[index].map(|secret| find_copies(pids[index], &secret)));
+        read_epoch_secrets(&cluster, index, Epoch(3)).await;
+        copies.push(secrets[index].map(|secret| find_copies(&operators[index], &secret)));
     }
     assert!(
         copies.as_flattened().iter().all(Vec::is_empty),

@@ -6,7 +6,7 @@ use std::fs;
 
 use operators::Consortium;
 use serde_json::json;
-use vidalia_ceremony::OperatorSecrets;
+use vidalia_ceremony::{KEY_FILES, OperatorSecrets};
 use vidalia_client::{Client, ProofTarget, get_unix_ms};
 use vidalia_governance::{Change, GovernanceOperation, Proposal};
 use vidalia_node::files::write_json;
@@ -126,7 +126,9 @@ async fn keep_group_key_while_every_founder_is_replaced_and_one_operator_sleeps(
 async fn reshare_for_operator_that_lost_its_share_and_its_data() {
     let mut consortium = Consortium::found_registry().await;
     consortium.kill_node(2);
-    fs::remove_file(consortium.get_path("2/secrets/epoch.secret")).unwrap();
+    for name in KEY_FILES {
+        fs::remove_file(consortium.get_path("2/secrets").join(name)).unwrap();
+    }
     fs::remove_dir_all(consortium.get_path("2/data")).unwrap();
     consortium.start_node(2);
     consortium.wait_until_signing(&[0, 1, 2, 3], 1).await;

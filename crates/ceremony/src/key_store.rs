@@ -1,0 +1,234 @@
+//! The key ring in memory, and the disk jobs that keep its files equal to it.
+//!
+//! One job runs at a time, so writes are never reordered.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vidalia_governance::Governance;
+use vidalia_storage::{FileSystem, StorageResult};
+use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue};
+
+use crate::{
+    key_files::{KeyFile, erase_file, list_foreign_files, list_quarantined_files},
+    key_ring::{KeyRing, access_secrets},
+    salvage::MissingSecrets,
+};
+
+/// Time between two comparisons of the files with the ring.
+pub(crate) const CHECK_INTERVAL_MS: u64 = 10_000;
+
+/// The condition of the files that hold the epoch secrets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFileStatus {
+    /// Copies that were found damaged or outdated, and rewritten, since the process started.
+    pub repaired_copy_count: usize,
+    /// Why the last check could not rewrite a copy. A restart may then lose the share.
+    pub repair_error: Option<String>,
+    /// Files of other operators that were found in place of a copy.
+    pub foreign_files: Vec<String>,
+}
+
+/// The progress of the quarantined files toward their erasure.
+enum Quarantine {
+    Empty,
+    Unsearched,
+    SearchDue(Box<MissingSecrets>),
+    Searching,
+    Searched,
+    ErasureDue,
+}
+
+/// The result of a disk job.
+pub(crate) struct DiskReport {
+    quarantined_count: usize,
+    salvaged: KeyRing,
+    quarantine: Option<Quarantine>,
+    foreign_files: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum JobKind {
+    Check,
+    Write,
+}
+
+pub(crate) struct KeyStore {
+    directory: Arc<dyn FileSystem>,
+    file: KeyFile,
+    has_unwritten_changes: bool,
+    running_job: Option<JobKind>,
+    /// `None` before the first call of `try_start_job`.
+    next_check_ms: Option<u64>,
+    quarantine: Quarantine,
+    status: KeyFileStatus,
+}
+
+/// Stores `file`, and takes the step that `quarantine` names.
+fn run_disk_job(
+    directory: &dyn FileSystem,
+    file: &KeyFile,
+    quarantine: Option<Quarantine>,
+) -> StorageResult<DiskReport> {
+    let (quarantined_count, mut salvaged) = (file.store_copies(directory)?, KeyRing::default());
+    let names = list_quarantined_files(directory)?;
+    let quarantine = match quarantine {
+        _ if quarantined_count > 0 => Some(Quarantine::Unsearched),
+        _ if names.is_empty() => Some(Quarantine::Empty),
+        Some(Quarantine::SearchDue(missing)) => {
+            for name in &names {
+                let result = directory.open_file(name).and_then(|file| {
+                    file.map_or(Ok(()), |file| missing.search_file(&*file, &mut salvaged))
+                });
+                if let Err(error) = result {
+                    tracing::error!(%error, "cannot search a quarantined file");
+                }
+            }
+            Some(Quarantine::Searched)
+        }
+        Some(Quarantine::ErasureDue) => {
+            (names.iter()).try_for_each(|name| erase_file(directory, name))?;
+            Some(Quarantine::Empty)
+        }
+        _ => None,
+    };
+    Ok(DiskReport {
+        quarantined_count,
+        salvaged,
+        quarantine,
+        foreign_files: list_foreign_files(directory)?,
+    })
+}
+
+impl KeyStore {
+    /// Reads the newest copy and makes the other equal to it, which completes an interrupted erasure.
+    pub fn open(
+        directory: Arc<dyn FileSystem>,
+        identity: &OperatorIdentity,
+    ) -> StorageResult<Self> {
+        // A killed process may have renamed a file without making the rename durable.
+        directory.sync_directory()?;
+        let mut store = Self {
+            file: KeyFile::read_newest(&*directory, identity)?,
+            directory,
+            has_unwritten_changes: false,
+            running_job: None,
+            next_check_ms: None,
+            quarantine: Quarantine::Unsearched,
+            status: KeyFileStatus::default(),
+        };
+        store.apply_report(run_disk_job(&*store.directory, &store.file, None)?);
+        Ok(store)
+    }
+
+    pub fn get_ring(&self) -> &KeyRing {
+        &self.file.ring
+    }
+
+    pub fn edit_ring(&mut self) -> &mut KeyRing {
+        self.has_unwritten_changes = true;
+        &mut self.file.ring
+    }
+
+    pub fn get_status(&self) -> &KeyFileStatus {
+        &self.status
+    }
+
+    pub fn erase_obsolete(&mut self, governance: &Governance, operator: OperatorId) {
+        self.has_unwritten_changes |= self.file.ring.erase_obsolete(governance, operator);
+        if governance.is_retired(operator) && !matches!(self.quarantine, Quarantine::Empty) {
+            self.quarantine = Quarantine::ErasureDue;
+        }
+    }
+
+    /// Has the quarantined files searched for what `governance`, a current state, requires, and
+    /// erased once the operator `has_share`. Returns false while a search may still find a secret.
+    pub fn plan_salvage(
+        &mut self,
+        governance: &Governance,
+        operator: OperatorId,
+        has_share: bool,
+    ) -> bool {
+        match self.quarantine {
+            Quarantine::Unsearched => {
+                let missing = MissingSecrets::new(governance, operator, self.get_ring());
+                self.quarantine = Quarantine::SearchDue(Box::new(missing));
+            }
+            Quarantine::Searched if has_share => self.quarantine = Quarantine::ErasureDue,
+            _ => {}
+        }
+        !matches!(
+            self.quarantine,
+            Quarantine::SearchDue(_) | Quarantine::Searching
+        )
+    }
+
+    /// Returns whether both copies of everything in the ring survive a power loss.
+    pub fn is_durable(&self) -> bool {
+        !self.has_unwritten_changes
+            && self.running_job != Some(JobKind::Write)
+            && self.status.repair_error.is_none()
+    }
+
+    /// Returns the job that is due. Its result goes to `finish_job`.
+    pub fn try_start_job(&mut self, now_ms: u64) -> Option<Job<StorageResult<DiskReport>>> {
+        let is_check_due = now_ms >= *self.next_check_ms.get_or_insert(now_ms + CHECK_INTERVAL_MS);
+        let next_quarantine = match self.quarantine {
+            Quarantine::SearchDue(_) => Some(Quarantine::Searching),
+            Quarantine::ErasureDue => Some(Quarantine::Searched),
+            _ => None,
+        };
+        let is_step_due = next_quarantine.is_some() && self.status.repair_error.is_none();
+        if self.running_job.is_some()
+            || !(self.has_unwritten_changes || is_check_due || is_step_due)
+        {
+            return None;
+        }
+        let (kind, name) = if std::mem::take(&mut self.has_unwritten_changes) {
+            self.file.generation += 1;
+            (JobKind::Write, "write_secrets")
+        } else {
+            (JobKind::Check, "check_secrets")
+        };
+        (self.running_job, self.next_check_ms) = (Some(kind), Some(now_ms + CHECK_INTERVAL_MS));
+        let step = next_quarantine.map(|next| std::mem::replace(&mut self.quarantine, next));
+        let (directory, file) = (self.directory.clone(), self.file.clone());
+        Some(Job::new(Queue::Transfer, name, move || {
+            access_secrets(|| run_disk_job(&*directory, &file, step))
+        }))
+    }
+
+    /// Fails after a failed write of a changed ring. A failed repair is repeated instead, because
+    /// the memory of this process may hold the only intact copy.
+    pub fn finish_job(&mut self, result: StorageResult<DiskReport>) -> StorageResult<()> {
+        let is_repair =
+            self.running_job.take() == Some(JobKind::Check) || self.status.repair_error.is_some();
+        match result {
+            Err(error) if is_repair => {
+                tracing::error!(%error, "cannot repair the epoch secrets; keep this process running until secrets_directory is writable");
+                self.status.repair_error = Some(error.to_string());
+                self.quarantine = Quarantine::Unsearched;
+            }
+            result => self.apply_report(result?),
+        }
+        Ok(())
+    }
+
+    fn apply_report(&mut self, report: DiskReport) {
+        if report.salvaged != KeyRing::default() {
+            tracing::warn!("recovered epoch secrets from a quarantined file");
+            self.edit_ring().add_secrets(report.salvaged);
+        }
+        if let Some(quarantine) = report.quarantine {
+            self.quarantine = quarantine;
+        }
+        if report.foreign_files.len() > self.status.foreign_files.len() {
+            tracing::error!(files = ?report.foreign_files, "secrets_directory holds another operator's epoch secrets; return them to their owner");
+        }
+        self.status = KeyFileStatus {
+            repaired_copy_count: self.status.repaired_copy_count + report.quarantined_count,
+            repair_error: None,
+            foreign_files: report.foreign_files,
+        };
+    }
+}
