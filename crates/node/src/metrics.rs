@@ -77,7 +77,7 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
     #[rustfmt::skip]
     let gauges = [
         ("signing", "Whether the operator votes and signs", status.signing.into()),
-        ("ready", "Whether the operator is caught up", status.is_ready.into()),
+        ("ready", "Whether it is caught up and periods are on time", status.is_ready.into()),
         ("height", "Last executed block", status.height.0),
         ("committed_height", "Last committed block", consensus.committed_height.0),
         ("block_timestamp_seconds", "Time of the last block", status.block_timestamp_ms / 1_000),
@@ -99,7 +99,7 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
     writer.write_value(descriptor, status.rebuild_count)
 }
 
-/// Writes the phase and the progress of state sync, which is 0 while none runs.
+/// Writes the phase, the restrictions and the progress of state sync, which is 0 while none runs.
 fn write_recovery(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
     let phase = (status.sync.as_ref()).map_or(json!(status.phase), |sync| json!(sync.phase));
     let descriptor = (
@@ -108,6 +108,15 @@ fn write_recovery(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result
         "1 for the phase of the operator or of its state sync",
     );
     writer.write_family(descriptor, "phase", phase.as_str().map(|phase| (phase, 1)))?;
+    let descriptor = (
+        Gauge,
+        "restriction",
+        "1 for each reason why the operator does not vote, sign or answer",
+    );
+    let restrictions = json!(status.restrictions);
+    let reasons = restrictions.as_array().into_iter().flatten();
+    let samples = reasons.filter_map(|reason| Some((reason.as_str()?, 1)));
+    writer.write_family(descriptor, "reason", samples)?;
     let sync = status.sync.clone().unwrap_or_default();
     #[rustfmt::skip]
     let gauges = [

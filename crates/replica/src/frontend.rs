@@ -20,8 +20,9 @@ use vidalia_types::{
 };
 
 use crate::{
-    Refusal, Status, Submission,
+    Refusal, Restriction, ServingState, Status, Submission,
     admission::{Admission, PublishedState},
+    serving_state::ServingConditions,
 };
 
 /// How long, in block time, a block's digest and signature stay in memory.
@@ -68,6 +69,7 @@ impl ReadError {
 #[derive(Default)]
 struct Published {
     status: Arc<Status>,
+    conditions: ServingConditions,
     /// Set once the loaded state has caught up.
     ledger: Option<LedgerReader>,
     governance: Option<Arc<Governance>>,
@@ -102,6 +104,7 @@ impl Frontend {
         requests: &[&[u8]],
     ) -> (Vec<Result<RequestId, Refusal>>, Option<Submission>) {
         let state = PublishedState {
+            serving_state: self.get_serving_state(now),
             ledger: self.get_ledger(),
             governance: self.get_governance(),
         };
@@ -200,6 +203,25 @@ impl Frontend {
         Ok(result?)
     }
 
+    /// Returns what the operator may do at `now`.
+    pub fn get_serving_state(&self, now: Now) -> ServingState {
+        let published = self.published.read();
+        let latest_period = published.checkpoints.keys().next_back().copied();
+        published
+            .conditions
+            .evaluate_state(latest_period, now.unix_ms)
+    }
+
+    /// Returns the timestamp of the last executed block, or 0 without one.
+    pub fn get_executed_timestamp_ms(&self) -> u64 {
+        match self.published.read().conditions {
+            ServingConditions::Running {
+                block_timestamp_ms, ..
+            } => block_timestamp_ms,
+            ServingConditions::Unavailable(_) => 0,
+        }
+    }
+
     pub fn get_status(&self) -> Arc<Status> {
         self.published.read().status.clone()
     }
@@ -208,7 +230,8 @@ impl Frontend {
         self.published.read().governance.clone()
     }
 
-    /// Returns the ledger once it has caught up since it was loaded.
+    /// Returns the ledger once it has caught up since it was loaded. An answer that names no period
+    /// or height also needs a capability of `get_serving_state`.
     pub fn get_ledger(&self) -> Option<LedgerReader> {
         self.published.read().ledger.clone()
     }
@@ -219,6 +242,12 @@ impl Frontend {
 
     pub(crate) fn publish_status(&self, status: Status) {
         self.published.write().status = Arc::new(status);
+    }
+
+    pub(crate) fn publish_conditions(&self, conditions: ServingConditions) {
+        if self.published.read().conditions != conditions {
+            self.published.write().conditions = conditions;
+        }
     }
 
     pub(crate) fn publish_ledger(&self, ledger: LedgerReader) {
@@ -255,8 +284,8 @@ impl Frontend {
 
     /// Stops answering from a state that is about to be replaced.
     pub(crate) fn withdraw_state(&self) {
-        self.admission.set_budget(None);
         let mut published = self.published.write();
+        published.conditions = ServingConditions::Unavailable(Restriction::Syncing);
         (published.ledger, published.blocks) = (None, BTreeMap::new());
     }
 

@@ -21,6 +21,7 @@ mod log_writer;
 mod replica;
 mod running;
 mod serving;
+mod serving_state;
 mod status;
 
 pub use admission::{Refusal, Submission};
@@ -28,4 +29,5 @@ pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
 pub use interface::*;
 pub use log_writer::initialize_log;
 pub use replica::Replica;
+pub use serving_state::{Capability, Restriction, ServingState};
 pub use status::{Phase, Status};

@@ -12,13 +12,14 @@ use vidalia_sync::{SyncClient, SyncServer};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
-    Action, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message, Phase, Status,
-    catch_up,
+    Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message,
+    Phase, Restriction, Status, catch_up,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
     running::{Rebuild, Running},
     serving::{PeerServer, Request},
+    serving_state::ServingConditions,
 };
 
 /// Longest time between two polls.
@@ -123,6 +124,8 @@ impl Replica {
             .get_governance()
             .and_then(|governance| governance.get_group_key());
         self.state = State::Syncing;
+        host.frontend
+            .publish_conditions(ServingConditions::Unavailable(Restriction::Syncing));
         host.sync_client = Some(Box::new(SyncClient::new(
             now,
             host.context.clone(),
@@ -274,7 +277,13 @@ impl Replica {
             .frontend
             .get_latest_checkpoint()
             .map(|checkpoint| checkpoint.period);
+        let serving_state = host.frontend.get_serving_state(now);
         let mut status = Status {
+            phase: Phase::from(&serving_state),
+            signing: serving_state.check_signing().is_ok(),
+            is_ready: serving_state.has_capability(Capability::PassHealthCheck),
+            restrictions: serving_state,
+            sync: (host.sync_client.as_ref()).map(|client| client.get_progress()),
             operator: host.local.id,
             rebuild_count: self.rebuild_count,
             latest_period,
@@ -282,10 +291,7 @@ impl Replica {
             ..Status::default()
         };
         if let State::Running(running) = &self.state {
-            running.fill_status(host, now, &mut status);
-        }
-        if let Some(client) = &host.sync_client {
-            (status.phase, status.sync) = (Phase::Syncing, Some(client.get_progress()));
+            running.fill_status(now, &mut status);
         }
         host.frontend.publish_status(status);
     }

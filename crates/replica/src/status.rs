@@ -6,6 +6,8 @@ use vidalia_checkpoint::Statistics;
 use vidalia_consensus::ConsensusStatus;
 use vidalia_types::{Height, OperatorId, Period, StateRoot};
 
+use crate::{Capability, Restriction, ServingState};
+
 /// What an operator is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -22,6 +24,18 @@ pub enum Phase {
     Live,
 }
 
+impl From<&ServingState> for Phase {
+    fn from(state: &ServingState) -> Self {
+        match state.check_capability(Capability::Maintain) {
+            Ok(()) => Self::Live,
+            Err(Restriction::Loading) => Self::Loading,
+            Err(Restriction::Syncing) => Self::Syncing,
+            Err(Restriction::Replaying) => Self::Replaying,
+            Err(_) => Self::CatchingUp,
+        }
+    }
+}
+
 /// A recent summary of an operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -34,10 +48,12 @@ pub struct Status {
     pub block_timestamp_ms: u64,
     /// The number of times that the group key has been reshared.
     pub key_epoch: u32,
-    /// Whether the operator votes and signs now.
+    /// Whether the operator votes and signs now, and periods are signed on time.
     pub signing: bool,
-    /// Whether the operator is live and has a checkpoint to prove against.
+    /// Whether the operator is caught up, and periods are signed on time.
     pub is_ready: bool,
+    /// Why the operator does not vote, sign or answer; empty while it is healthy.
+    pub restrictions: ServingState,
     pub latest_period: Option<Period>,
     /// Requests with a result, since the process started.
     pub executed_request_count: u64,

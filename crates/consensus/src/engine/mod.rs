@@ -293,10 +293,12 @@ impl Consensus {
 
     /// Returns whether this operator is a member that is caught up and remembers its votes.
     pub fn is_voting(&self) -> bool {
-        self.context.own_member.is_some()
-            && self.probe.is_none()
-            && self.is_caught_up()
-            && !self.is_abstaining
+        self.is_vote_log_confirmed() && self.is_caught_up() && !self.is_abstaining
+    }
+
+    /// Returns whether this operator is a member that is known to remember its votes.
+    pub fn is_vote_log_confirmed(&self) -> bool {
+        self.context.own_member.is_some() && self.probe.is_none()
     }
 
     /// Returns whether execution is close to the highest certificate that this operator knows.

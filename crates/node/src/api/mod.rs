@@ -9,13 +9,16 @@ mod scheduler;
 use std::{
     io,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use axum::{
     Json, Router,
     routing::{get, post},
 };
+use tokio::time::{Instant, sleep};
 use vidalia_ledger::LedgerReader;
+use vidalia_replica::Capability;
 use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
 
 use self::{holdings::HoldingsIndexer, scheduler::ReadScheduler};
@@ -28,6 +31,10 @@ use crate::{
 
 /// Unproved records that cost about as much as one proof.
 const RECORDS_PER_PROOF: usize = 128;
+
+/// Longest wait of a read for a recent block, and the interval at which it looks for one.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 static OPENAPI: LazyLock<serde_json::Value> = LazyLock::new(|| {
     serde_norway::from_str(include_str!("openapi.yaml")).expect("openapi.yaml is valid YAML")
@@ -46,7 +53,37 @@ pub struct ApiState {
 type Api = Arc<ApiState>;
 
 impl ApiState {
+    fn check_capability(&self, capability: Capability) -> ApiResult<()> {
+        let state = self
+            .core
+            .frontend
+            .get_serving_state(self.core.clock.get_now());
+        Ok(state.check_capability(capability)?)
+    }
+
+    /// Waits until the operator has executed a block that was proposed at most `max_age_ms` before
+    /// this call. With 0, the state includes every request that was acknowledged before the call.
+    async fn wait_for_recent_block(&self, max_age_ms: u64) -> ApiResult<()> {
+        let min_timestamp_ms = self.core.clock.get_now().unix_ms.saturating_sub(max_age_ms);
+        let deadline = Instant::now() + BLOCK_TIMEOUT;
+        loop {
+            self.check_capability(Capability::ReadState)?;
+            if self.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let message = format!(
+                    "the operator has executed no block with timestamp_ms {min_timestamp_ms} or later"
+                );
+                return Err(ApiError::new(ErrorCode::NotReady, message));
+            }
+            sleep(BLOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the ledger for an answer from its last executed block.
     fn get_ledger(&self) -> ApiResult<LedgerReader> {
+        self.check_capability(Capability::ReadState)?;
         self.core
             .frontend
             .get_ledger()
@@ -91,8 +128,7 @@ pub fn build_api_router(
         .route("/v1/governance", get(reads::get_governance))
         .route("/v1/governance/check", post(reads::check_proposal))
         .route("/v1/status", get(reads::get_status))
-        .route("/v1/openapi.json", get(async || Json(&*OPENAPI)))
-        .route("/readyz", get(reads::check_readiness));
+        .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     let state = ApiState {
         reads: ReadScheduler::start(config.get_cpu_count())?,
         holdings: HoldingsIndexer::start(core.frontend.clone(), &config.queries)?,

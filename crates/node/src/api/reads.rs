@@ -11,7 +11,7 @@ use axum::{
 use serde::Serialize;
 use vidalia_governance::{Governance, ProposalCheck};
 use vidalia_ledger::LedgerReader;
-use vidalia_replica::{ReadError, Status};
+use vidalia_replica::{Capability, ReadError, ServingState, Status};
 use vidalia_types::{
     AccountId, Checkpoint, Height, OperatorIdentity, Period, ReceiptId, SiteId,
     api::{
@@ -31,6 +31,9 @@ use crate::http::{
 const GOVERNANCE_QUERY_COST: usize = 64;
 /// The same for an old block, whose record on the disk holds the outcome of every request.
 const OLD_BLOCK_COST: usize = 4;
+/// Greatest age of the block from which single records are read. A healthy operator always has
+/// such a block, so the read of a version before a write does not wait.
+const MAX_RECORD_AGE_MS: u64 = 1_000;
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -44,6 +47,18 @@ impl From<ReadError> for ApiError {
 impl ProofSource for Api {
     fn get_feed(&self) -> &CheckpointFeed {
         &self.core.feed
+    }
+
+    fn get_serving_state(&self) -> ServingState {
+        let (frontend, feed) = (&self.core.frontend, &self.core.feed);
+        let state = frontend.get_serving_state(self.core.clock.get_now());
+        // The driver updates the feed only after the core's poll has ended.
+        if let Some(checkpoint) = frontend.get_latest_checkpoint()
+            && feed.get_latest() != Some(checkpoint)
+        {
+            feed.publish_checkpoint(checkpoint);
+        }
+        state
     }
 
     async fn read_checkpoint(&self, period: Period) -> ApiResult<Checkpoint> {
@@ -96,7 +111,8 @@ fn encode_proof(
         })?,
         ProofSubject::Receipts(ids) => prove_receipts(ids)?,
         ProofSubject::Serials(site, serials) => {
-            prove_receipts(find_issued_receipts(&api.get_ledger()?, site, serials)?)?
+            let ledger = frontend.get_ledger().ok_or_else(build_unready_error)?;
+            prove_receipts(find_issued_receipts(&ledger, site, serials)?)?
         }
     })
 }
@@ -128,6 +144,7 @@ async fn read_record<T: Serialize + Send + 'static>(
     description: String,
     read: impl FnOnce(&LedgerReader) -> Option<T> + Send + 'static,
 ) -> ApiResult<Response> {
+    api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
     let record = api.run_read(0, |api| Ok(read(&api.get_ledger()?))).await?;
     record
         .map(build_unproved_response)
@@ -159,6 +176,7 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
     let (format, ReceiptsRequest { receipts }) = (body.format, body.parse_value()?);
     drop(body);
     check_count("receipts", receipts.len(), MAX_READ_RECEIPTS)?;
+    api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
     api.run_read(receipts.len() / RECORDS_PER_PROOF, move |api| {
         let ledger = api.get_ledger()?;
         let receipts = receipts
@@ -193,10 +211,13 @@ pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> Ap
 }
 
 fn read_governance(api: &ApiState) -> ApiResult<Arc<Governance>> {
-    api.core
-        .frontend
-        .get_governance()
-        .ok_or_else(build_unready_error)
+    let governance = api.core.frontend.get_governance();
+    let governance = governance.ok_or_else(build_unready_error)?;
+    // Founders inspect the genesis state while they wait for a quorum.
+    if governance.get_group_key().is_some() {
+        api.check_capability(Capability::ReadGovernance)?;
+    }
+    Ok(governance)
 }
 
 pub async fn get_info(State(api): State<Api>) -> ApiResult<Response> {
@@ -255,11 +276,4 @@ struct TimedStatus {
     status: Arc<Status>,
     /// The operator's clock.
     unix_ms: u64,
-}
-
-pub async fn check_readiness(State(api): State<Api>) -> ApiResult<Response> {
-    let is_ready = api.core.frontend.get_status().is_ready;
-    is_ready
-        .then(|| (NO_STORE, "ready\n").into_response())
-        .ok_or_else(build_unready_error)
 }

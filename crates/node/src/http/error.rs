@@ -8,6 +8,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use vidalia_replica::Restriction;
 use vidalia_types::api::{ErrorCode, ErrorResponse};
 
 /// An `ErrorResponse` that a handler returns.
@@ -32,6 +33,12 @@ impl ApiError {
             ErrorCode::Internal,
             "internal error; see the operator's log",
         )
+    }
+}
+
+impl From<Restriction> for ApiError {
+    fn from(restriction: Restriction) -> Self {
+        Self::new(ErrorCode::NotReady, restriction)
     }
 }
 

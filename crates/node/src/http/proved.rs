@@ -1,4 +1,7 @@
-//! The routes whose answers verify under the group key: checkpoints and proofs.
+//! The routes whose answers verify under the group key: checkpoints and proofs. The health check
+//! says whether they are current.
+
+use std::time::Duration;
 
 use axum::{
     Json, Router,
@@ -8,6 +11,8 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use vidalia_replica::{Capability, ServingState};
 use vidalia_types::{
     AccountId, Checkpoint, Period, ReceiptId, SiteId,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
@@ -46,6 +51,9 @@ impl ProofSubject {
 pub trait ProofSource: Clone + Send + Sync + 'static {
     fn get_feed(&self) -> &CheckpointFeed;
 
+    /// Returns the current state. Afterwards the feed holds the checkpoint on which it is based.
+    fn get_serving_state(&self) -> ServingState;
+
     /// Returns the checkpoint of `period`, which is before the newest one.
     fn read_checkpoint(&self, period: Period)
     -> impl Future<Output = ApiResult<Checkpoint>> + Send;
@@ -61,9 +69,13 @@ pub trait ProofSource: Clone + Send + Sync + 'static {
 }
 
 pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
-    let get_latest = async |State(source): State<S>| source.get_feed().build_latest_response();
-    let get_stream = async |State(source): State<S>| source.get_feed().build_stream_response();
+    let get_latest =
+        async |State(source): State<S>| get_checked_feed(&source)?.build_latest_response();
+    let get_stream = async |State(source): State<S>| {
+        get_checked_feed(&source).map(CheckpointFeed::build_stream_response)
+    };
     Router::new()
+        .route("/readyz", get(check_readiness::<S>))
         .route("/v1/checkpoints/latest", get(get_latest))
         .route("/v1/checkpoints/stream", get(get_stream))
         .route("/v1/checkpoints/{period}", get(get_checkpoint::<S>))
@@ -78,6 +90,21 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
         .route("/v1/sites/{id}/proof", build_get_route(ProofSubject::Site))
         .route("/v1/proofs", post(prove_receipts::<S>))
         .route("/v1/sites/{id}/proofs", post(prove_serials::<S>))
+}
+
+async fn check_readiness<S: ProofSource>(State(source): State<S>) -> ApiResult<Response> {
+    source
+        .get_serving_state()
+        .check_capability(Capability::PassHealthCheck)?;
+    Ok((NO_STORE, "ready\n").into_response())
+}
+
+/// Returns the feed of `source` if it may name the newest checkpoint.
+fn get_checked_feed(source: &impl ProofSource) -> ApiResult<&CheckpointFeed> {
+    source
+        .get_serving_state()
+        .check_capability(Capability::ReadLatestCheckpoint)?;
+    Ok(source.get_feed())
 }
 
 async fn get_checkpoint<S: ProofSource>(
@@ -131,24 +158,25 @@ async fn serve_proof(
     format: Format,
 ) -> ApiResult<Response> {
     check_count("receipts", subject.get_proof_count(), MAX_PROOF_RECEIPTS)?;
-    let period = select_period(source.get_feed(), query).await?;
+    let period = select_period(&source, query).await?;
     let bytes = source.read_proof(subject, period, format).await?;
     let cache_header = query.period.map_or(NO_STORE, |_| CACHE_FOREVER);
     Ok((cache_header, format.get_header(), bytes).into_response())
 }
 
 /// Waits for the checkpoint that `query` selects, and returns its period.
-async fn select_period(feed: &CheckpointFeed, query: ProofQuery) -> ApiResult<Period> {
+async fn select_period(source: &impl ProofSource, query: ProofQuery) -> ApiResult<Period> {
     if query.period.is_some() && query.min_period.is_some() {
         return Err(ApiError::from_malformed(
             "period and min_period exclude each other",
         ));
     }
-    let min_period = query.period.or(query.min_period).unwrap_or_default();
-    let latest = feed
-        .wait_for_period(min_period, limit_wait(query.wait_ms))
-        .await?;
-    let period = query.period.unwrap_or(latest.period);
+    let timeout = limit_wait(query.wait_ms);
+    let Some(period) = query.period else {
+        let min_period = query.min_period.unwrap_or_default();
+        return wait_for_current_period(source, min_period, Instant::now() + timeout).await;
+    };
+    let latest = source.get_feed().wait_for_period(period, timeout).await?;
     if latest.period.0 - period.0 >= PROOF_PERIOD_COUNT {
         let message = format!(
             "period {period} is not one of the last {PROOF_PERIOD_COUNT}, which end at {}",
@@ -157,4 +185,36 @@ async fn select_period(feed: &CheckpointFeed, query: ProofQuery) -> ApiResult<Pe
         return Err(ApiError::new(ErrorCode::PeriodExpired, message));
     }
     Ok(period)
+}
+
+/// Returns the newest period once it is at least `min_period` and no later one is overdue.
+async fn wait_for_current_period(
+    source: &impl ProofSource,
+    mut min_period: Period,
+    deadline: Instant,
+) -> ApiResult<Period> {
+    // A recovery can outlast any wait, and the client should ask another operator at once.
+    source
+        .get_serving_state()
+        .check_capability(Capability::ReadGovernance)?;
+    loop {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let latest = source.get_feed().wait_for_period(min_period, timeout).await;
+        match (
+            source
+                .get_serving_state()
+                .check_capability(Capability::ProveLatest),
+            latest,
+        ) {
+            (Ok(()), _) => {
+                // The feed is read after the check, so that it is at least as new as what was checked.
+                let latest = source
+                    .get_feed()
+                    .wait_for_period(min_period, Duration::ZERO);
+                return Ok(latest.await?.period);
+            }
+            (Err(restriction), Err(_)) => return Err(restriction.into()),
+            (Err(_), Ok(latest)) => min_period = latest.period.get_next(),
+        }
+    }
 }

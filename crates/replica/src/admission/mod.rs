@@ -6,7 +6,7 @@ mod tests;
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use vidalia_types::{
 };
 
 use self::quotas::{Quotas, Sender};
+use crate::{Capability, Restriction, ServingState};
 
 /// Why this operator does not pass a request on. A refusal is not an outcome.
 #[derive(Debug, thiserror::Error)]
@@ -46,8 +47,8 @@ pub enum Refusal {
     UnknownKeyRate,
     #[error("the operator's lane is contended, and the signer exceeds its share")]
     SignerRate,
-    #[error("the operator is not caught up, or has no checkpoint yet")]
-    NotReady,
+    #[error(transparent)]
+    NotReady(#[from] Restriction),
 }
 
 impl Refusal {
@@ -62,7 +63,7 @@ impl Refusal {
             Self::InvalidSignature => ErrorCode::InvalidSignature,
             Self::InvalidExpiry { .. } => ErrorCode::InvalidExpiry,
             Self::Overloaded | Self::UnknownKeyRate | Self::SignerRate => ErrorCode::Overloaded,
-            Self::NotReady => ErrorCode::NotReady,
+            Self::NotReady(_) => ErrorCode::NotReady,
         }
     }
 }
@@ -86,7 +87,6 @@ pub(crate) struct Admission {
     registry_id: RegistryId,
     secret_seed: [u8; 32],
     seed_counter: AtomicU64,
-    is_open: AtomicBool,
     /// Bytes that the lane can take, as of the core's last poll.
     budget_bytes: AtomicUsize,
     reserved_bytes: AtomicUsize,
@@ -99,15 +99,21 @@ pub(crate) struct Admission {
 pub(crate) trait ExecutedState {
     fn has_result(&self, id: &RequestId) -> bool;
     fn identify_sender(&self, signer: Signer, key: &PublicKey) -> Sender;
+    fn check_capability(&self, capability: Capability) -> Result<(), Restriction>;
 }
 
-/// Each part is absent until the operator has loaded it.
+/// `ledger` and `governance` are absent until the operator has loaded them.
 pub(crate) struct PublishedState {
+    pub serving_state: ServingState,
     pub ledger: Option<LedgerReader>,
     pub governance: Option<Arc<Governance>>,
 }
 
 impl ExecutedState for PublishedState {
+    fn check_capability(&self, capability: Capability) -> Result<(), Restriction> {
+        self.serving_state.check_capability(capability)
+    }
+
     fn has_result(&self, id: &RequestId) -> bool {
         (self.ledger.as_ref()).is_some_and(|ledger| ledger.find_result_height(id).is_some())
     }
@@ -157,7 +163,6 @@ impl Admission {
             registry_id,
             secret_seed,
             seed_counter: 0.into(),
-            is_open: false.into(),
             budget_bytes: 0.into(),
             reserved_bytes: 0.into(),
             lane_bytes_per_second: 0.into(),
@@ -165,14 +170,10 @@ impl Admission {
         }
     }
 
-    /// Sets the bytes that the lane can take; `None` refuses requests as not ready.
-    pub fn set_budget(&self, budget_bytes: Option<usize>) {
-        self.is_open.store(budget_bytes.is_some(), Relaxed);
-        self.budget_bytes.store(budget_bytes.unwrap_or(0), Relaxed);
-    }
-
-    /// Sets the lane's equal share of the ordering rate, from which each signer's rate follows.
-    pub fn set_lane_rate(&self, bytes_per_second: u64) {
+    /// Sets the bytes that the lane can take, and the lane's equal share of the ordering rate, from
+    /// which each signer's rate follows.
+    pub fn set_lane_limits(&self, budget_bytes: usize, bytes_per_second: u64) {
+        self.budget_bytes.store(budget_bytes, Relaxed);
         self.lane_bytes_per_second.store(bytes_per_second, Relaxed);
     }
 
@@ -288,9 +289,10 @@ impl Admission {
                 needs_verification: true,
             });
         }
-        if !self.is_open.load(Relaxed) {
-            return Err(Refusal::NotReady);
-        }
+        state.check_capability(match signer {
+            Signer::Account(_) => Capability::AdmitClients,
+            Signer::Operator(_) => Capability::AdmitGovernance,
+        })?;
         if expires_at_ms <= now.unix_ms || expires_at_ms > now.unix_ms + MAX_EXPIRY_MS {
             return Err(Refusal::InvalidExpiry {
                 expires_at_ms,

@@ -16,6 +16,10 @@ const LANE_CAPACITY: usize = 100;
 struct TestState<F>(F);
 
 impl<F: Fn()> ExecutedState for TestState<F> {
+    fn check_capability(&self, _: Capability) -> Result<(), Restriction> {
+        Ok(())
+    }
+
     fn has_result(&self, _: &RequestId) -> bool {
         self.0();
         false
@@ -54,9 +58,13 @@ fn get_entry_bytes() -> usize {
 /// Returns the admission of a lane with room for `request_count` requests.
 fn create_admission(request_count: usize) -> Arc<Admission> {
     let admission = Arc::new(Admission::new(RegistryId::default(), [0; 32]));
-    admission.set_budget(Some(request_count * get_entry_bytes()));
-    admission.set_lane_rate((4 * SIGNER_RATE * get_entry_bytes()) as u64);
+    set_lane_capacity(&admission, request_count);
     admission
+}
+
+fn set_lane_capacity(admission: &Admission, request_count: usize) {
+    let bytes_per_second = (4 * SIGNER_RATE * get_entry_bytes()) as u64;
+    admission.set_lane_limits(request_count * get_entry_bytes(), bytes_per_second);
 }
 
 /// Submits `copy_count` copies of `request`. Their room in the lane is released at once.
@@ -138,9 +146,9 @@ fn limit_signer_that_displaced_another_until_it_slows_down() {
     let (flood, other) = (build_request(0), build_request(1));
     let submit_flood = |now_ms| count_admitted(&admission, now_ms, &flood, LANE_CAPACITY);
     assert_eq!(submit_flood(0), LANE_CAPACITY);
-    admission.set_budget(Some(0));
+    set_lane_capacity(&admission, 0);
     assert_eq!(count_admitted(&admission, 0, &other, 1), 0);
-    admission.set_budget(Some(LANE_CAPACITY * get_entry_bytes()));
+    set_lane_capacity(&admission, LANE_CAPACITY);
 
     assert_eq!(submit_flood(1_000), 0);
     for now_ms in (5_000..=30_000).step_by(1_000) {

@@ -5,7 +5,7 @@ use vidalia_sync::Offer;
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, RunningCompletion};
-use crate::{Message, catch_up, host::Host};
+use crate::{Capability, Message, catch_up, host::Host};
 
 /// An operator is behind if more than `f` peers have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
@@ -139,7 +139,7 @@ impl Running {
                 if height == needed
                     && self.follower.record_pruned(now_ms, from, height)
                         > self.governance.get_committee().get_fault_limit()
-                    && !self.is_live
+                    && !self.serving_state.has_capability(Capability::Maintain)
                 {
                     self.search_for_snapshot(host, now, 0);
                 }

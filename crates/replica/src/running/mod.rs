@@ -3,6 +3,7 @@
 mod catch_up;
 mod execution;
 mod repair;
+mod restrictions;
 mod signing;
 mod snapshots;
 
@@ -22,15 +23,12 @@ use vidalia_types::{
 };
 
 use crate::{
-    CompletionKind, FatalError, Message, Phase, Status, Submission,
+    Capability, CompletionKind, FatalError, Message, ServingState, Status, Submission,
     catch_up::{Assembler, FetchedBatches, Follower, SnapshotSurvey},
     executor::{Execution, Executor},
     host::Host,
     log_writer::Effect,
 };
-
-/// An operator is live while its last executed block is at most this old.
-const MAX_LIVE_BLOCK_AGE_MS: u64 = 5_000;
 
 pub(crate) enum RunningCompletion {
     Verified(VerifiedBatches),
@@ -75,7 +73,9 @@ pub(crate) struct Running {
     /// The height of the latest snapshot, whose root is certified.
     snapshot_height: Height,
     forward_budgets: BTreeMap<OperatorId, TokenBucket>,
-    is_live: bool,
+    /// As of the start of the current poll.
+    serving_state: ServingState,
+    recovery: restrictions::RecoveryProgress,
     executed_request_count: u64,
     job_count: usize,
     /// Once set, no more work starts, and the replica replaces this instance when it is idle.
@@ -145,7 +145,8 @@ impl Running {
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
             forward_budgets: BTreeMap::new(),
-            is_live: false,
+            serving_state: ServingState::default(),
+            recovery: restrictions::RecoveryProgress::default(),
             executed_request_count: 0,
             job_count: 0,
             rebuild: None,
@@ -173,7 +174,7 @@ impl Running {
     fn start_rebuild(&mut self, host: &Host, reason: Rebuild) {
         tracing::warn!(?reason, height = %self.summary.height, "stopped signing; rebuilding the state from peers");
         host.frontend.withdraw_state();
-        (self.rebuild, self.consensus, self.is_live) = (Some(reason), None, false);
+        (self.rebuild, self.consensus) = (Some(reason), None);
     }
 
     pub fn handle_message(
@@ -274,11 +275,12 @@ impl Running {
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
+        self.update_serving_state(host, now);
         if self.rebuild.is_some() {
             return None;
         }
         if let Some(consensus) = &mut self.consensus {
-            consensus.set_abstaining(host.sync_client.is_some());
+            consensus.set_abstaining(!self.serving_state.has_capability(Capability::Vote));
         }
         self.poll_ceremony(host, now);
         self.poll_consensus(host, now);
@@ -289,18 +291,10 @@ impl Running {
         self.poll_snapshot(host, now);
         self.poll_repair(host, now);
         let consensus = self.consensus.as_ref()?;
-        let was_live = self.is_live;
-        self.is_live = consensus.is_caught_up()
-            && host.sync_client.is_none()
-            && now.unix_ms <= self.summary.timestamp_ms + MAX_LIVE_BLOCK_AGE_MS
-            && !self.is_behind_peers(now);
-        if self.is_live && !was_live {
-            host.frontend.publish_ledger(self.reader.clone());
-        }
-        let is_open = self.is_ready(host) && (consensus.is_voting() || consensus.has_ended());
-        let admission = &host.frontend.admission;
-        admission.set_lane_rate(consensus.get_lane_bytes_per_second());
-        admission.set_budget(is_open.then(|| consensus.compute_admission_budget(now)));
+        host.frontend.admission.set_lane_limits(
+            consensus.compute_admission_budget(now),
+            consensus.get_lane_bytes_per_second(),
+        );
         Some(consensus.get_deadline_ms(now))
     }
 
@@ -375,38 +369,17 @@ impl Running {
             .for_each(|previous| previous.transfer_requests(consensus));
     }
 
-    fn is_ready(&self, host: &Host) -> bool {
-        self.is_live && host.frontend.get_latest_checkpoint().is_some()
-    }
-
-    pub fn fill_status(&self, host: &Host, now: Now, status: &mut Status) {
-        status.phase = match &self.consensus {
-            _ if self.rebuild.is_some() => Phase::Syncing,
-            None => Phase::Replaying,
-            Some(_) if self.is_live => Phase::Live,
-            Some(_) => Phase::CatchingUp,
-        };
+    pub fn fill_status(&self, now: Now, status: &mut Status) {
         if self.rebuild.is_none() {
             (status.height, status.state_root) =
                 (self.summary.height, Some(self.summary.compute_root()));
             status.block_timestamp_ms = self.summary.timestamp_ms;
         }
         status.key_epoch = self.governance.get_committee().epoch.0.saturating_sub(1);
-        status.is_ready = self.is_ready(host);
         status.consensus = self
             .consensus
             .as_ref()
             .map(|consensus| consensus.get_status(now));
-        let has_share = host
-            .ceremony
-            .get_keys()
-            .is_some_and(|keys| keys.share.is_some());
-        status.signing = status.is_ready
-            && has_share
-            && status
-                .consensus
-                .as_ref()
-                .is_some_and(|consensus| consensus.is_voting);
         status.executed_request_count = self.executed_request_count;
         status.shares = self.signer.get_statistics();
     }

@@ -4,11 +4,11 @@ use vidalia_sync::Action;
 use vidalia_types::Now;
 
 use super::{Rebuild, Running, RunningCompletion};
-use crate::{Message, host::Host};
+use crate::{Capability, Message, host::Host};
 
 impl Running {
     pub(super) fn poll_repair(&mut self, host: &mut Host, now: Now) {
-        if !self.is_live {
+        if !self.serving_state.has_capability(Capability::Maintain) {
             return;
         }
         for action in self.repair.poll_actions(now) {

@@ -6,7 +6,9 @@ use vidalia_storage::Record;
 use vidalia_types::{Now, OperatorId, Recipient, TokenBucket};
 
 use super::{Rebuild, Running};
-use crate::{Action, CompletionKind, Message, admission::is_validly_signed, host::Host};
+use crate::{
+    Action, Capability, CompletionKind, Message, admission::is_validly_signed, host::Host,
+};
 
 /// Members to which a future member forwards each of its requests; the ceremony repeats them.
 const FORWARD_PEER_COUNT: usize = 3;
@@ -22,8 +24,11 @@ impl Running {
         if let Some(job) = host.committee_file.try_start_write(governance) {
             host.run_job(job, CompletionKind::CommitteeWritten);
         }
-        host.ceremony
-            .set_governance(now, governance.clone(), self.is_live);
+        host.ceremony.set_governance(
+            now,
+            governance.clone(),
+            self.serving_state.has_capability(Capability::Maintain),
+        );
         let committee = self.governance.get_committee();
         for action in host.ceremony.poll_actions(now) {
             match action {
@@ -82,7 +87,8 @@ impl Running {
             self.signer.set_keys(now, keys);
         }
         self.signer.set_leader(now, consensus.get_leader());
-        self.signer.set_signing(now, consensus.is_voting());
+        self.signer
+            .set_signing(now, self.serving_state.has_capability(Capability::Sign));
         consensus.set_leader_withholding(self.signer.is_leader_withholding(now));
         for action in self.signer.poll_actions(now) {
             match action {

@@ -21,6 +21,7 @@ use vidalia_cli::{
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{GovernanceSummary, validate_genesis};
 use vidalia_node::{admin::Diagnostics, config::Config, files::read_json, load_secrets};
+use vidalia_replica::Capability;
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{Genesis, OperatorIdentity};
 
@@ -88,6 +89,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ("ports", check_ports(&config, diagnostics.is_some())),
         ("peers", check_peers(&peers, diagnostics.as_ref()).await),
         ("clock", check_clock(&peers, &probe).await),
+        ("signing", check_signing(diagnostics.as_ref())),
     ];
     let checks = results.map(|(name, result)| {
         let (level, description) =
@@ -225,6 +227,19 @@ fn check_ports(config: &Config, is_running: bool) -> Result<Finding> {
         ""
     };
     warn_if(is_exposed, format!("{state}{remark}"))
+}
+
+/// Fails if the operator runs and does not pass its health check.
+fn check_signing(diagnostics: Option<&Diagnostics>) -> Result<Finding> {
+    let Some(diagnostics) = diagnostics else {
+        return Ok((Level::Ok, "the operator is not running".to_owned()));
+    };
+    let state = &diagnostics.status.restrictions;
+    state.check_capability(Capability::PassHealthCheck)?;
+    Ok(match state.check_signing() {
+        Ok(()) => (Level::Ok, "periods are signed on time".to_owned()),
+        Err(restriction) => (Level::Warning, restriction.to_string()),
+    })
 }
 
 async fn check_peers(

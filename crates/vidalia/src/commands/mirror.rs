@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{Router, body::Bytes, extract::State, routing::get};
+use axum::{Router, body::Bytes};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::sync::Semaphore;
 use vidalia_cli::{
@@ -20,11 +20,11 @@ use vidalia_node::{
     listener::bind_listener,
     shutdown::listen_for_shutdown,
 };
+use vidalia_replica::ServingState;
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, ProofsResponse},
 };
-use vidalia_verify::Freshness;
 
 use super::registry::RegistryArguments;
 
@@ -132,23 +132,16 @@ impl Mirror {
             error => ApiError::new(ErrorCode::NotReady, error),
         })
     }
-
-    fn check_readiness(&self) -> ApiResult<()> {
-        let period = self
-            .feed
-            .get_latest()
-            .map_or(Period(0), |checkpoint| checkpoint.period);
-        let result = Freshness::Current {
-            now_ms: get_unix_ms(),
-        }
-        .check_period(period);
-        result.map_err(|error| ApiError::new(ErrorCode::NotReady, error))
-    }
 }
 
 impl ProofSource for Mirror {
     fn get_feed(&self) -> &CheckpointFeed {
         &self.feed
+    }
+
+    fn get_serving_state(&self) -> ServingState {
+        let latest_period = self.feed.get_latest().map(|checkpoint| checkpoint.period);
+        ServingState::from_latest_period(latest_period, get_unix_ms())
     }
 
     async fn read_checkpoint(&self, period: Period) -> ApiResult<Checkpoint> {
@@ -201,10 +194,7 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
         );
         tracing::info!(address = %listener.local_addr()?, "the mirror is listening");
         tokio::spawn(mirror.clone().follow_checkpoints());
-        let check_readiness = async |State(mirror): State<Mirror>| mirror.check_readiness();
-        let router: Router = build_proof_routes()
-            .route("/readyz", get(check_readiness))
-            .with_state(mirror);
+        let router: Router = build_proof_routes().with_state(mirror);
         serve_http(listener, finish_router(router), config, shutdown).await;
         Ok(ExitStatus::Success)
     })

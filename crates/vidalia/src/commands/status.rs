@@ -89,20 +89,9 @@ fn describe_age(unix_ms: u64) -> String {
 fn describe_progress(diagnostics: &Diagnostics) -> Vec<Row> {
     let status = &diagnostics.status;
     let consensus = status.consensus.clone().unwrap_or_default();
-    let signing = match (
-        status.signing,
-        consensus.is_vote_log_incomplete,
-        status.ceremony.has_share,
-    ) {
-        (true, ..) => "yes".to_owned(),
-        (_, true, _) => {
-            "NO: the vote log was lost, so it abstains until a later block commits".to_owned()
-        }
-        (_, _, false) => format!(
-            "NO: {}, without a key share",
-            get_variant_name(&status.phase)
-        ),
-        _ => format!("NO: {}", get_variant_name(&status.phase)),
+    let signing = match status.restrictions.check_signing() {
+        Ok(()) => "yes".to_owned(),
+        Err(restriction) => format!("NO: {restriction}"),
     };
     let block_age = Some(status.block_timestamp_ms)
         .filter(|timestamp_ms| *timestamp_ms > 0)

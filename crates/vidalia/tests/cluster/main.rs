@@ -16,4 +16,5 @@ mod keys;
 mod main_job;
 mod rebuild;
 mod recovery;
+mod serving_state;
 mod trader;

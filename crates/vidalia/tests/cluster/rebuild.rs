@@ -150,13 +150,12 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
     })
     .await;
     wait_for_height(&cluster, TARGET, get_height(&cluster).await + 3).await;
-    // Before its first checkpoint, an operator answers a proof request with 404 `not_signed`.
-    wait_for_success(&cluster.get_url(TARGET, "/v1/checkpoints/latest")).await;
+    wait_for_status(&cluster, TARGET, |status| status["latest_period"].is_u64()).await;
     let status = cluster.get_path(TARGET, "/v1/status").await.json;
     assert_eq!(status["sync"]["phase"], "terms", "{status}");
     assert_eq!(status["consensus"]["is_voting"], false);
     assert_eq!(status["signing"], false);
-    for path in ["/readyz", "/v1/receipts/1/proof"] {
+    for path in ["/readyz", "/v1/receipts/1/proof", "/v1/checkpoints/latest"] {
         assert_eq!(cluster.get_path(TARGET, path).await.status, 503, "{path}");
     }
     cluster

@@ -1,0 +1,70 @@
+//! Computes the serving state of a running operator, once at the start of each poll.
+
+use vidalia_types::{Now, Period};
+
+use super::Running;
+use crate::{
+    Restriction,
+    host::Host,
+    serving_state::{ServingConditions, is_block_recent},
+};
+
+/// What the serving state depends on besides the present: how recently the operator was behind.
+#[derive(Default)]
+pub(super) struct RecoveryProgress {
+    /// Whether the state has been current since it was loaded.
+    has_caught_up: bool,
+    /// See `ServingConditions::Running`.
+    min_period: Period,
+}
+
+impl Running {
+    pub(super) fn update_serving_state(&mut self, host: &Host, now: Now) {
+        let conditions = self.observe_conditions(host, now);
+        host.frontend.publish_conditions(conditions);
+        self.serving_state = host.frontend.get_serving_state(now);
+    }
+
+    fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {
+        if self.rebuild.is_some() || host.sync_client.is_some() {
+            return ServingConditions::Unavailable(Restriction::Syncing);
+        }
+        let Some(consensus) = &self.consensus else {
+            return ServingConditions::Unavailable(Restriction::Replaying);
+        };
+        let block_timestamp_ms = self.summary.timestamp_ms;
+        let is_behind_peers = self.is_behind_peers(now);
+        let is_catching_up =
+            !consensus.is_caught_up() || (is_behind_peers && !self.recovery.has_caught_up);
+        if is_behind_peers || is_catching_up || !self.recovery.has_caught_up {
+            let open_period = Period::from_timestamp(now.unix_ms);
+            self.recovery.min_period = Period(open_period.0.saturating_sub(1));
+        }
+        if !self.recovery.has_caught_up
+            && !is_catching_up
+            && is_block_recent(block_timestamp_ms, now.unix_ms)
+        {
+            self.recovery.has_caught_up = true;
+            host.frontend.publish_ledger(self.reader.clone());
+        }
+        let committee = self.governance.get_committee();
+        let has_share = (host.ceremony.get_keys()).is_some_and(|keys| keys.share.is_some());
+        let is_member = committee.find_index(host.local.id).is_some();
+        #[rustfmt::skip]
+        let observations = [
+            (Restriction::CatchingUp, is_catching_up),
+            (Restriction::BehindPeers, is_behind_peers),
+            (Restriction::NotMember, !is_member),
+            (Restriction::VoteLogUnconfirmed, is_member && !consensus.is_vote_log_confirmed()),
+            (Restriction::NoShare, !has_share),
+            (Restriction::Recovering, !self.recovery.has_caught_up),
+        ];
+        ServingConditions::Running {
+            restrictions: (observations.into_iter())
+                .filter_map(|(restriction, is_present)| is_present.then_some(restriction))
+                .collect(),
+            block_timestamp_ms,
+            min_period: self.recovery.min_period,
+        }
+    }
+}

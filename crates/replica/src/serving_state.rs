@@ -1,0 +1,222 @@
+//! The one value that says whether an operator votes, signs and answers, and if not, why.
+//!
+//! A [`Restriction`] is a reason, and [`Restriction::is_blocking`] is the table of the
+//! [`Capability`] values that it removes. No component keeps a readiness flag of its own.
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use vidalia_types::{
+    Period,
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+};
+
+/// Age of the last executed block above which the state is not current.
+const MAX_BLOCK_AGE_MS: u64 = 5_000;
+/// Time from the end of the newest signed period after which the next checkpoint is overdue.
+const MAX_CHECKPOINT_AGE_MS: u64 = PERIOD_MS + MAX_CHECKPOINT_LAG_MS;
+
+/// Something that an operator does only in a suitable state. Data that verifies under the group
+/// key, and whose period or height the caller names, needs no capability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Capability {
+    /// Let consensus vote, propose and complain.
+    Vote,
+    /// Release shares of checkpoints and block signatures.
+    Sign,
+    /// Take part in key ceremonies, and repair terms and history.
+    Maintain,
+    /// Report readiness for the next committee.
+    ReportReady,
+    /// Admit requests that an account signed.
+    AdmitClients,
+    /// Admit requests that an operator signed.
+    AdmitGovernance,
+    /// Describe the committee and the proposals. Administrators need that during a halt too.
+    ReadGovernance,
+    /// Answer from the last executed block: records, listings, history and "not found".
+    ReadState,
+    /// Name the newest checkpoint. Its period shows its age, so it stays available during a halt.
+    ReadLatestCheckpoint,
+    /// Choose the checkpoint of a proof whose period the caller did not name.
+    ProveLatest,
+    /// Pass health checks.
+    PassHealthCheck,
+}
+
+/// A reason for which an operator lacks some capabilities, the most fundamental first.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Restriction {
+    #[error("the operator is fetching the state from its peers")]
+    Syncing,
+    #[error("the operator is loading its state")]
+    Loading,
+    #[error("the operator is replaying its log")]
+    Replaying,
+    #[error("the operator is catching up with committed blocks")]
+    CatchingUp,
+    #[error("the operator has executed fewer blocks than its peers have committed")]
+    BehindPeers,
+    #[error("the operator is not a member of the current committee")]
+    NotMember,
+    #[error("the operator abstains until its peers show that it has forgotten no vote")]
+    VoteLogUnconfirmed,
+    #[error("the operator has no key share")]
+    NoShare,
+    #[error("the operator has executed no current block since it loaded its state")]
+    Recovering,
+    #[error(
+        "the last executed block is over {MAX_BLOCK_AGE_MS} ms old: the registry is halted, or the operator is disconnected or its clock is ahead"
+    )]
+    NoRecentBlock,
+    #[error("no period is signed yet")]
+    NoCheckpoint,
+    #[error("no period has been signed since the operator caught up")]
+    AwaitingCheckpoint,
+    #[error("the newest signed period ended over {MAX_CHECKPOINT_AGE_MS} ms ago")]
+    CheckpointOverdue,
+    #[error("the newest signed period ends over {MAX_CHECKPOINT_AGE_MS} ms after the local time")]
+    CheckpointInFuture,
+}
+
+impl Restriction {
+    /// Returns whether this restriction removes `capability`.
+    fn is_blocking(self, capability: Capability) -> bool {
+        use Capability::*;
+        match self {
+            Self::Syncing | Self::Loading | Self::Replaying | Self::CatchingUp => true,
+            // A halted registry resumes only if operators without a current block vote.
+            Self::BehindPeers | Self::Recovering => !matches!(capability, Vote | Sign),
+            Self::NoRecentBlock => !matches!(
+                capability,
+                Vote | Sign | ReadGovernance | ReadLatestCheckpoint
+            ),
+            // Consensus reports these and abstains by itself, so it votes as soon as they end.
+            Self::NotMember | Self::VoteLogUnconfirmed => {
+                matches!(capability, Sign | AdmitClients | AdmitGovernance)
+            }
+            Self::NoShare => capability == Sign,
+            Self::NoCheckpoint => {
+                matches!(capability, AdmitClients | AdmitGovernance | PassHealthCheck)
+            }
+            Self::AwaitingCheckpoint => matches!(
+                capability,
+                ReadLatestCheckpoint | ProveLatest | PassHealthCheck
+            ),
+            Self::CheckpointOverdue => matches!(capability, ProveLatest | PassHealthCheck),
+            // The local clock cannot measure the age of the state.
+            Self::CheckpointInFuture => {
+                matches!(capability, ReadState | ProveLatest | PassHealthCheck)
+            }
+        }
+    }
+}
+
+/// The restrictions of an operator or a mirror at one instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ServingState {
+    restrictions: Vec<Restriction>,
+}
+
+impl Default for ServingState {
+    fn default() -> Self {
+        Self {
+            restrictions: vec![Restriction::Loading],
+        }
+    }
+}
+
+impl ServingState {
+    /// Returns the state at `unix_ms` of a mirror, whose newest checkpoint is of `latest_period`.
+    pub fn from_latest_period(latest_period: Option<Period>, unix_ms: u64) -> Self {
+        let restriction = match latest_period.map(Period::get_end_ms) {
+            None => Some(Restriction::NoCheckpoint),
+            Some(end_ms) if end_ms.abs_diff(unix_ms) <= MAX_CHECKPOINT_AGE_MS => None,
+            Some(end_ms) if end_ms < unix_ms => Some(Restriction::CheckpointOverdue),
+            Some(_) => Some(Restriction::CheckpointInFuture),
+        };
+        Self {
+            restrictions: restriction.into_iter().collect(),
+        }
+    }
+
+    /// Returns the most fundamental restriction that removes `capability` as the error.
+    pub fn check_capability(&self, capability: Capability) -> Result<(), Restriction> {
+        let mut restrictions = self.restrictions.iter().copied();
+        let blocking = restrictions.find(|restriction| restriction.is_blocking(capability));
+        blocking.map_or(Ok(()), Err)
+    }
+
+    pub fn has_capability(&self, capability: Capability) -> bool {
+        self.check_capability(capability).is_ok()
+    }
+
+    /// Checks that the operator votes and signs, and that periods are signed on time.
+    pub fn check_signing(&self) -> Result<(), Restriction> {
+        self.check_capability(Capability::Sign)?;
+        self.check_capability(Capability::PassHealthCheck)
+    }
+
+    /// Returns the restrictions, the most fundamental first.
+    pub fn get_restrictions(&self) -> &[Restriction] {
+        &self.restrictions
+    }
+}
+
+/// What the core has observed. Each reader evaluates it with its own clock reading, so a core
+/// that is paused or blocked cannot leave a state that looks current.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum ServingConditions {
+    /// There is no usable state, for this reason.
+    Unavailable(Restriction),
+    Running {
+        /// The restrictions that do not depend on the clock or on the newest checkpoint.
+        restrictions: Vec<Restriction>,
+        block_timestamp_ms: u64,
+        /// The last period that ended before the operator caught up. Other operators may hold a
+        /// newer checkpoint than any earlier one.
+        min_period: Period,
+    },
+}
+
+impl Default for ServingConditions {
+    fn default() -> Self {
+        Self::Unavailable(Restriction::Loading)
+    }
+}
+
+impl ServingConditions {
+    /// Returns the state at `unix_ms`, if the newest checkpoint is of `latest_period`.
+    pub fn evaluate_state(&self, latest_period: Option<Period>, unix_ms: u64) -> ServingState {
+        match self {
+            Self::Unavailable(restriction) => ServingState {
+                restrictions: vec![*restriction],
+            },
+            Self::Running {
+                restrictions,
+                block_timestamp_ms,
+                min_period,
+            } => {
+                let mut state = ServingState::from_latest_period(latest_period, unix_ms);
+                state.restrictions.extend(restrictions);
+                if !is_block_recent(*block_timestamp_ms, unix_ms) {
+                    state.restrictions.push(Restriction::NoRecentBlock);
+                }
+                if latest_period.is_some_and(|period| period < *min_period) {
+                    state.restrictions.push(Restriction::AwaitingCheckpoint);
+                }
+                state.restrictions.sort();
+                state
+            }
+        }
+    }
+}
+
+pub(crate) fn is_block_recent(block_timestamp_ms: u64, unix_ms: u64) -> bool {
+    unix_ms.saturating_sub(block_timestamp_ms) <= MAX_BLOCK_AGE_MS
+}
