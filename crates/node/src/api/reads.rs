@@ -18,6 +18,7 @@ use vidalia_types::{
         BlockResponse, ErrorCode, InfoResponse, MAX_READ_RECEIPTS, ProofsResponse, ReceiptsRequest,
         ReceiptsResponse, RegistryOperator,
     },
+    limits::FORMAT_VERSION,
     queries::SerialRange,
 };
 
@@ -228,7 +229,7 @@ pub async fn get_info(State(api): State<Api>) -> ApiResult<Response> {
         ..RegistryOperator::default()
     };
     Ok(build_unproved_response(InfoResponse {
-        format_version: api.genesis.format_version,
+        format_version: FORMAT_VERSION,
         name: api.genesis.name.clone(),
         registry_id: api.registry_id,
         group_public_key: governance.get_group_key(),
