@@ -14,16 +14,17 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_types::{Committee, OperatorId, Tally};
 
-use crate::{PeerScore, score::Rank, window::Window};
-
-/// The timeout as a multiple of the latency that `f + 1` members reach.
-const TIMEOUT_FACTOR: u64 = 4;
+use crate::{
+    PeerScore,
+    score::{Rank, TIMEOUT_FACTOR},
+    window::Window,
+};
 
 /// The parameters of a `Fetcher`.
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {
     pub min_timeout_ms: u64,
-    /// Also the longest time for which a peer that has failed gets no request at all.
+    /// Also the longest time for which a peer that has timed out gets no request at all.
     pub max_timeout_ms: u64,
     /// Most requests that may be outstanding at a peer that is new or has timed out; at least 1.
     pub min_window: usize,
@@ -53,6 +54,8 @@ struct Need {
     request_counts: BTreeMap<OperatorId, u32>,
     /// The number of peers of the previous attempt.
     fanout: usize,
+    /// All awaited peers were avoided when asked, so a better source need not wait for them.
+    is_provisional: bool,
 }
 
 /// A peer that may be asked in one poll.
@@ -193,7 +196,7 @@ impl<I: Ord + Clone> Fetcher<I> {
 
     /// Counts a failure of `peer`, so that other peers are preferred.
     pub fn record_failure(&mut self, now_ms: u64, peer: OperatorId) {
-        (self.score).record_failure(now_ms, peer, self.limits.max_timeout_ms);
+        (self.score).record_failure(now_ms, peer, self.limits.min_timeout_ms);
     }
 
     /// Bans `peer` and reassigns its requests.
@@ -240,16 +243,22 @@ impl<I: Ord + Clone> Fetcher<I> {
             if requests.len() == max_count || skipped_count == max_outstanding {
                 break;
             }
-            if !need.awaited.is_empty() {
-                continue;
-            }
-            let fanout = (2 * need.fanout).clamp(1, self.limits.max_fanout);
-            let is_source = |peer| is_source(peer, item);
+            let is_awaited = !need.awaited.is_empty();
+            let fanout = if is_awaited {
+                need.awaited.len() + usize::from(need.is_provisional)
+            } else {
+                need.is_provisional = true;
+                (2 * need.fanout).clamp(1, self.limits.max_fanout)
+            };
+            let is_source = |source: &Candidate<'_, I>| {
+                !(is_awaited && source.rank.is_avoided) && is_source(source.peer, item)
+            };
             while need.awaited.len() < fanout
                 && requests.len() < max_count
                 && let Some(source) = select_source(&mut candidates, need, is_source, &mut self.rng)
             {
                 source.window.outstanding.insert(item.clone(), now_ms);
+                need.is_provisional &= source.rank.is_avoided;
                 need.awaited.insert(source.peer);
                 *need.request_counts.entry(source.peer).or_default() += 1;
                 need.fanout = fanout;
@@ -268,7 +277,8 @@ impl<I: Ord + Clone> Fetcher<I> {
             items.into_iter().map(|item| (*peer, item))
         });
         for (peer, item) in Vec::from_iter(expired) {
-            self.record_failure(now_ms, peer);
+            // The response may still be on a slow link, where a further request only adds load.
+            (self.score).record_failure(now_ms, peer, self.limits.max_timeout_ms);
             self.release_item(peer, &item);
         }
     }
@@ -279,11 +289,11 @@ impl<I: Ord + Clone> Fetcher<I> {
 fn select_source<'a, 'b, I: Ord + Clone>(
     candidates: &'a mut [Candidate<'b, I>],
     need: &Need,
-    is_source: impl Fn(OperatorId) -> bool,
+    is_source: impl Fn(&Candidate<'b, I>) -> bool,
     rng: &mut impl Rng,
 ) -> Option<&'a mut Candidate<'b, I>> {
     let sources = (candidates.iter_mut())
-        .filter(|source| !need.awaited.contains(&source.peer) && is_source(source.peer))
+        .filter(|source| !need.awaited.contains(&source.peer) && is_source(source))
         .map(|source| {
             let request_count = need.request_counts.get(&source.peer).copied();
             ((request_count, source.rank.is_avoided), source)

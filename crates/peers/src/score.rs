@@ -10,7 +10,9 @@ const MAX_BAN_DOUBLINGS: u32 = 6;
 /// The backoff after a first failure. It doubles with each further one.
 const MIN_BACKOFF_MS: u64 = 250;
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
-/// Age at which a latency sample is ignored.
+/// The timeout as a multiple of the latency that `f + 1` members reach.
+pub(crate) const TIMEOUT_FACTOR: u64 = 4;
+/// Time by which a latency sample outlives the timeout that it justifies.
 const SAMPLE_LIFETIME_MS: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,7 +102,7 @@ impl PeerScore {
     pub(crate) fn record_latency(&mut self, now_ms: u64, peer: OperatorId, latency_ms: u64) {
         let record = self.records.entry(peer).or_default();
         record.latency_ms = latency_ms;
-        record.sample_expiry_ms = now_ms + SAMPLE_LIFETIME_MS.max(2 * latency_ms);
+        record.sample_expiry_ms = now_ms + SAMPLE_LIFETIME_MS + TIMEOUT_FACTOR * latency_ms;
     }
 
     /// Returns the bounds of the committee of `members`, which maps each member to its id.

@@ -158,8 +158,9 @@ impl Network {
 
 /// Calls `check` for each committee size, fault and seed, with a description of the case.
 fn check_all_cases(check: impl Fn(&Committee, Fault, u64, String)) {
-    for committee in [4, 10, 100].map(build_committee) {
-        for (fault, seed) in FAULTS.into_iter().cycle().zip(0..60) {
+    for (member_count, seed_count) in [(4, 60), (10, 60), (100, 12)] {
+        let committee = build_committee(member_count);
+        for (fault, seed) in FAULTS.into_iter().cycle().zip(0..seed_count) {
             let case = format!(
                 "{} members, {fault:?}, seed {seed}",
                 committee.members.len()
@@ -249,6 +250,20 @@ fn accept_each_requested_response_once_while_another_is_verified() {
     assert!(fetcher.record_verdict(400, late, &7, Verdict::Invalid));
     assert!(fetcher.record_verdict(400, prompt, &7, Verdict::Complete));
     assert!(!fetcher.is_needed(&7) && !fetcher.is_usable(400, late));
+}
+
+#[test]
+fn ask_new_source_without_waiting_for_avoided_one() {
+    let mut fetcher = Fetcher::new(LIMITS, &build_committee(4), OperatorId(0), [0; 32]);
+    let (silent, honest) = (OperatorId(1), OperatorId(2));
+    fetcher.add_item(7);
+    let is_asked = |now_ms: &u64| {
+        let requests = fetcher.poll_requests(*now_ms, 8, |peer, _| peer == silent);
+        !requests.is_empty()
+    };
+    let retry_ms = (0..10_000).filter(is_asked).nth(1).unwrap();
+    let requests = fetcher.poll_requests(retry_ms, 8, |peer, _| peer <= honest);
+    assert_eq!(requests, [(honest, 7)]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Action {
 }
 
 /// The result of a job. It goes to the core that issued the job.
-pub struct Completion(pub(crate) LedgerResult<Event>);
+pub struct Completion(pub(crate) LedgerResult<JobResult>);
 
 impl fmt::Debug for Completion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -42,13 +42,20 @@ impl fmt::Debug for Completion {
     }
 }
 
-/// The result of a client's job.
-pub(crate) enum Event {
-    /// The response of `peer` for `item` failed verification.
-    Invalid {
+pub(crate) enum JobResult {
+    Local(Event),
+    /// The check of the response of `peer` for `item`; `event` is `None` for invalid data.
+    Verification {
         peer: OperatorId,
         item: Item,
+        event: Option<Event>,
     },
+}
+
+/// What a client learns from one of its jobs.
+pub(crate) enum Event {
+    /// A response of this peer failed verification. Its item is requested again.
+    Invalid(OperatorId),
     ManifestVerified(Arc<Manifest>),
     /// No local manifest covers the segment to repair.
     ManifestMissing,

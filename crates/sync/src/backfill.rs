@@ -9,8 +9,8 @@ use crate::{
     Item, Message,
     action::Event,
     backfill_page::{Anchor, MAX_PAGE_BLOCKS, Page, verify_page},
-    fetcher::Fetcher,
     offers::CheckpointVerifier,
+    worker::Worker,
 };
 
 /// Interval at which the log is checked for a gap.
@@ -82,13 +82,13 @@ impl Backfill {
         })
     }
 
-    pub(crate) fn advance_step(&mut self, now_ms: u64, fetcher: &mut Fetcher) {
+    pub(crate) fn advance_step(&mut self, now_ms: u64, worker: &mut Worker) {
         if self
             .flush_deadline_ms
             .take_if(|deadline_ms| now_ms >= *deadline_ms && !self.is_writing)
             .is_some()
         {
-            self.write_segment(fetcher);
+            self.write_segment(worker);
         }
         let (Step::Paused(deadline_ms) | Step::Confirming { deadline_ms, .. }) = self.step else {
             return;
@@ -97,13 +97,13 @@ impl Backfill {
             return;
         }
         if let Step::Confirming { provider, .. } = std::mem::replace(&mut self.step, Step::Busy) {
-            fetcher.downloader.suspend_peer(now_ms, provider);
+            worker.fetcher.record_failure(now_ms, provider);
         }
         if let Some((Range { start, end }, _)) = self.get_next_page() {
-            return fetcher.downloader.add_item(Item::History { start, end });
+            return worker.fetcher.add_item(Item::History { start, end });
         }
         let log = self.log.clone();
-        fetcher.run_job("find_history_gap", move || {
+        worker.run_job("find_history_gap", move || {
             let Some(gap) = log.find_last_gap() else {
                 return Ok(Event::Backfill(BackfillEvent::Gap(None)));
             };
@@ -116,25 +116,20 @@ impl Backfill {
     /// Verifies `bytes`, which `peer` sent for `item`, the requested page.
     pub(crate) fn verify_response(
         &self,
-        fetcher: &mut Fetcher,
+        worker: &mut Worker,
         verifier: CheckpointVerifier,
         (peer, item): (OperatorId, Item),
         bytes: Vec<u8>,
     ) {
         let (registry_id, expected) = (self.registry_id, self.get_next_page());
-        fetcher.run_verification("verify_history", peer, item, move || {
+        worker.run_verification("verify_history", peer, item, move || {
             let page = expected
                 .and_then(|expected| verify_page(&registry_id, &verifier, expected, &bytes));
             Ok(page.map(|page| Event::Backfill(BackfillEvent::Verified(peer, page))))
         });
     }
 
-    pub(crate) fn handle_event(
-        &mut self,
-        now_ms: u64,
-        fetcher: &mut Fetcher,
-        event: BackfillEvent,
-    ) {
+    pub(crate) fn handle_event(&mut self, now_ms: u64, worker: &mut Worker, event: BackfillEvent) {
         self.step = match event {
             BackfillEvent::Gap(None) => Step::Paused(now_ms + CHECK_INTERVAL_MS),
             BackfillEvent::Gap(Some((start, anchor))) => {
@@ -147,7 +142,7 @@ impl Backfill {
             }
             BackfillEvent::Verified(provider, page) => {
                 let Range { start, end } = page.heights;
-                fetcher.broadcast_message(&Message::Request(Item::ExecutionsHash { start, end }));
+                worker.broadcast_message(&Message::Request(Item::ExecutionsHash { start, end }));
                 Step::Confirming {
                     provider,
                     page,
@@ -167,7 +162,7 @@ impl Backfill {
     pub(crate) fn add_confirmation(
         &mut self,
         now_ms: u64,
-        fetcher: &mut Fetcher,
+        worker: &mut Worker,
         fault_limit: usize,
         (peer, heights): (OperatorId, Range<Height>),
         bytes: &[u8],
@@ -187,7 +182,7 @@ impl Backfill {
             if hash == page.executions_hash {
                 self.accept_page(now_ms, page);
             } else {
-                fetcher.downloader.ban_peer(now_ms, provider);
+                worker.fetcher.ban_peer(now_ms, provider);
             }
         }
     }
@@ -204,10 +199,10 @@ impl Backfill {
         self.flush_deadline_ms = Some(now_ms + if is_complete { 0 } else { FLUSH_TIMEOUT_MS });
     }
 
-    fn write_segment(&mut self, fetcher: &mut Fetcher) {
+    fn write_segment(&mut self, worker: &mut Worker) {
         let (archive, mut records) = (self.log.get_archive(), std::mem::take(&mut self.records));
         (self.is_writing, self.buffered_bytes) = (true, 0);
-        fetcher.run_job("write_history", move || {
+        worker.run_job("write_history", move || {
             records.reverse();
             archive.add_history(&records)?;
             Ok(Event::Backfill(BackfillEvent::Written))

@@ -21,10 +21,10 @@ use vidalia_types::{BlsPublicKey, Height, Now, OperatorId, Queue, decode};
 use crate::{
     Action, Completion, Item, Message, Offer, SyncPhase, SyncProgress,
     action::Event,
-    fetcher::Fetcher,
     offers::{CheckpointVerifier, OfferTable},
     progress::RateMeter,
     terms::TermsTransfer,
+    worker::Worker,
 };
 
 /// Interval at which peers are asked for their offers and the choice of snapshot is reviewed.
@@ -60,7 +60,7 @@ pub struct SyncClient {
     context: LedgerContext,
     scheme: Arc<dyn SignatureScheme>,
     operator: OperatorId,
-    fetcher: Fetcher,
+    worker: Worker,
     offers: OfferTable,
     has_new_offers: bool,
     /// The snapshot being fetched.
@@ -98,7 +98,7 @@ impl SyncClient {
             context,
             scheme,
             operator,
-            fetcher: Fetcher::new(Queue::Transfer, seed),
+            worker: Worker::new(Queue::Transfer, operator, seed),
             has_new_offers: false,
             target: None,
             step: Step::Selection,
@@ -121,7 +121,7 @@ impl SyncClient {
         let mut peers = BTreeSet::from_iter(members);
         peers.remove(&self.operator);
         self.offers.add_committee(peers.len() + 1);
-        (peers.into_iter()).for_each(|peer| self.fetcher.downloader.add_peer(peer));
+        (peers.into_iter()).for_each(|peer| self.worker.fetcher.add_peer(peer));
         if self.offers.verifier.is_none() {
             let scheme = self.scheme.clone();
             self.offers.verifier = group_key.and_then(|key| CheckpointVerifier::new(scheme, &key));
@@ -130,14 +130,14 @@ impl SyncClient {
 
     /// Handles an offer or a response, and ignores requests.
     pub fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
-        let (now_ms, downloader) = (now.monotonic_ms, &mut self.fetcher.downloader);
+        let (now_ms, worker) = (now.monotonic_ms, &mut self.worker);
         match message {
-            Message::Offers(offers) if downloader.is_usable(now_ms, from) => {
+            Message::Offers(offers) if worker.fetcher.is_usable(now_ms, from) => {
                 self.offers.set_offers(now_ms, from, offers);
                 self.has_new_offers = true;
             }
             Message::Response { item, bytes } => {
-                let is_needed = downloader.accept_response(now_ms, from, item, bytes.is_some());
+                let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
                 if let Some(bytes) = bytes.filter(|_| is_needed) {
                     self.verify_response(from, item, bytes);
                 }
@@ -148,29 +148,29 @@ impl SyncClient {
 
     fn verify_response(&mut self, peer: OperatorId, item: Item, bytes: Vec<u8>) {
         self.progress.fetched_bytes += bytes.len() as u64;
-        let fetcher = &mut self.fetcher;
+        let worker = &mut self.worker;
         match (item, &self.step, &mut self.terms) {
             (Item::Manifest(_), ..) => {
                 let target = self.target;
-                fetcher.run_verification("verify_manifest", peer, item, move || {
+                worker.run_verification("verify_manifest", peer, item, move || {
                     let manifest = target.and_then(|target| verify_manifest(&target, &bytes));
                     Ok(manifest.map(|manifest| Event::ManifestVerified(Arc::new(manifest))))
                 });
             }
             (Item::Terms { start, end }, _, Some(terms)) => {
                 self.progress.fetched_terms_bytes += bytes.len() as u64;
-                terms.verify_response(fetcher, peer, start..end, bytes);
+                terms.verify_response(worker, peer, start..end, bytes);
             }
             (Item::Chunk(id), Step::Snapshot(assembler, _), _) => {
                 let assembler = assembler.clone();
-                fetcher.run_verification("store_chunk", peer, item, move || {
+                worker.run_verification("store_chunk", peer, item, move || {
                     let result =
                         verify_chunk(&id, &bytes).then(|| assembler.add_chunk(&id, &bytes));
                     Ok(result.transpose()?.map(|()| Event::ChunkStored(id)))
                 });
             }
             (Item::Chunk(id), ..) => {
-                fetcher.run_verification("verify_chunk", peer, item, move || {
+                worker.run_verification("verify_chunk", peer, item, move || {
                     Ok(verify_chunk(&id, &bytes).then_some(Event::GovernanceVerified(id, bytes)))
                 })
             }
@@ -181,19 +181,18 @@ impl SyncClient {
     /// Handles the result of one of this client's jobs. An error is a local failure, such as a
     /// full disk; a new client continues from what is stored.
     pub fn handle_completion(&mut self, now: Now, completion: Completion) -> LedgerResult<()> {
-        let event = self.fetcher.finish_job(now.monotonic_ms, completion)?;
-        if !matches!(event, Event::Invalid { .. }) {
+        let Some(event) = self.worker.finish_job(now.monotonic_ms, completion)? else {
+            return Ok(());
+        };
+        if !matches!(event, Event::Invalid(_)) {
             self.last_event_ms = now.monotonic_ms;
         }
         match (event, &mut self.step, &mut self.terms) {
-            (Event::Invalid { peer, item }, step, _) => {
+            (Event::Invalid(peer), ..) => {
                 if !self.progress.banned_peers.contains(&peer) {
                     self.progress.banned_peers.push(peer);
                 }
                 self.offers.set_offers(now.monotonic_ms, peer, Vec::new());
-                if !matches!(step, Step::Selection) {
-                    self.fetcher.downloader.add_item(item);
-                }
             }
             (Event::ManifestVerified(manifest), Step::Manifest, _) => {
                 self.start_committee(manifest)?
@@ -204,12 +203,12 @@ impl SyncClient {
                 self.try_finish_committee(manifest)?;
             }
             (Event::Terms(event), Step::Terms(_) | Step::DeferredTerms, Some(terms)) => {
-                terms.handle_event(&mut self.fetcher, event)
+                terms.handle_event(&mut self.worker, event)
             }
             (Event::AssemblerOpened(assembler), Step::Reuse, _) => {
                 let missing = assembler.get_missing_chunks();
                 self.remaining_snapshot_bytes = estimate_bytes(&missing);
-                (missing.iter()).for_each(|id| self.fetcher.downloader.add_item(Item::Chunk(*id)));
+                (missing.iter()).for_each(|id| self.worker.fetcher.add_item(Item::Chunk(*id)));
                 self.step = Step::Snapshot(assembler, missing.into_iter().collect());
             }
             (Event::ChunkStored(id), Step::Snapshot(_, missing), _) => {
@@ -223,7 +222,7 @@ impl SyncClient {
                 {
                     Some(first_terms_segment) => {
                         self.step = Step::DeferredTerms;
-                        self.fetcher.push_action(Action::SnapshotStored {
+                        self.worker.push_action(Action::SnapshotStored {
                             first_terms_segment,
                         });
                     }
@@ -238,7 +237,7 @@ impl SyncClient {
     fn finish_sync(&mut self) {
         self.step = Step::Finished;
         self.report_progress();
-        self.fetcher.push_action(Action::Finished);
+        self.worker.push_action(Action::Finished);
     }
 
     fn start_committee(&mut self, manifest: Arc<Manifest>) -> LedgerResult<()> {
@@ -251,7 +250,7 @@ impl SyncClient {
         {
             let bytes = earlier_chunks.remove(&id).flatten();
             if bytes.is_none() {
-                self.fetcher.downloader.add_item(Item::Chunk(id));
+                self.worker.fetcher.add_item(Item::Chunk(id));
             }
             self.governance_chunks.insert(id, bytes);
         }
@@ -264,12 +263,13 @@ impl SyncClient {
         let chunks = self.governance_chunks.values().map(Option::as_deref);
         if let Some(chunks) = chunks.collect::<Option<Vec<_>>>() {
             let governance = decode_governance(&self.context.genesis, &chunks)?;
+            (self.worker.fetcher).set_committee(governance.get_committee(), self.operator);
             let members = governance.get_committee().members.iter();
             self.add_committee(
                 members.map(|member| member.id).collect(),
                 governance.get_group_key(),
             );
-            self.fetcher
+            self.worker
                 .push_action(Action::AddPeers(governance.get_peers()));
             self.start_terms(manifest);
         }
@@ -298,14 +298,14 @@ impl SyncClient {
         // Any peer serves terms, and chunks that its snapshots share with the target.
         let required_offer = self.target.filter(|_| matches!(self.step, Step::Manifest));
         let is_source =
-            |peer| required_offer.is_none_or(|offer| self.offers.has_offer(peer, &offer));
-        self.fetcher.poll_actions(now_ms, is_source)
+            |peer, _: &Item| required_offer.is_none_or(|offer| self.offers.has_offer(peer, &offer));
+        self.worker.poll_actions(now_ms, is_source)
     }
 
     /// Asks for offers, and abandons a target that has stalled or that honest peers have pruned.
     fn review_target(&mut self, now_ms: u64) {
         self.next_review_ms = now_ms + REVIEW_INTERVAL_MS;
-        self.fetcher.broadcast_message(&Message::ListOffers);
+        self.worker.broadcast_message(&Message::ListOffers);
         self.offers.expire_offers(now_ms);
         self.has_new_offers = true;
         let done_bytes = self.progress.fetched_bytes + self.get_reused_bytes();
@@ -328,23 +328,24 @@ impl SyncClient {
     }
 
     fn abandon_target(&mut self) {
-        self.fetcher.downloader.clear_items();
+        self.worker.fetcher.retain_items(|_| false);
         (self.target, self.step, self.has_new_offers) = (None, Step::Selection, true);
     }
 
     fn advance_step(&mut self, now_ms: u64) {
+        let is_idle = !self.worker.has_running_jobs();
         match (&self.step, &mut self.terms) {
             (Step::Terms(_), Some(terms)) if !terms.is_finished() => {
                 let bytes_per_ms = self.progress.fetched_terms_bytes / (now_ms - self.start_ms + 1);
                 if terms.estimate_remaining_bytes() <= bytes_per_ms * OVERLAP_MS {
-                    terms.defer_segments(&mut self.fetcher);
+                    terms.defer_segments(&mut self.worker);
                 }
-                terms.open_segments(&mut self.fetcher)
+                terms.open_segments(&mut self.worker)
             }
             (Step::DeferredTerms, Some(terms)) if !terms.is_finished() => {
-                terms.open_segments(&mut self.fetcher)
+                terms.open_segments(&mut self.worker)
             }
-            (Step::DeferredTerms, _) => self.finish_sync(),
+            (Step::DeferredTerms, _) if is_idle => self.finish_sync(),
             (Step::Terms(manifest), _) => {
                 let newest = self.offers.select_offer(false);
                 if newest.is_some_and(|newest| newest.summary.height > manifest.summary.height) {
@@ -354,7 +355,7 @@ impl SyncClient {
                 let (context, manifest) = (self.context.clone(), Manifest::clone(manifest));
                 let chunks = self.governance_chunks.clone();
                 self.step = Step::Reuse;
-                self.fetcher.run_job("open_snapshot", move || {
+                self.worker.run_job("open_snapshot", move || {
                     let assembler = SnapshotAssembler::open(&context, manifest)?;
                     for (id, bytes) in &chunks {
                         bytes
@@ -364,14 +365,14 @@ impl SyncClient {
                     Ok(Event::AssemblerOpened(Arc::new(assembler)))
                 });
             }
-            (Step::Snapshot(assembler, missing), _) if missing.is_empty() => {
+            (Step::Snapshot(assembler, missing), _) if missing.is_empty() && is_idle => {
                 let assembler = assembler.clone();
                 self.step = Step::Publication;
-                (self.fetcher).run_job("finish_snapshot", move || {
+                (self.worker).run_job("finish_snapshot", move || {
                     assembler.finish().map(|()| Event::SnapshotStored)
                 });
             }
-            (Step::Selection, _) if self.has_new_offers && !self.fetcher.has_running_jobs() => {
+            (Step::Selection, _) if self.has_new_offers && is_idle => {
                 self.has_new_offers = false;
                 self.target = self
                     .offers
@@ -381,8 +382,8 @@ impl SyncClient {
                         "state sync fetches the snapshot at height {}",
                         summary.height
                     );
-                    self.fetcher
-                        .downloader
+                    self.worker
+                        .fetcher
                         .add_item(Item::Manifest(summary.compute_root()));
                     (self.step, self.last_event_ms) = (Step::Manifest, now_ms);
                 }

@@ -14,8 +14,6 @@ mod action;
 mod backfill;
 mod backfill_page;
 mod client;
-mod download;
-mod fetcher;
 mod message;
 mod offers;
 mod progress;
@@ -24,6 +22,7 @@ mod scrub;
 mod server;
 mod serving_queue;
 mod terms;
+mod worker;
 
 pub use action::{Action, Completion};
 pub use client::SyncClient;

@@ -9,8 +9,8 @@ use vidalia_storage::{LogReader, SEGMENT_TERMS, TermsReader};
 use vidalia_types::{Now, OperatorId, Queue};
 
 use crate::{
-    Action, Completion, Item, Message, action::Event, backfill::Backfill, fetcher::Fetcher,
-    offers::CheckpointVerifier, scrub::Scrubber, terms::TermsTransfer,
+    Action, Completion, Item, Message, action::Event, backfill::Backfill,
+    offers::CheckpointVerifier, scrub::Scrubber, terms::TermsTransfer, worker::Worker,
 };
 
 enum TermsRepair {
@@ -27,7 +27,7 @@ pub struct RepairClient {
     context: LedgerContext,
     scheme: Arc<dyn SignatureScheme>,
     operator: OperatorId,
-    fetcher: Fetcher,
+    worker: Worker,
     terms_reader: TermsReader,
     terms_repair: TermsRepair,
     backfill: Option<Backfill>,
@@ -53,7 +53,7 @@ impl RepairClient {
             context,
             scheme,
             operator,
-            fetcher: Fetcher::new(Queue::Background, seed),
+            worker: Worker::new(Queue::Background, operator, seed),
             terms_reader: reader.get_terms_reader(),
             terms_repair: TermsRepair::Idle,
             verifier: None,
@@ -64,8 +64,7 @@ impl RepairClient {
     /// Makes the committee of `governance` the peers. Call it at the start and in each new epoch.
     pub fn set_governance(&mut self, governance: &Governance) {
         let committee = governance.get_committee();
-        let members = committee.members.iter().map(|member| member.id);
-        (self.fetcher.downloader).set_peers(members.filter(|id| *id != self.operator));
+        self.worker.fetcher.set_committee(committee, self.operator);
         self.fault_limit = committee.get_fault_limit();
         let group_key = governance.get_group_key();
         self.verifier =
@@ -83,11 +82,9 @@ impl RepairClient {
         let Message::Response { item, bytes } = message else {
             return;
         };
-        let (now_ms, fetcher) = (now.monotonic_ms, &mut self.fetcher);
-        let is_needed = fetcher
-            .downloader
-            .accept_response(now_ms, from, item, bytes.is_some());
-        let Some(bytes) = bytes.filter(|_| fetcher.downloader.is_usable(now_ms, from)) else {
+        let (now_ms, worker) = (now.monotonic_ms, &mut self.worker);
+        let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
+        let Some(bytes) = bytes.filter(|_| worker.fetcher.is_usable(now_ms, from)) else {
             return;
         };
         match (
@@ -96,15 +93,15 @@ impl RepairClient {
             self.backfill.as_mut().zip(self.verifier.as_ref()),
         ) {
             (Item::Terms { start, end }, TermsRepair::Running(terms), _) if is_needed => {
-                terms.verify_response(fetcher, from, start..end, bytes);
+                terms.verify_response(worker, from, start..end, bytes);
             }
             (Item::History { .. }, _, Some((backfill, verifier))) if is_needed => {
-                backfill.verify_response(fetcher, verifier.clone(), (from, item), bytes);
+                backfill.verify_response(worker, verifier.clone(), (from, item), bytes);
             }
             (Item::ExecutionsHash { start, end }, _, Some((backfill, _))) => {
                 backfill.add_confirmation(
                     now_ms,
-                    fetcher,
+                    worker,
                     self.fault_limit,
                     (from, start..end),
                     &bytes,
@@ -116,13 +113,12 @@ impl RepairClient {
 
     /// Handles the result of one of this client's jobs. An error is a failure of the local disk.
     pub fn handle_completion(&mut self, now: Now, completion: Completion) -> LedgerResult<()> {
-        let (now_ms, fetcher) = (now.monotonic_ms, &mut self.fetcher);
-        match (
-            fetcher.finish_job(now_ms, completion)?,
-            &mut self.terms_repair,
-            &mut self.backfill,
-        ) {
-            (Event::Invalid { item, .. }, ..) => fetcher.downloader.add_item(item),
+        let (now_ms, worker) = (now.monotonic_ms, &mut self.worker);
+        let Some(event) = worker.finish_job(now_ms, completion)? else {
+            return Ok(());
+        };
+        match (event, &mut self.terms_repair, &mut self.backfill) {
+            (Event::Invalid(_), ..) => {}
             (Event::ManifestVerified(manifest), TermsRepair::Preparing(segment), _) => {
                 let terms = TermsTransfer::new(self.context.bulk.clone(), manifest);
                 self.terms_repair = TermsRepair::Running(terms.restrict_to_segment(*segment));
@@ -130,10 +126,10 @@ impl RepairClient {
             (Event::Scrubbed(cursor), ..) => self.scrubber.finish_step(now_ms, cursor),
             (Event::ManifestMissing, ..) => self.terms_repair = TermsRepair::Impossible,
             (Event::Terms(event), TermsRepair::Running(terms), _) => {
-                terms.handle_event(fetcher, event)
+                terms.handle_event(worker, event)
             }
             (Event::Backfill(event), _, Some(backfill)) => {
-                backfill.handle_event(now_ms, fetcher, event)
+                backfill.handle_event(now_ms, worker, event)
             }
             _ => unreachable!("each job ends in the step that started it"),
         }
@@ -146,26 +142,26 @@ impl RepairClient {
                 Some(segment) => self.start_terms_repair(segment),
                 None => self
                     .scrubber
-                    .start_due_step(now.monotonic_ms, &mut self.fetcher),
+                    .start_due_step(now.monotonic_ms, &mut self.worker),
             },
             TermsRepair::Running(terms) if terms.is_finished() => {
                 tracing::info!("repaired a terms segment");
                 self.terms_repair = TermsRepair::Idle;
             }
-            TermsRepair::Running(terms) => terms.open_segments(&mut self.fetcher),
+            TermsRepair::Running(terms) => terms.open_segments(&mut self.worker),
             TermsRepair::Preparing(_) | TermsRepair::Impossible => {}
         }
         if let Some(backfill) = self.backfill.as_mut().filter(|_| self.verifier.is_some()) {
-            backfill.advance_step(now.monotonic_ms, &mut self.fetcher);
+            backfill.advance_step(now.monotonic_ms, &mut self.worker);
         }
-        self.fetcher.poll_actions(now.monotonic_ms, |_| true)
+        self.worker.poll_actions(now.monotonic_ms, |_, _| true)
     }
 
     fn start_terms_repair(&mut self, segment: u64) {
         tracing::warn!("terms segment {segment} is corrupt");
         self.terms_repair = TermsRepair::Preparing(segment);
         let context = self.context.clone();
-        self.fetcher.run_job("read_manifest", move || {
+        self.worker.run_job("read_manifest", move || {
             let registry_id = context.genesis.compute_registry_id();
             let manifest = read_manifests(&context)?.into_iter().find(|manifest| {
                 segment < manifest.summary.terms.size / SEGMENT_TERMS

@@ -7,7 +7,7 @@ use vidalia_ledger::TERMS_PER_CHUNK;
 use vidalia_storage::{LogReader, StorageResult, TermsReader, ignore_corruption};
 use vidalia_types::Height;
 
-use crate::{action::Event, fetcher::Fetcher};
+use crate::{action::Event, worker::Worker};
 
 /// Time before the first step, which leaves the disk to an operator that has just recovered.
 const START_DELAY_MS: u64 = 60_000;
@@ -45,13 +45,13 @@ impl Scrubber {
         }
     }
 
-    pub(crate) fn start_due_step(&mut self, now_ms: u64, fetcher: &mut Fetcher) {
+    pub(crate) fn start_due_step(&mut self, now_ms: u64, worker: &mut Worker) {
         let due_ms = *self.next_step_ms.get_or_insert(now_ms + START_DELAY_MS);
         let Some(mut cursor) = self.cursor.take_if(|_| now_ms >= due_ms) else {
             return;
         };
         let (terms, log) = (self.terms.clone(), self.log.clone());
-        fetcher.run_job("scrub", move || {
+        worker.run_job("scrub", move || {
             cursor.read_terms(&terms)?;
             log.map_or(Ok(()), |log| cursor.read_history(&log))?;
             Ok(Event::Scrubbed(cursor))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vidalia_types::{OperatorId, TokenBucket};
 
-use crate::download::MAX_WINDOW;
+use crate::worker::MAX_WINDOW;
 
 /// Most queued requests of one client. A further one replaces its oldest.
 const MAX_QUEUED_REQUESTS: usize = 2 * MAX_WINDOW;

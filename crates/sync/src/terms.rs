@@ -17,7 +17,7 @@ use vidalia_storage::{
 };
 use vidalia_types::OperatorId;
 
-use crate::{Item, action::Event, fetcher::Fetcher};
+use crate::{Item, action::Event, worker::Worker};
 
 /// Most segments in memory. With several, a slow chunk delays only its own segment.
 const MAX_OPEN_SEGMENTS: u64 = 16;
@@ -142,7 +142,7 @@ impl TermsTransfer {
     }
 
     /// Defers the pending full segments that have no sealed file. It has an effect at most once.
-    pub(crate) fn defer_segments(&mut self, fetcher: &mut Fetcher) {
+    pub(crate) fn defer_segments(&mut self, worker: &mut Worker) {
         if matches!(self.deferral, Deferral::Unused) && self.pending.len() >= MIN_DEFERRED_SEGMENTS
         {
             self.deferral = Deferral::Listing;
@@ -150,7 +150,7 @@ impl TermsTransfer {
                 self.bulk.clone(),
                 self.manifest.summary.terms.size / SEGMENT_TERMS,
             );
-            fetcher.run_job("list_terms", move || {
+            worker.run_job("list_terms", move || {
                 let segments = list_unsealed_segments(&*bulk, 0..end)?;
                 Ok(Event::Terms(TermsEvent::Listed(segments)))
             });
@@ -179,7 +179,7 @@ impl TermsTransfer {
     }
 
     /// Opens pending segments, within the bounds on memory.
-    pub(crate) fn open_segments(&mut self, fetcher: &mut Fetcher) {
+    pub(crate) fn open_segments(&mut self, worker: &mut Worker) {
         let segment_bytes = SEGMENT_TERMS * (self.seen_bytes / self.seen_count);
         let max_open_count = match self.seen_count {
             1 => 1,
@@ -190,7 +190,7 @@ impl TermsTransfer {
         {
             self.open.insert(segment, Vec::new());
             let (bulk, manifest) = (self.bulk.clone(), self.manifest.clone());
-            fetcher.run_job("salvage_terms", move || {
+            worker.run_job("salvage_terms", move || {
                 salvage_segment(&*bulk, &manifest, segment).map(Event::Terms)
             });
         }
@@ -199,7 +199,7 @@ impl TermsTransfer {
     /// Verifies `bytes`, which `peer` sent for the terms `range` that this transfer requested.
     pub(crate) fn verify_response(
         &mut self,
-        fetcher: &mut Fetcher,
+        worker: &mut Worker,
         peer: OperatorId,
         range: Range<u64>,
         bytes: Vec<u8>,
@@ -207,7 +207,7 @@ impl TermsTransfer {
         let chunk_index = range.start / TERMS_PER_CHUNK;
         let mut chunk = self.get_chunk(chunk_index).clone();
         let (manifest, item) = (self.manifest.clone(), build_item(&range));
-        fetcher.run_verification("verify_terms", peer, item, move || {
+        worker.run_verification("verify_terms", peer, item, move || {
             let reused_bytes = chunk.get_bytes().len() as u64;
             let event = TermsChunk::parse(range, bytes).and_then(|suffix| {
                 chunk.extend_from(suffix);
@@ -223,7 +223,7 @@ impl TermsTransfer {
         });
     }
 
-    pub(crate) fn handle_event(&mut self, fetcher: &mut Fetcher, event: TermsEvent) {
+    pub(crate) fn handle_event(&mut self, worker: &mut Worker, event: TermsEvent) {
         match event {
             TermsEvent::Intact {
                 segment,
@@ -238,11 +238,11 @@ impl TermsTransfer {
                     if missing.is_empty() {
                         self.record_chunk(chunk, chunk.get_bytes().len() as u64);
                     } else {
-                        fetcher.downloader.add_item(build_item(&missing));
+                        worker.fetcher.add_item(build_item(&missing));
                     }
                 }
                 self.open.insert(segment, chunks);
-                self.write_if_complete(fetcher, segment);
+                self.write_if_complete(worker, segment);
             }
             TermsEvent::Verified {
                 chunk,
@@ -251,12 +251,12 @@ impl TermsTransfer {
                 let start = chunk.get_range().start;
                 self.record_chunk(&chunk, reused_bytes);
                 *self.get_chunk(start / TERMS_PER_CHUNK) = chunk;
-                self.write_if_complete(fetcher, start / SEGMENT_TERMS);
+                self.write_if_complete(worker, start / SEGMENT_TERMS);
             }
             TermsEvent::Mismatched { chunk_index } => {
                 let range = self.manifest.get_terms_range(chunk_index);
                 *self.get_chunk(chunk_index) = TermsChunk::new(range.start);
-                fetcher.downloader.add_item(build_item(&range));
+                worker.fetcher.add_item(build_item(&range));
             }
             TermsEvent::Written { segment } => drop(self.open.remove(&segment)),
             TermsEvent::Listed(mut segments) => {
@@ -287,11 +287,11 @@ impl TermsTransfer {
         self.reused_bytes += reused_bytes;
     }
 
-    fn write_if_complete(&mut self, fetcher: &mut Fetcher, segment: u64) {
+    fn write_if_complete(&mut self, worker: &mut Worker, segment: u64) {
         let chunks = self.open.entry(segment).or_default();
         if (chunks.iter()).all(|chunk| get_missing_range(&self.manifest, chunk).is_empty()) {
             let (bulk, chunks) = (self.bulk.clone(), std::mem::take(chunks));
-            fetcher.run_job("write_terms", move || {
+            worker.run_job("write_terms", move || {
                 write_terms_segment(&*bulk, segment, &chunks)?;
                 Ok(Event::Terms(TermsEvent::Written { segment }))
             });
