@@ -214,10 +214,22 @@ impl Chain {
                 target.data.round, self.committed.height
             ),
         };
-        let committed: Vec<_> = ancestry
+        let hashes = ancestry.into_iter().map(|(hash, _)| hash).collect();
+        self.commit_hashes(hashes, Some(target))
+    }
+
+    /// Commits the stored blocks `hashes`, which continue the committed chain. `certificate`
+    /// commits the last one.
+    fn commit_hashes(
+        &mut self,
+        hashes: Vec<BlockHash>,
+        certificate: Option<QuorumCertificate>,
+    ) -> Vec<CommittedBlock> {
+        let committed: Vec<_> = hashes
             .into_iter()
+            .map(|hash| (hash, &self.blocks[&hash]))
             .map(|(hash, Entry { block, batches })| CommittedBlock {
-                certificate: (hash == target.data.parent_hash).then_some(target),
+                certificate: certificate.filter(|certificate| certificate.data.parent_hash == hash),
                 batches: batches
                     .as_ref()
                     .map_or(vec![None; block.batches.len()], |batches| {
@@ -230,32 +242,33 @@ impl Chain {
         committed
             .iter()
             .for_each(|commit| self.committed.advance_to(&commit.block, commit.hash));
-        self.commit_target = None;
+        // A final block resets `self.committed.round`, so the round of the block is compared.
+        self.commit_target.take_if(|target| {
+            (committed.last()).is_none_or(|commit| target.data.parent_round <= commit.block.round)
+        });
         let height = self.committed.height;
         self.blocks.retain(|_, entry| entry.block.height > height);
         committed
     }
 
-    /// Commits `blocks`, which continue the committed chain up to the block that the verified
-    /// `certificate` commits, and then whatever the previous commit target allows.
+    /// Commits `blocks`, which are known to be committed and continue the committed chain, and
+    /// then whatever the commit target allows. The verified `certificate` commits the last block.
     pub fn commit_blocks(
         &mut self,
         blocks: Vec<(BlockHash, Arc<Block>)>,
-        certificate: &QuorumCertificate,
+        certificate: Option<QuorumCertificate>,
     ) -> Vec<CommittedBlock> {
-        self.record_certificate(certificate);
-        let later_target = self
-            .commit_target
-            .replace(*certificate)
-            .filter(|target| target.data.round > certificate.data.round);
+        let hashes = blocks.iter().map(|(hash, _)| *hash).collect();
         for (hash, block) in blocks {
             self.blocks.entry(hash).or_insert(Entry {
                 block,
                 batches: None,
             });
         }
-        let mut committed = self.try_commit();
-        self.commit_target = later_target;
+        if let Some(certificate) = &certificate {
+            self.record_certificate(certificate);
+        }
+        let mut committed = self.commit_hashes(hashes, certificate.or(self.commit_target));
         committed.extend(self.try_commit());
         committed
     }

@@ -135,10 +135,39 @@ impl Consensus {
             );
         if is_valid {
             self.evidence.record_certificate(certificate);
-            let committed = self.chain.commit_blocks(chain, certificate);
+            let committed = self.chain.commit_blocks(chain, Some(*certificate));
             self.emit_commits(now, committed);
         }
         is_valid
+    }
+
+    /// Returns whether a quorum of this epoch has signed `certificate`.
+    pub fn verify_commit(&mut self, now: Now, certificate: &QuorumCertificate) -> bool {
+        let statement = Statement::Vote(certificate.data);
+        (self.context).verify_quorum(now.monotonic_ms, None, statement, &certificate.votes)
+    }
+
+    /// Commits consecutive `blocks` that catch-up has proved to be committed. The verified
+    /// `certificate` commits the last one. Returns false if they conflict with the committed chain.
+    pub fn commit_verified_blocks(
+        &mut self,
+        now: Now,
+        mut blocks: Vec<(BlockHash, Arc<Block>)>,
+        certificate: Option<QuorumCertificate>,
+    ) -> bool {
+        blocks.retain(|(_, block)| block.height > self.chain.committed.height);
+        let Some((_, first)) = blocks.first().filter(|_| !self.has_ended()) else {
+            return true;
+        };
+        if first.parent.data.block_hash != self.chain.committed.block_hash {
+            return false;
+        }
+        if let Some(certificate) = &certificate {
+            self.evidence.record_certificate(certificate);
+        }
+        let committed = self.chain.commit_blocks(blocks, certificate);
+        self.emit_commits(now, committed);
+        true
     }
 
     fn try_commit(&mut self, now: Now) -> bool {
