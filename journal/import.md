@@ -49,3 +49,20 @@ Unknown columns are ignored instead of stored, because a column of farmers' name
 Of 74 generated variants of a four-row file (delimiters, line ends, headers, number and date forms), 58 gave the expected result and 3 differed only in their ignored columns or in having no rows. The other 13 were refused: 8 whose content had been made invalid, and date serials, a row of totals, a row of units, a code fence and `corn.`, which is now accepted. None was misread.
 
 A later run imported the clean file first, so that any misread field would show as a conflict with the issued receipt. Of 69 variants, 41 matched, one reported its extra column, one had no rows, and 26 were refused: they had changed or invalid content, date serials, extra rows or a code fence. A `transfer-file` of 100,000 rows took 7.1 s in one earlier run.
+
+## Files that release 0.1.0 misread
+
+"None was misread" above was true of generated variants and false of real books. The variants changed the form of known columns; real files add columns (`Void`, `Date Cancelled`, `Secured Party`) and use the same words for other things. Eight new tests on real processes failed before the changes below, four of them because a misread file exited with 0.
+
+| Problem | Options | Chosen, and why |
+|---|---|---|
+| An ignored column voids or pledges rows | A longer list of suspicious names; stop at every unknown column | Stop. The list had four prefixes and missed the first three real files. The error prints the options to paste. An unknown column without values stops too, so that a command line does not depend on the day's data. |
+| `Receipt #` became `receipt`, the registry id | Drop the name `receipt`; read `#` as the word "number" | The second, because `receipt` is documented. A number needs a site. An id with leading zeros is refused. A plain `receipt` column of warehouse numbers without a site still cannot be detected; a `quantity` column catches most such rows. |
+| `12,805` in a semicolon file was 12.805 | Keep the guess from the delimiter; refuse | Refuse. Programs with a decimal point write semicolons too. |
+| Canada's bushel of oats | A `pounds_per_bushel` field in the terms; a column; the weight inside the unit, `bu (34 lb)` | The unit. A column of pounds per bushel usually means test weight, which is a grade factor, and 0.1.0 let clerks publish such a field. In the unit, the weight survives export and import, and reaches `split` and `transfer-file` without further code. |
+| New commodities | Ids from 11; a reserved range | From 4,100. Execution accepts any id, and a registry that had agreed on its own would have started at 11; its receipts would have been renamed. |
+| Future dates | The clerk's clock; the proved checkpoint | The checkpoint, at UTC+14, so no time zone and no wrong clock matters. |
+| Two `transfer-file` runs call each other's rows bad | Treat a version conflict as done; plan the rejected rows again | Plan again at the rejection's checkpoint. A conflict can also be a sale to someone else. |
+| A buyer resold a row before the rerun | Skip every receipt that the signer lacks; read its history | History. The first would hide a mistyped id. It only decides between an error and a skip, so a false history cannot move a receipt. |
+
+An import now fetches a proof of each row that exists, to name the cancelled ones. That gives up most of the cache's gain on a rerun of the same file; the cache still saves reading the rest of the site.

@@ -7,11 +7,23 @@ use vidalia_types::{CommodityId, Mass, QuantityError, TradeUnit};
 /// A decimal number and a unit. Its mass may depend on the commodity.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amount {
-    number: String,
+    pub(crate) number: String,
     pub unit: TradeUnit,
 }
 
 impl Amount {
+    /// Gives a bushel without a stated weight that of `default_bushel`.
+    pub fn resolve_bushel(
+        &self,
+        default_bushel: Option<TradeUnit>,
+        commodity: CommodityId,
+    ) -> Self {
+        Self {
+            number: self.number.clone(),
+            unit: self.unit.resolve_bushel(default_bushel, commodity),
+        }
+    }
+
     pub fn to_mass(&self, commodity: CommodityId) -> Result<Mass, QuantityError> {
         Mass::parse(&self.number, self.unit, commodity)
     }

@@ -2,37 +2,45 @@
 
 use std::collections::BTreeMap;
 
-use vidalia_types::{Commodity, Mass, SiteId, TradeUnit};
+use vidalia_types::{AccountId, Mass, SiteId};
 
 use crate::{
     Entry, FileFormat, ParsedFile, TableError, TermsFields, ValueError, build_number_key,
     date::DateParser,
-    number::{NumberParser, split_exponent},
-    parse_text,
-    table::{Cells, Column, Table},
-    text::{normalize_keyword, normalize_name, parse_account},
+    entry::{STANDARD_FIELDS, parse_receipt_number},
+    number::NumberParser,
+    parse_terms, parse_text,
+    table::{Cells, Column, Table, define_column},
+    text::{
+        normalize_id, normalize_keyword, normalize_name, parse_account, parse_commodity, parse_unit,
+    },
 };
 
-const COLUMNS: [(&[&str], bool); 9] = [
-    (&["receipt_number", "receipt_no"], true),
-    (&["holder"], true),
-    (&["commodity"], true),
-    (&["grade"], true),
-    (&["quantity"], true),
-    (&["unit"], true),
-    (&["issue_date"], true),
-    (&["pledgee", "pledged_to"], false),
-    (&["status"], false),
+const COLUMNS: [Column; 9] = [
+    define_column(&["receipt_number", "receipt_no"], true),
+    define_column(&["holder", "holder_number"], true),
+    define_column(&["commodity"], true),
+    define_column(&["grade", "grade_number"], true),
+    define_column(&["quantity"], true),
+    define_column(&["unit"], true),
+    define_column(&["issue_date"], true),
+    define_column(&["pledgee", "pledged_to", "pledgee_number"], false),
+    define_column(&["status"], false),
 ];
-/// Parts of the names of columns that may list pledges.
-const PLEDGE_PREFIXES: [&str; 4] = ["pledg", "lien", "lender", "collateral"];
+/// The further columns of an export. The registry assigns ids and serials, so only `terms` is read.
+const EXPORT_COLUMNS: [Column; 3] = [
+    define_column(&["receipt_id"], false),
+    define_column(&["serial"], false),
+    define_column(&["terms"], false),
+];
 /// Values of `status` with which a row is still a claim to grain.
 const ACTIVE_STATUSES: [&str; 5] = ["", "active", "open", "outstanding", "pledged"];
 
 /// The entries of a file, with distinct receipt numbers. Each has a valid issuance.
 pub type Book = ParsedFile<Entry>;
 
-struct BookParser {
+struct BookParser<'a> {
+    format: &'a FileFormat,
     numbers: NumberParser,
     dates: DateParser,
     included_columns: Vec<String>,
@@ -43,34 +51,39 @@ struct BookParser {
 /// Parses a book. Each of `included_columns` must exist, and becomes a field of the terms.
 pub fn parse_book(
     bytes: &[u8],
-    format: FileFormat,
+    format: &FileFormat,
     included_columns: &[String],
 ) -> Result<Book, TableError> {
     let included_columns = Vec::from_iter(included_columns.iter().map(|name| normalize_name(name)));
-    let included_names = Vec::from_iter(included_columns.iter().map(|name| [name.as_str()]));
-    if let Some([name]) =
-        (included_names.iter()).find(|[name]| COLUMNS.iter().any(|(names, _)| names.contains(name)))
-    {
-        return Err(TableError::StandardColumn((*name).to_owned()));
+    if let Some(name) = (included_columns.iter()).find(|name| {
+        COLUMNS
+            .iter()
+            .any(|column| column.names.contains(&name.as_str()))
+    }) {
+        return Err(TableError::StandardColumn(name.clone()));
     }
-    let columns = COLUMNS
-        .into_iter()
-        .chain(included_names.iter().map(|names| (&names[..], true)));
-    let columns = Vec::from_iter(columns.map(|(names, is_required)| Column { names, is_required }));
-    let table = Table::parse(bytes, format.encoding, &columns)?;
-    let is_pledge_column = |name: &&String| {
-        name.split('_').any(|word| {
-            PLEDGE_PREFIXES
+    // The field of a heading such as `Bin #` is `bin`.
+    let headings = Vec::from_iter(included_columns.iter().map(|name| format!("{name}_number")));
+    let included_names = Vec::from_iter(
+        (included_columns.iter().zip(&headings)).map(|(name, heading)| [name.as_str(), heading]),
+    );
+    let columns = (COLUMNS.into_iter())
+        .chain(
+            included_names
                 .iter()
-                .any(|prefix| word.starts_with(prefix))
-        })
-    };
-    if let Some(name) = table.ignored_columns.iter().find(is_pledge_column)
-        && !table.has_column("pledgee")
-    {
-        return Err(TableError::PledgeColumn(name.clone()));
+                .map(|names| define_column(names, false)),
+        )
+        .chain(EXPORT_COLUMNS);
+    let table = Table::parse(bytes, format, &Vec::from_iter(columns))?;
+    for name in &included_columns {
+        let has_field =
+            |cell| parse_exported_fields(cell).is_ok_and(|fields| fields.contains_key(name));
+        if !table.iterate_column("terms").any(has_field) {
+            table.require_column(name)?;
+        }
     }
     let mut parser = BookParser {
+        format,
         numbers: NumberParser::new(
             table.iterate_column("quantity"),
             table.delimiter,
@@ -83,27 +96,17 @@ pub fn parse_book(
     Ok(table.parse_rows(|cells| parser.parse_entry(cells)))
 }
 
-impl BookParser {
+impl BookParser<'_> {
     fn parse_entry(&mut self, cells: &mut Cells) -> Option<Entry> {
-        if normalize_keyword(cells.get_cell("receipt_number")).contains("total")
-            && cells.get_cell("issue_date").is_empty()
-        {
-            cells.report_error(
-                "receipt_number",
-                "this is a row of totals; delete it, and check its sum with --expect-total",
-            );
-            return None;
-        }
-        let receipt_number = self.parse_receipt_number(cells);
+        let receipt_number = self.parse_unique_number(cells);
         let holder = cells.parse_cell("holder", parse_account);
-        let commodity = cells.parse_cell("commodity", |cell| {
-            Ok(Commodity::parse(normalize_keyword(cell).trim_end_matches('.'))?.id)
-        });
+        let commodity = cells.parse_cell("commodity", parse_commodity);
         let grade = cells.parse_cell("grade", parse_text);
         let number = cells.parse_cell("quantity", |cell| self.numbers.parse_number(cell));
-        let unit = cells.parse_cell("unit", |cell| {
-            Ok(normalize_keyword(cell).parse::<TradeUnit>()?)
-        });
+        let unit =
+            (cells.parse_cell("unit", parse_unit).zip(commodity)).map(|(unit, commodity)| {
+                unit.resolve_bushel(self.format.get_bushel(commodity), commodity)
+            });
         let mass = number
             .zip(unit)
             .zip(commodity)
@@ -114,7 +117,7 @@ impl BookParser {
                 })
             });
         let issue_date = cells.parse_cell("issue_date", |cell| self.dates.parse_date(cell));
-        let pledgee = cells.parse_optional_cell("pledgee", parse_account);
+        let pledgee = cells.parse_optional_cell("pledgee", parse_pledgee);
         let further_fields = self.parse_further_fields(cells);
         check_status(cells)?;
         let entry = Entry {
@@ -132,16 +135,8 @@ impl BookParser {
         Some(entry)
     }
 
-    fn parse_receipt_number(&mut self, cells: &mut Cells) -> Option<String> {
-        let number = cells.parse_cell("receipt_number", |cell| {
-            let is_rounded =
-                cell.contains('+') && split_exponent(&normalize_keyword(cell)).is_some();
-            if is_rounded {
-                Err(ValueError::RoundedNumber)
-            } else {
-                parse_text(cell)
-            }
-        })?;
+    fn parse_unique_number(&mut self, cells: &mut Cells) -> Option<String> {
+        let number = cells.parse_cell("receipt_number", parse_receipt_number)?;
         let first_line = *self
             .number_lines
             .entry(build_number_key(&number))
@@ -163,13 +158,33 @@ impl BookParser {
                 .map(|name| cells.parse_optional_cell(name, parse_text)),
         );
         let values: Vec<Option<String>> = values.into_iter().collect::<Option<_>>()?;
-        let fields = self.included_columns.iter().cloned().zip(values);
-        Some(
-            fields
-                .filter_map(|(name, value)| Some((name, value?)))
-                .collect(),
-        )
+        let mut fields = if self.included_columns.iter().any(|name| name == "terms") {
+            TermsFields::new()
+        } else {
+            cells
+                .parse_optional_cell("terms", parse_exported_fields)?
+                .unwrap_or_default()
+        };
+        let included = self.included_columns.iter().cloned().zip(values);
+        fields.extend(included.filter_map(|(name, value)| Some((name, value?))));
+        Some(fields)
     }
+}
+
+/// Returns the further fields in the `terms` cell of an export.
+fn parse_exported_fields(cell: &str) -> Result<TermsFields, ValueError> {
+    let mut fields =
+        parse_terms(cell.trim_start_matches('\'').as_bytes()).ok_or(ValueError::Terms)?;
+    fields.retain(|key, _| !STANDARD_FIELDS.contains(&key.as_str()));
+    Ok(fields)
+}
+
+/// Refuses a plain 0, which many programs write for an empty number.
+fn parse_pledgee(cell: &str) -> Result<AccountId, ValueError> {
+    if normalize_id(cell).parse() == Ok(0_u32) {
+        return Err(ValueError::AmbiguousPledgee);
+    }
+    parse_account(cell)
 }
 
 /// Refuses a row that is retired, which an export of this or another system may list, and a

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use serde_json::Value;
 use vidalia_types::{
-    AccountId, ByteString, CommodityId, Issuance, Mass, SiteId, TradeUnit, limits::MAX_TERMS_BYTES,
+    AccountId, ByteString, CommodityId, Issuance, Mass, Receipt, SiteId, TradeUnit,
+    limits::MAX_TERMS_BYTES,
 };
 
 use crate::{
     ValueError,
-    text::{is_digits, normalize_keyword},
+    number::split_exponent,
+    text::{is_digits, normalize_id, normalize_keyword, parse_text, unwrap_text_formula},
 };
 
 /// The keys of the terms that `Entry::build_issuance` writes itself.
@@ -97,12 +99,32 @@ pub fn parse_terms(terms: &[u8]) -> Option<TermsFields> {
     )
 }
 
+/// Returns the unit in which `fields`, the terms of `receipt`, state its quantity at issue.
+pub fn get_issue_unit(receipt: &Receipt, fields: &TermsFields) -> Option<TradeUnit> {
+    (fields.get("unit")?.parse::<TradeUnit>().ok())
+        .filter(|unit| unit.get_stored_unit() == receipt.unit)
+}
+
+pub(crate) fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
+    if cell.contains('+') && split_exponent(&normalize_keyword(cell)).is_some() {
+        return Err(ValueError::RoundedNumber);
+    }
+    parse_text(cell)
+}
+
 /// Returns the form in which a receipt number is unique. It ignores what a spreadsheet or a typist
-/// may change: letter case, white space and the leading zeros of an integer.
+/// may change: letter case, white space, invisible characters, the kind of dash, a text formula,
+/// and an integer's leading zeros and zero fraction.
 pub fn build_number_key(receipt_number: &str) -> String {
-    let key = normalize_keyword(receipt_number).replace(char::is_whitespace, "");
-    if is_digits(&key) {
-        key.trim_start_matches('0').to_owned()
+    let text = normalize_keyword(unwrap_text_formula(receipt_number));
+    let key = String::from_iter(text.chars().filter_map(|character| match character {
+        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' => None,
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
+        _ => Some(character).filter(|character| !character.is_whitespace()),
+    }));
+    let integer = normalize_id(&key);
+    if is_digits(&integer) {
+        integer.trim_start_matches('0').to_owned()
     } else {
         key
     }

@@ -29,10 +29,26 @@ pub enum TableError {
     #[error("line {line}: more than one column means {name}; rename all but one")]
     DuplicateColumn { line: usize, name: String },
     #[error(
-        "column {0:?} may hold pledges, which would be lost; name it pledgee, or add a pledgee \
-         column, which may be empty"
+        "line {line}: this command does not read the columns {}, which may void, pledge or qualify \
+         their rows; rename or apply them, or else pass --ignore-column {}",
+        headings.iter().map(|heading| format!("{heading:?}")).collect::<Vec<_>>().join(", "),
+        names.join(" --ignore-column ")
     )]
-    PledgeColumn(String),
+    UnknownColumns {
+        line: usize,
+        headings: Vec<String>,
+        names: Vec<String>,
+    },
+    #[error(
+        "a receipt number is ambiguous: for the numbers of a warehouse, pass --site ID or add a \
+         column site; for the ids of the registry, name the column receipt_id"
+    )]
+    NumberWithoutSite,
+    #[error(
+        "with a site, the column receipt is ambiguous; name it receipt_number for the numbers of \
+         the warehouse, or receipt_id for the ids of the registry"
+    )]
+    SiteWithoutNumber,
     #[error("{0:?} is a standard column and cannot be included again")]
     StandardColumn(String),
 }
@@ -56,8 +72,16 @@ pub enum ValueError {
     WrongSeparator,
     #[error("the exponent hides digits that a spreadsheet may have rounded; write all digits")]
     RoundedNumber,
-    #[error("expected an integer id")]
+    #[error("expected an id of the registry, which is an integer without leading zeros")]
     Id,
+    #[error("0 may mean no pledgee or account 0; leave the cell empty, or write ACC-0-98")]
+    AmbiguousPledgee,
+    #[error(
+        "expected the terms of an export; for other text, pass --ignore-column terms or --include-column terms"
+    )]
+    Terms,
+    #[error("expected COMMODITY=POUNDS with 1 to 255 pounds, such as oats=34")]
+    BushelWeight,
     #[error("expected a date from 1900 to 2199, such as 2026-10-14")]
     Date,
     #[error(

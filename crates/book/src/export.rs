@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 
-use vidalia_types::{Mass, Receipt, ReceiptStatus, Terms, TradeUnit};
+use vidalia_types::{Mass, Receipt, ReceiptStatus, Terms};
 
-use crate::{Totals, parse_terms, text::escape_text};
+use crate::{Totals, get_issue_unit, parse_terms, text::escape_text};
 
 /// Makes spreadsheets read the file as UTF-8.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -45,12 +45,8 @@ impl<W: Write> ExportWriter<W> {
         let fields = parse_terms(&terms.text.0).unwrap_or_default();
         let get_field = |key: &str| fields.get(key).map_or("", String::as_str);
         let mass = Mass::from_quantity(receipt.quantity, receipt.unit);
-        let written_unit = get_field("unit")
-            .parse::<TradeUnit>()
-            .ok()
-            .filter(|unit| unit.get_stored_unit() == receipt.unit);
         let units = Vec::from_iter(
-            written_unit
+            get_issue_unit(receipt, &fields)
                 .into_iter()
                 .chain([receipt.unit.get_trade_unit()]),
         );

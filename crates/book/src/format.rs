@@ -3,13 +3,48 @@
 use std::str::FromStr;
 
 use encoding_rs::Encoding;
+use vidalia_types::{CommodityId, TradeUnit};
+
+use crate::ValueError;
 
 /// The default infers each field from the file, and expects UTF-8 or a byte-order mark.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct FileFormat {
     pub encoding: Option<TextEncoding>,
     pub decimal_separator: Option<DecimalSeparator>,
     pub date_order: Option<DateOrder>,
+    /// Columns that are not read. Any other unknown column is an error.
+    pub ignored_columns: Vec<String>,
+    pub bushel_weights: Vec<BushelWeight>,
+}
+
+impl FileFormat {
+    /// Returns the last bushel that `bushel_weights` states for `commodity`.
+    pub fn get_bushel(&self, commodity: CommodityId) -> Option<TradeUnit> {
+        (self.bushel_weights.iter())
+            .rfind(|weight| weight.commodity == commodity)
+            .map(|weight| weight.unit)
+    }
+}
+
+/// The pounds in a bushel of one commodity, as an argument such as `oats=34`.
+#[derive(Clone, Copy, Debug)]
+pub struct BushelWeight {
+    commodity: CommodityId,
+    unit: TradeUnit,
+}
+
+impl FromStr for BushelWeight {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let (name, pounds) = text.split_once('=').ok_or(ValueError::BushelWeight)?;
+        let pounds = pounds.trim_end_matches("lb").trim().parse();
+        Ok(Self {
+            commodity: CommodityId::parse_name(name)?,
+            unit: TradeUnit::CustomBushel(pounds.map_err(|_| ValueError::BushelWeight)?),
+        })
+    }
 }
 
 /// An encoding of the WHATWG Encoding Standard.

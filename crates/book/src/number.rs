@@ -11,8 +11,8 @@ use crate::{
 /// Reads the numbers of one column. Only a value such as `1,234` depends on the other values.
 pub(crate) struct NumberParser {
     stated: Option<DecimalSeparator>,
-    /// The only convention that the column's unambiguous values use; if there are none, the one
-    /// that the field delimiter implies.
+    /// The only convention that the column's unambiguous values use; if there are none, the point
+    /// in a file with commas as delimiters. Programs with either convention write the others.
     inferred: Option<DecimalSeparator>,
     /// Whether an unambiguous value has thousands groups. Otherwise one stray decimal separator
     /// could multiply the other values by 1,000.
@@ -37,7 +37,6 @@ impl NumberParser {
         }
         let inferred = match (conventions.len(), delimiter) {
             (0, b',') => Some(Point),
-            (0, b';') => Some(Comma),
             (1, _) => conventions.pop_first(),
             _ => None,
         };

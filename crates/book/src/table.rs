@@ -1,18 +1,28 @@
 //! From the bytes of a file to its header and rows.
 
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::StringRecord;
 
-use crate::{RowError, TableError, TextEncoding, ValueError, text::normalize_name};
+use crate::{
+    FileFormat, Row, RowError, TableError, ValueError,
+    records::{check_quotes, decode_text, read_records},
+    text::{normalize_heading, normalize_keyword, unwrap_text_formula},
+};
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 /// Most lines above and including the header.
 const MAX_HEADER_LINES: usize = 50;
+/// Most unknown columns that an error names.
+const MAX_NAMED_COLUMNS: usize = 100;
 
 /// A column that a kind of file has.
 pub(crate) struct Column<'a> {
     /// Normalized; the first is the standard one.
     pub(crate) names: &'a [&'a str],
     pub(crate) is_required: bool,
+}
+
+pub(crate) const fn define_column<'a>(names: &'a [&'a str], is_required: bool) -> Column<'a> {
+    Column { names, is_required }
 }
 
 impl Column<'_> {
@@ -22,13 +32,6 @@ impl Column<'_> {
             .iter()
             .any(|candidate| strip(candidate) == strip(name))
     }
-}
-
-/// A value, and the line at which its row starts.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Row<T> {
-    pub line: usize,
-    pub value: T,
 }
 
 /// Every row of a file is either in `rows` or has at least one of `errors`.
@@ -43,10 +46,25 @@ pub struct ParsedFile<T> {
 /// The rows below the header that have any text, with trimmed cells.
 pub(crate) struct Table {
     pub(crate) delimiter: u8,
-    /// The standard name of each known column, and the normalized name of any other.
-    header: Vec<String>,
-    pub(crate) ignored_columns: Vec<String>,
+    header_line: usize,
+    /// The normalized headings.
+    pub(crate) names: Vec<String>,
+    roles: Vec<Role>,
+    ignored_columns: Vec<String>,
     records: Vec<Row<StringRecord>>,
+}
+
+/// What the cells of a column mean.
+#[derive(PartialEq, Eq)]
+enum Role {
+    /// The column with this standard name.
+    Known {
+        name: String,
+        is_required: bool,
+    },
+    Ignored,
+    /// Every cell must be empty.
+    Unnamed,
 }
 
 /// The cells of one row. It collects their errors, so that a row's report is complete.
@@ -57,51 +75,141 @@ pub(crate) struct Cells<'a> {
 }
 
 impl Table {
+    /// Fails if the file has a named column that is neither one of `columns` nor ignored by `format`.
     pub(crate) fn parse(
         bytes: &[u8],
-        encoding: Option<TextEncoding>,
+        format: &FileFormat,
         columns: &[Column],
     ) -> Result<Self, TableError> {
-        let text = decode_text(bytes, encoding)?;
-        let (delimiter, header_line, header_offset, names) = find_header(&text, columns)?;
+        let text = decode_text(bytes, format.encoding)?;
+        let (delimiter, line, header_offset, headings) = find_header(&text, columns)?;
+        let body = check_quotes(&text[header_offset..], delimiter, line)?;
         let mut table = Self {
             delimiter,
-            header: Vec::new(),
+            header_line: line,
+            names: headings.iter().map(normalize_heading).collect(),
+            roles: Vec::new(),
             ignored_columns: Vec::new(),
-            records: Vec::new(),
+            records: read_records(&body, delimiter, line).skip(1).collect(),
         };
-        for name in names {
-            let column = columns.iter().find(|column| column.has_name(&name));
-            let name = column.map_or(name, |column| column.names[0].to_owned());
-            match column {
-                Some(_) if table.has_column(&name) => {
-                    return Err(TableError::DuplicateColumn {
-                        line: header_line,
-                        name,
-                    });
+        let ignored_names = Vec::from_iter(
+            format
+                .ignored_columns
+                .iter()
+                .map(|name| normalize_heading(name)),
+        );
+        let mut unknown_columns = Vec::new();
+        for (index, heading) in headings.iter().enumerate() {
+            let is_unnamed = table.names[index].is_empty();
+            let name = if is_unnamed {
+                format!("column_{}", index + 1)
+            } else {
+                table.names[index].clone()
+            };
+            let column = (columns.iter().find(|column| column.has_name(&name)))
+                .filter(|column| column.is_required || !ignored_names.contains(&name));
+            let role = match column {
+                Some(&Column { names, is_required }) => {
+                    let name = names[0].to_owned();
+                    if table.has_column(&name) {
+                        return Err(TableError::DuplicateColumn { line, name });
+                    }
+                    Role::Known { name, is_required }
                 }
-                None if !name.is_empty() => table.ignored_columns.push(name.clone()),
-                _ => {}
-            }
-            table.header.push(name);
+                None if ignored_names.contains(&name)
+                    || (is_unnamed && index == 0 && table.has_row_indexes()) =>
+                {
+                    table.ignored_columns.push(name);
+                    Role::Ignored
+                }
+                None if is_unnamed => Role::Unnamed,
+                None => {
+                    unknown_columns.push((heading.to_owned(), name));
+                    Role::Ignored
+                }
+            };
+            table.roles.push(role);
         }
-        let body = check_quotes(&text[header_offset..], delimiter, header_line)?;
-        table
-            .records
-            .extend(read_records(&body, delimiter, header_line).skip(1));
+        if !unknown_columns.is_empty() {
+            let (headings, names) = unknown_columns.into_iter().take(MAX_NAMED_COLUMNS).unzip();
+            return Err(TableError::UnknownColumns {
+                line,
+                headings,
+                names,
+            });
+        }
         Ok(table)
     }
 
+    /// Returns whether the first column has ascending integers, as the index of a data frame does.
+    fn has_row_indexes(&self) -> bool {
+        let mut indexes = self
+            .records
+            .iter()
+            .map(|record| record.value[0].parse::<u64>().ok());
+        indexes.clone().is_sorted_by(|left, right| left < right)
+            && indexes.all(|index| index.is_some())
+    }
+
+    fn find_column(&self, expected: &str) -> Option<usize> {
+        (self.roles.iter())
+            .position(|role| matches!(role, Role::Known { name, .. } if name == expected))
+    }
+
     pub(crate) fn has_column(&self, name: &str) -> bool {
-        self.header.iter().any(|other| other == name)
+        self.find_column(name).is_some()
+    }
+
+    /// Fails unless the file has the column `name`, which other columns or options make necessary.
+    pub(crate) fn require_column(&self, name: &str) -> Result<(), TableError> {
+        (self.has_column(name).then_some(())).ok_or_else(|| TableError::MissingColumns {
+            line: self.header_line,
+            names: name.to_owned(),
+        })
     }
 
     /// Returns the cell of the column `name` in `record`; an absent cell is empty.
     fn get_cell<'a>(&self, record: &'a StringRecord, name: &str) -> &'a str {
-        let index = self.header.iter().position(|other| other == name);
-        index
-            .and_then(|index| record.get(index))
-            .unwrap_or_default()
+        (self.find_column(name).and_then(|index| record.get(index))).map_or("", unwrap_text_formula)
+    }
+
+    /// Returns the one error of a row that is no entry, so that its cells get none of their own.
+    fn find_layout_error(
+        &self,
+        Row {
+            line,
+            value: record,
+        }: &Row<StringRecord>,
+    ) -> Option<RowError> {
+        let is_incomplete = self.roles.iter().enumerate().any(|(index, role)| {
+            matches!(
+                role,
+                Role::Known {
+                    is_required: true,
+                    ..
+                }
+            ) && record.get(index).is_none_or(str::is_empty)
+        });
+        let mut cells = record
+            .iter()
+            .enumerate()
+            .filter(|(_, cell)| !cell.is_empty());
+        cells.find_map(|(index, cell)| {
+            let role = self.roles.get(index).unwrap_or(&Role::Unnamed);
+            let message = if *role == Role::Unnamed {
+                // An unquoted delimiter also shifts the values before this one.
+                "the column has no name; name it, or quote the value that contains the field separator"
+            } else if is_incomplete && normalize_keyword(cell).contains("total") {
+                "this is a row of totals; delete it (an import checks a sum with --expect-total)"
+            } else {
+                return None;
+            };
+            let column = match role {
+                Role::Known { name, .. } => name,
+                _ => &format!("column {}", index + 1),
+            };
+            Some(RowError::new(*line, column, cell, message))
+        })
     }
 
     pub(crate) fn iterate_column(&self, name: &str) -> impl Iterator<Item = &str> {
@@ -118,23 +226,8 @@ impl Table {
         let (mut rows, mut errors) = (Vec::new(), Vec::new());
         for record in &self.records {
             let line = record.line;
-            let mut named_cells = record
-                .value
-                .iter()
-                .enumerate()
-                .filter(|(_, cell)| !cell.is_empty());
-            // A value without a column name usually comes from an unquoted delimiter, which also
-            // shifts the values before it.
-            if let Some((index, cell)) =
-                named_cells.find(|(index, _)| self.header.get(*index).is_none_or(String::is_empty))
-            {
-                let message = "the column has no name; name it, or quote the value that contains the field separator";
-                errors.push(RowError::new(
-                    line,
-                    &format!("column {}", index + 1),
-                    cell,
-                    message,
-                ));
+            if let Some(error) = self.find_layout_error(record) {
+                errors.push(error);
             } else if let Some(value) = parse_row(&mut Cells {
                 table: self,
                 record,
@@ -187,6 +280,18 @@ impl<'a> Cells<'a> {
             .ok()
     }
 
+    /// Like `parse_cell`, with `Some(None)` if the file does not have `column`.
+    pub(crate) fn parse_optional_column<T>(
+        &mut self,
+        column: &str,
+        parse: impl FnOnce(&str) -> Result<T, ValueError>,
+    ) -> Option<Option<T>> {
+        if !self.table.has_column(column) {
+            return Some(None);
+        }
+        self.parse_cell(column, parse).map(Some)
+    }
+
     /// Like `parse_cell`, with `Some(None)` for an empty cell.
     pub(crate) fn parse_optional_cell<T>(
         &mut self,
@@ -200,31 +305,12 @@ impl<'a> Cells<'a> {
     }
 }
 
-/// Returns the text of `bytes` with line feeds as its only line ends. A byte-order mark overrides
-/// `encoding`.
-fn decode_text(bytes: &[u8], encoding: Option<TextEncoding>) -> Result<String, TableError> {
-    let (text, encoding, has_errors) = encoding
-        .map_or(encoding_rs::UTF_8, |encoding| encoding.0)
-        .decode(bytes);
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    if has_errors {
-        let index = text
-            .lines()
-            .position(|line| line.contains(char::REPLACEMENT_CHARACTER));
-        return Err(TableError::Encoding {
-            line: index.unwrap_or(0) + 1,
-            encoding: encoding.name(),
-        });
-    }
-    Ok(text)
-}
-
-/// Returns the delimiter, line, byte offset and normalized names of the first row that has every
+/// Returns the delimiter, line, byte offset and cells of the first row that has every
 /// required column.
 fn find_header(
     text: &str,
     columns: &[Column],
-) -> Result<(u8, usize, usize, Vec<String>), TableError> {
+) -> Result<(u8, usize, usize, StringRecord), TableError> {
     let list_missing = |names: &[String]| -> Vec<&str> {
         let is_missing = |column: &&Column| {
             column.is_required && !names.iter().any(|name| column.has_name(name))
@@ -245,10 +331,10 @@ fn find_header(
             else {
                 continue;
             };
-            let names = Vec::from_iter(record.value.iter().map(normalize_name));
+            let names = Vec::from_iter(record.value.iter().map(normalize_heading));
             let missing = list_missing(&names);
             if missing.is_empty() {
-                return Ok((delimiter, line, offset, names));
+                return Ok((delimiter, line, offset, record.value));
             }
             if missing.len() < min_missing_count {
                 min_missing_count = missing.len();
@@ -261,64 +347,4 @@ fn find_header(
         offset += line_text.len();
     }
     Err(error)
-}
-
-/// Returns `text` without the spaces before opening quotes. Refuses a quote that does not end its
-/// cell, because the `csv` crate would merge the following rows into that cell.
-fn check_quotes(text: &str, delimiter: u8, first_line: usize) -> Result<String, TableError> {
-    let separators = [char::from(delimiter), '\n'];
-    let (mut checked, mut rest) = (String::with_capacity(text.len()), text);
-    while !rest.is_empty() {
-        rest = rest.trim_start_matches(' ');
-        let build_error = || TableError::Quote(first_line + checked.matches('\n').count());
-        let mut quoted_length = 0;
-        // A doubled quote ends one quoted run and starts the next.
-        while let Some(content) = rest[quoted_length..].strip_prefix('"') {
-            quoted_length += content.find('"').ok_or_else(build_error)? + 2;
-        }
-        let tail = &rest[quoted_length..];
-        let tail_length = tail.find(separators).map_or(tail.len(), |index| index + 1);
-        if quoted_length > 0
-            && !tail[..tail_length]
-                .trim_end_matches(separators)
-                .trim()
-                .is_empty()
-        {
-            return Err(build_error());
-        }
-        let (cell, following) = rest.split_at(quoted_length + tail_length);
-        checked.push_str(cell);
-        rest = following;
-    }
-    Ok(checked)
-}
-
-/// Iterates over the records of `text` that have any text.
-fn read_records(
-    text: &str,
-    delimiter: u8,
-    first_line: usize,
-) -> impl Iterator<Item = Row<StringRecord>> {
-    let reader = (ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All))
-    .from_reader(text.as_bytes());
-    let records = reader
-        .into_records()
-        .map(|record| record.expect("a flexible reader accepts any UTF-8 in memory"));
-    records
-        .filter(|record| record.iter().any(|cell| !cell.is_empty()))
-        .map(move |value| {
-            // The position of a record precedes the empty lines before it.
-            let position = value.position().expect("a reader sets the position");
-            let empty_lines = text.as_bytes()[position.byte() as usize..]
-                .iter()
-                .take_while(|byte| **byte == b'\n');
-            Row {
-                line: first_line + position.line() as usize - 1 + empty_lines.count(),
-                value,
-            }
-        })
 }

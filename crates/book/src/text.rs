@@ -1,7 +1,9 @@
 //! Text, keywords and ids in cells.
 
+use std::str::FromStr;
+
 use unicode_normalization::UnicodeNormalization;
-use vidalia_types::AccountId;
+use vidalia_types::{AccountId, CommodityId, TradeUnit};
 
 use crate::ValueError;
 
@@ -85,6 +87,19 @@ pub(crate) fn normalize_name(cell: &str) -> String {
     Vec::from_iter(words.filter(|word| !word.is_empty())).join("_")
 }
 
+/// Like `normalize_name`, with a number sign as a word, so that `Receipt #` is not `receipt`.
+pub(crate) fn normalize_heading(cell: &str) -> String {
+    normalize_name(&normalize_keyword(cell).replace('#', " number "))
+}
+
+/// Returns the text of a formula such as `="0017"`, with which programs protect leading zeros.
+pub(crate) fn unwrap_text_formula(cell: &str) -> &str {
+    (cell.strip_prefix("=\""))
+        .and_then(|rest| rest.strip_suffix('"'))
+        .filter(|text| !text.contains('"'))
+        .map_or(cell, str::trim)
+}
+
 pub(crate) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
@@ -107,4 +122,22 @@ pub(crate) fn normalize_id(cell: &str) -> String {
 
 pub(crate) fn parse_account(cell: &str) -> Result<AccountId, ValueError> {
     Ok(normalize_id(cell).parse()?)
+}
+
+/// Refuses leading zeros, which the numbers of a warehouse have and ids do not.
+pub(crate) fn parse_id<T: FromStr + ToString>(cell: &str) -> Result<T, ValueError> {
+    let text = normalize_id(cell);
+    (text.parse().ok())
+        .filter(|id: &T| id.to_string() == text)
+        .ok_or(ValueError::Id)
+}
+
+pub(crate) fn parse_commodity(cell: &str) -> Result<CommodityId, ValueError> {
+    Ok(CommodityId::parse_name(
+        normalize_keyword(cell).trim_end_matches('.'),
+    )?)
+}
+
+pub(crate) fn parse_unit(cell: &str) -> Result<TradeUnit, ValueError> {
+    Ok(normalize_keyword(cell).parse()?)
 }

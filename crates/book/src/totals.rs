@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Serialize, Serializer, ser::SerializeMap};
-use vidalia_types::{Commodity, CommodityId, Mass, TradeUnit};
+use vidalia_types::{CommodityId, Mass, TradeUnit};
 
-use crate::{Amount, ValueError};
+use crate::{Amount, FileFormat, ValueError};
 
 /// Sums by commodity and by the unit in which each amount was written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,18 +16,35 @@ pub struct Totals(BTreeMap<CommodityId, BTreeMap<TradeUnit, Mass>>);
 pub struct CommodityTotal {
     /// The total, in the unit of all amounts if they share one and otherwise in kilograms.
     pub quantity: String,
-    pub unit: &'static str,
+    pub unit: String,
     pub kg: String,
     /// The sum of the amounts that were written in each unit.
-    pub by_unit: BTreeMap<&'static str, String>,
+    pub by_unit: BTreeMap<String, String>,
 }
 
 /// A total from another source, as an argument such as `corn=25401.2kg`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExpectedTotal {
     commodity: CommodityId,
-    mass: Mass,
-    unit: TradeUnit,
+    amount: Amount,
+}
+
+/// The weight that was assumed for a unit, such as a bushel of oats.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct UnitWeight {
+    commodity: String,
+    unit: String,
+    pounds: u32,
+}
+
+impl fmt::Display for UnitWeight {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "1 {} of {} = {} lb",
+            self.unit, self.commodity, self.pounds
+        )
+    }
 }
 
 impl Totals {
@@ -52,16 +69,30 @@ impl Totals {
     }
 
     /// Describes the difference if the total of `expected`'s commodity is not exactly its mass.
-    pub fn check_total(&self, expected: &ExpectedTotal) -> Result<(), String> {
-        let actual = self.get_mass(Some(expected.commodity));
-        let [expected_text, actual_text] = [expected.mass, actual].map(|mass| {
-            let (amount, unit) = mass.format_amount(&[expected.unit], expected.commodity);
-            format!("{amount} {unit}")
-        });
-        let name = expected.commodity.get_name();
-        (actual == expected.mass).then_some(()).ok_or(format!(
-            "expected a total of {expected_text} of {name}, got {actual_text}"
+    pub fn check_total(&self, expected: &ExpectedTotal, format: &FileFormat) -> Result<(), String> {
+        let (commodity, name) = (expected.commodity, expected.commodity.get_name());
+        let amount = (expected.amount).resolve_bushel(format.get_bushel(commodity), commodity);
+        let expected_mass = (amount.to_mass(commodity))
+            .map_err(|error| format!("expected total of {name}: {error}"))?;
+        let actual_mass = self.get_mass(Some(commodity));
+        let (actual, unit) = actual_mass.format_amount(&[amount.unit], commodity);
+        (actual_mass == expected_mass).then_some(()).ok_or(format!(
+            "expected a total of {amount} of {name}, got {actual} {unit}"
         ))
+    }
+
+    /// Lists the weight of each used unit whose weight differs between markets.
+    pub fn list_unit_weights(&self) -> Vec<UnitWeight> {
+        let weights = self.0.iter().flat_map(|(commodity, masses)| {
+            masses.keys().filter_map(|unit| {
+                Some(UnitWeight {
+                    commodity: commodity.get_name(),
+                    unit: unit.to_string(),
+                    pounds: unit.get_assumed_pounds(*commodity)?,
+                })
+            })
+        });
+        weights.collect()
     }
 
     fn iterate_totals(&self) -> impl Iterator<Item = (String, CommodityTotal)> {
@@ -71,14 +102,14 @@ impl Totals {
             let (quantity, unit) = total.format_amount(&shared_unit, commodity);
             let by_unit = masses.iter().map(|(unit, mass)| {
                 let (amount, unit) = mass.format_amount(&[*unit], commodity);
-                (unit.get_symbol(), amount)
+                (unit.to_string(), amount)
             });
             let kg = total.format_amount(&[], commodity).0;
             (
                 commodity.get_name(),
                 CommodityTotal {
                     quantity,
-                    unit: unit.get_symbol(),
+                    unit: unit.to_string(),
                     kg,
                     by_unit: by_unit.collect(),
                 },
@@ -108,7 +139,7 @@ impl fmt::Display for Totals {
             write!(formatter, "\n  {name:<10} {}", terms.join(" + "))?;
             if by_unit
                 .keys()
-                .any(|unit| *unit != TradeUnit::Kilogram.get_symbol())
+                .any(|unit| *unit != TradeUnit::Kilogram.to_string())
             {
                 write!(formatter, " = {kg} kg")?;
             }
@@ -122,11 +153,9 @@ impl FromStr for ExpectedTotal {
 
     fn from_str(text: &str) -> Result<Self, ValueError> {
         let (name, amount) = text.split_once('=').ok_or(ValueError::ExpectedTotal)?;
-        let (commodity, amount) = (Commodity::parse(name)?.id, amount.parse::<Amount>()?);
         Ok(Self {
-            commodity,
-            mass: amount.to_mass(commodity)?,
-            unit: amount.unit,
+            commodity: CommodityId::parse_name(name)?,
+            amount: amount.parse()?,
         })
     }
 }

@@ -14,7 +14,14 @@ const ROWS: &str = "A-0017,42,corn,US No. 2,25401.2,kg,2026-10-14,\n\
 type Cells<'a> = &'a [&'a str];
 
 fn parse(text: &str) -> Book {
-    parse_book(text.as_bytes(), FileFormat::default(), &[]).unwrap()
+    parse_book(text.as_bytes(), &ignore_columns(&["bin"]), &[]).unwrap()
+}
+
+fn ignore_columns(names: &[&str]) -> FileFormat {
+    FileFormat {
+        ignored_columns: names.iter().map(ToString::to_string).collect(),
+        ..FileFormat::default()
+    }
 }
 
 #[track_caller]
@@ -40,7 +47,7 @@ fn parse_column(
         };
         text += &format!("{index}|1|corn|2|\"{quantity}\"|kg|\"{date}\"\n").replace('|', delimiter);
     }
-    let book = parse_book(text.as_bytes(), format, &[]).unwrap();
+    let book = parse_book(text.as_bytes(), &format, &[]).unwrap();
     let values = book.rows.iter().map(|row| (row.line, select(&row.value)));
     let mut results = Vec::from_iter(
         values.chain(
@@ -73,7 +80,7 @@ fn build_canonical_terms_and_exact_totals() {
         totals.to_string(),
         "\n  corn       25401.2 kg + 27.125 t = 52526.2 kg\n  wheat      1200.5 bu = 32672.2584111 kg"
     );
-    let check = |text: &str| totals.check_total(&text.parse().unwrap());
+    let check = |text: &str| totals.check_total(&text.parse().unwrap(), &FileFormat::default());
     assert_eq!(
         (
             check("maize=52.5262t"),
@@ -105,12 +112,12 @@ fn read_spreadsheet_variants_like_clean_file() {
     }
     let utf16 = Vec::from_iter(european.encode_utf16().flat_map(u16::to_le_bytes));
     assert_eq!(
-        get_entries(parse_book(&utf16, FileFormat::default(), &[]).unwrap()),
+        get_entries(parse_book(&utf16, &ignore_columns(&["bin"]), &[]).unwrap()),
         expected
     );
 
     let latin = Vec::from_iter(clean.chars().map(|character| character as u8));
-    let error = parse_book(&latin, FileFormat::default(), &[]).unwrap_err();
+    let error = parse_book(&latin, &FileFormat::default(), &[]).unwrap_err();
     assert_eq!(
         error,
         TableError::Encoding {
@@ -123,7 +130,7 @@ fn read_spreadsheet_variants_like_clean_file() {
         ..FileFormat::default()
     };
     assert_eq!(
-        get_entries(parse_book(&latin, format, &[]).unwrap()),
+        get_entries(parse_book(&latin, &format, &[]).unwrap()),
         expected
     );
 }
@@ -138,13 +145,14 @@ fn read_number_only_if_its_column_makes_it_unambiguous() {
     ]
     .map(|error| error.to_string());
     #[rustfmt::skip]
-    let cases: [(&str, Option<&str>, Cells, Cells); 12] = [
+    let cases: [(&str, Option<&str>, Cells, Cells); 13] = [
         (",", None, &["1.234", "0,125"], &[&ambiguous, "0.125"]),
         (",", None, &["1.234", "5"], &["1.234", "5"]),
         (",", None, &["1,234", "5.5"], &[&ambiguous, "5.5"]),
         (",", None, &["1,234", "1,200.5"], &["1234", "1200.5"]),
         (",", Some("point"), &["1,234", "5,5"], &["1234", &wrong]),
-        (";", None, &["1,234"], &["1.234"]),
+        (";", None, &["12,805", "232"], &[&ambiguous, "232"]),
+        (";", None, &["1,234", "5,5"], &["1.234", "5.5"]),
         (";", None, &["1.234", "5,5"], &[&ambiguous, "5.5"]),
         (";", None, &["1.234", "5.5"], &["1.234", "5.5"]),
         (";", None, &["1.234", "1.000.000", "1'234,5"], &["1234", "1000000", "1234.5"]),
@@ -239,13 +247,16 @@ fn refuse_file_that_would_lose_rows_or_pledges() {
             HEADER.replace("pledgee", "Holder"),
             "more than one column means holder",
         ),
-        (HEADER.replace("pledgee", "Lien holder"), "may hold pledges"),
+        (
+            HEADER.replace("pledgee", "Lien holder"),
+            "--ignore-column lien_holder",
+        ),
         (
             format!("{with_notes}A,1,corn,2,1,kg,2026-10-14,\"open\n{ROWS}"),
             "line 2: a quoted value",
         ),
     ] {
-        let message = parse_book(text.as_bytes(), FileFormat::default(), &[])
+        let message = parse_book(text.as_bytes(), &FileFormat::default(), &[])
             .unwrap_err()
             .to_string();
         assert!(message.contains(expected), "{message}");
@@ -261,7 +272,12 @@ fn refuse_file_that_would_lose_rows_or_pledges() {
 fn publish_only_included_columns() {
     let text = HEADER.replace("pledgee", "Moisture %,Farmer,Client")
         + "A,1,corn,2,1,kg,2026-10-14,14.5,Ann,9";
-    let book = parse_book(text.as_bytes(), FileFormat::default(), &["moisture".into()]).unwrap();
+    let book = parse_book(
+        text.as_bytes(),
+        &ignore_columns(&["farmer", "Client"]),
+        &["moisture".into()],
+    )
+    .unwrap();
     assert_eq!(book.ignored_columns, ["farmer", "client"]);
     assert_eq!(
         get_entries(book)[0].further_fields,
@@ -325,6 +341,7 @@ fn export_text_as_text_and_import_it_unchanged() {
         receipt_number: text.to_string(),
         grade: text.to_string(),
         issue_date: date(2026, 1, 2),
+        further_fields: [("moisture".into(), text.to_string())].into(),
         ..template.clone()
     }));
     let mut bytes = Vec::new();
@@ -335,7 +352,7 @@ fn export_text_as_text_and_import_it_unchanged() {
     writer
         .finish()
         .unwrap()
-        .check_total(&"wheat=14406bu".parse().unwrap())
+        .check_total(&"wheat=14406bu".parse().unwrap(), &FileFormat::default())
         .unwrap();
     let text = String::from_utf8(bytes).unwrap();
     for cell in texts
@@ -355,22 +372,92 @@ fn export_text_as_text_and_import_it_unchanged() {
 }
 
 #[test]
-fn parse_transfers_of_distinct_receipts() {
-    let file = parse_transfers(b"Receipt ID;To\n7;ACC-42-69\n7;1\n1.000;x\n", None).unwrap();
-    assert_eq!(
-        file.rows,
-        [Row {
-            line: 2,
-            value: Transfer {
-                receipt: ReceiptId(7),
-                to: AccountId(42)
-            }
-        }]
-    );
+fn parse_transfers_and_refuse_numbers_as_ids() {
+    let format = FileFormat::default();
+    let file = parse_transfers(
+        b"Receipt ID;To\n7;ACC-42-69\n0017;1\n1.000;x\n",
+        &format,
+        None,
+    )
+    .unwrap();
+    let value = Transfer {
+        id: Some(ReceiptId(7)),
+        to: AccountId(42),
+        ..Transfer::default()
+    };
+    assert_eq!(file.rows, [Row { line: 2, value }]);
     assert_eq!(
         Vec::from_iter(file.errors.iter().map(|error| error.line)),
         [3, 4, 4]
     );
+    for (header, expected) in [
+        ("Receipt #,To", "pass --site"),
+        ("Receipt No.,To", "pass --site"),
+        ("Receipt №,To", "pass --site"),
+        ("site,receipt,to", "name it receipt_number"),
+        ("receipt,to,quantity", "no column unit"),
+        ("to", "no column receipt"),
+    ] {
+        let error = parse_transfers(header.as_bytes(), &format, None).unwrap_err();
+        assert!(error.to_string().contains(expected), "{header}: {error}");
+    }
+}
+
+#[test]
+fn refuse_pledgee_zero_without_check_digits() {
+    let rows = ["0", "0.0", "ACC-0-98"]
+        .map(|pledgee| format!("N{pledgee},7,corn,2,5,t,2026-10-14,{pledgee}\n"));
+    let book = parse(&format!("{HEADER}{}", rows.concat()));
+    assert_eq!(
+        Vec::from_iter(book.errors.iter().map(|error| error.line)),
+        [2, 3]
+    );
+    assert_eq!(book.rows[0].value.pledgee, Some(AccountId(0)));
+}
+
+#[test]
+fn read_every_spelling_of_a_receipt_number_as_one() {
+    let parse_number =
+        |cell| get_entries(parse(&format!("{HEADER}{cell},7,corn,2,5,t,2026-10-14")));
+    assert_eq!(parse_number("=\"0090291\""), parse_number("0090291"));
+    for (left, right) in [("=\"017\"", "17.0"), ("a\u{2013}1", "A-1\u{200b}")] {
+        assert_eq!(build_number_key(left), build_number_key(right));
+    }
+    assert_ne!(build_number_key("A.0"), build_number_key("A"));
+}
+
+#[test]
+fn read_index_column_and_further_commodities_and_units() {
+    let rows = "0,A,7,Peas,2,38,metric tonne,20261113\n1,B,7,Amber Durum,2,540,cwt,20261113\n\
+                5,C,7,commodity 11,2,10,bu (30 lb),20261113\n";
+    let actual = get_entries(parse(&format!(",{HEADER}{rows}")))
+        .into_iter()
+        .map(|entry| {
+            let issuance = entry.build_issuance(SiteId(0), 0).unwrap();
+            format!(
+                "{} {}",
+                issuance.commodity.get_name(),
+                format_quantity(issuance.quantity, issuance.unit)
+            )
+        });
+    assert_eq!(
+        Vec::from_iter(actual),
+        ["peas 38000 kg", "durum 54000 lb", "commodity 11 300 lb"]
+    );
+    let book = parse(&format!(",{HEADER}void,A,7,corn,2,1,t,20261113"));
+    assert_eq!(
+        (book.rows.len(), &book.errors[0].column[..]),
+        (0, "column 1")
+    );
+}
+
+#[test]
+fn name_row_of_subtotals_in_one_error() {
+    let book = parse(&format!(
+        "{HEADER}Total-1,7,corn,2,50,t,10/14/2026\n,,Corn Total,,50,,"
+    ));
+    assert_eq!((book.rows.len(), book.errors.len()), (1, 1));
+    assert!(book.errors[0].message.contains("row of totals"));
 }
 
 #[test]
@@ -406,8 +493,17 @@ fn account_for_every_row_of_mutated_files() {
                 pieces[rng.random_range(0..pieces.len())].bytes(),
             );
         }
-        parse_transfers(&[b"receipt,to,c,d,e,f,g,h\n", &bytes[..]].concat(), None).ok();
-        let Ok(book) = parse_book(&bytes, FileFormat::default(), &[]) else {
+        parse_transfers(
+            &[
+                b"receipt_number,to,commodity,d,quantity,unit,g,site\n",
+                &bytes[..],
+            ]
+            .concat(),
+            &ignore_columns(&["d", "g"]),
+            None,
+        )
+        .ok();
+        let Ok(book) = parse_book(&bytes, &FileFormat::default(), &[]) else {
             continue;
         };
         let mut lines = Vec::from_iter(book.errors.iter().map(|error| error.line));

@@ -79,10 +79,11 @@ pub fn build_csv_target() -> Target {
         "\u{feff}receipt_number;holder;commodity;grade;quantity;unit;issue_date\r\n\
          18;43;wheat;Qualité 1;1.200,5;bu;31.10.2026\r\n",
         "receipt,to\n1,2\n",
+        ",Site,Receipt #,To,Quantity,Unit\n0,1,=\"017\",2,5.5,bu (34 lb)\n",
     ];
     Target::new(seed_inputs.map(Vec::from), |input| {
-        let has_transfers = parse_transfers(input, None).is_ok();
-        let Ok(book) = parse_book(input, FileFormat::default(), &[]) else {
+        let has_transfers = parse_transfers(input, &FileFormat::default(), None).is_ok();
+        let Ok(book) = parse_book(input, &FileFormat::default(), &[]) else {
             return has_transfers;
         };
         let mut error_lines = Vec::from_iter(book.errors.iter().map(|error| error.line));

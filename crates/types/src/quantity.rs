@@ -1,6 +1,6 @@
 //! Exact conversions between the units that people write and the integer quantities of receipts.
 
-use std::{fmt, iter::Sum, ops::AddAssign, str::FromStr};
+use std::{fmt, iter::Sum, num::NonZeroU8, ops::AddAssign, str::FromStr};
 
 use crate::{CommodityId, Unit, limits::MAX_QUANTITY};
 
@@ -19,15 +19,20 @@ pub enum TradeUnit {
     Kilogram,
     Tonne,
     Pound,
+    /// The short hundredweight of 100 pounds.
+    Hundredweight,
+    /// A bushel of the weight that `COMMODITIES` has for the commodity.
     Bushel,
+    /// A bushel of this number of pounds.
+    CustomBushel(NonZeroU8),
 }
 
 /// An amount or a unit that has no exact meaning.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QuantityError {
-    #[error("unknown or ambiguous unit; expected kg, t (1,000 kg), lb or bu")]
+    #[error("unknown or ambiguous unit; expected kg, t (1,000 kg), lb, cwt (100 lb) or bu")]
     UnknownUnit,
-    #[error("{} has no bushel weight; use kg, t or lb", .0.get_name())]
+    #[error("{} has no customary bushel weight; use kg, t or lb, or state the weight, as in \"bu (30 lb)\"", .0.get_name())]
     NoBushelWeight(CommodityId),
     #[error("expected a decimal number of at most {MAX_AMOUNT_DIGITS} digits, such as 25401.2")]
     MalformedAmount,
@@ -44,17 +49,33 @@ impl TradeUnit {
     pub fn get_stored_unit(self) -> Unit {
         match self {
             Self::Kilogram | Self::Tonne => Unit::Gram,
-            Self::Pound | Self::Bushel => Unit::Centipound,
+            Self::Pound | Self::Hundredweight | Self::Bushel | Self::CustomBushel(_) => {
+                Unit::Centipound
+            }
         }
     }
 
-    pub fn get_symbol(self) -> &'static str {
-        match self {
-            Self::Kilogram => "kg",
-            Self::Tonne => "t",
-            Self::Pound => "lb",
-            Self::Bushel => "bu",
+    /// Returns this unit with the weight of `default_bushel` if it is a bushel without a stated
+    /// weight. A bushel of the customary weight of `commodity` is always `Bushel`.
+    pub fn resolve_bushel(self, default_bushel: Option<Self>, commodity: CommodityId) -> Self {
+        match (self, default_bushel) {
+            (unit @ Self::CustomBushel(_), _)
+            | (Self::Bushel, Some(unit @ Self::CustomBushel(_))) => {
+                let is_customary = unit.get_mass(commodity) == Self::Bushel.get_mass(commodity);
+                if is_customary { Self::Bushel } else { unit }
+            }
+            _ => self,
         }
+    }
+
+    /// Returns the weight in pounds of a unit whose weight differs between markets.
+    pub fn get_assumed_pounds(self, commodity: CommodityId) -> Option<u32> {
+        let mass = self.get_mass(commodity).ok()?;
+        matches!(
+            self,
+            Self::Hundredweight | Self::Bushel | Self::CustomBushel(_)
+        )
+        .then_some((mass / (100 * CENTIPOUND)) as u32)
     }
 
     fn get_mass(self, commodity: CommodityId) -> Result<u128, QuantityError> {
@@ -62,6 +83,8 @@ impl TradeUnit {
             Self::Kilogram => 1_000 * GRAM,
             Self::Tonne => 1_000_000 * GRAM,
             Self::Pound => 100 * CENTIPOUND,
+            Self::Hundredweight => 10_000 * CENTIPOUND,
+            Self::CustomBushel(pounds) => u128::from(pounds.get()) * 100 * CENTIPOUND,
             Self::Bushel => {
                 let pounds = (commodity.get_commodity())
                     .and_then(|entry| entry.pounds_per_bushel)
@@ -77,20 +100,32 @@ impl FromStr for TradeUnit {
 
     /// Refuses `ton`, which is 907 kg, 1,000 kg or 1,016 kg depending on the country.
     fn from_str(text: &str) -> Result<Self, QuantityError> {
-        let name = text.to_ascii_lowercase();
+        let name = text.to_ascii_lowercase().replace(' ', "");
         match name.trim_end_matches('.') {
             "kg" | "kgs" | "kilogram" | "kilograms" => Ok(Self::Kilogram),
-            "t" | "mt" | "tonne" | "tonnes" | "metric ton" | "metric tons" => Ok(Self::Tonne),
+            "t" | "mt" | "tonne" | "tonnes" | "metricton" | "metrictons" | "metrictonne"
+            | "metrictonnes" => Ok(Self::Tonne),
             "lb" | "lbs" | "pound" | "pounds" => Ok(Self::Pound),
             "bu" | "bushel" | "bushels" => Ok(Self::Bushel),
-            _ => Err(QuantityError::UnknownUnit),
+            "cwt" | "hundredweight" | "hundredweights" => Ok(Self::Hundredweight),
+            other => (other.strip_prefix("bu("))
+                .and_then(|weight| weight.strip_suffix("lb)")?.parse().ok())
+                .map(Self::CustomBushel)
+                .ok_or(QuantityError::UnknownUnit),
         }
     }
 }
 
 impl fmt::Display for TradeUnit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.get_symbol())
+        formatter.write_str(match self {
+            Self::Kilogram => "kg",
+            Self::Tonne => "t",
+            Self::Pound => "lb",
+            Self::Hundredweight => "cwt",
+            Self::Bushel => "bu",
+            Self::CustomBushel(pounds) => return write!(formatter, "bu ({pounds} lb)"),
+        })
     }
 }
 

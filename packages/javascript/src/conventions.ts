@@ -3,19 +3,31 @@
 import { U32, throwMalformed } from "./codec.js";
 import type { Receipt } from "./formats.js";
 
-const COMMODITY_NAMES = [
-  "corn",
-  "wheat",
-  "soybeans",
-  "barley",
-  "oats",
-  "sorghum",
-  "rye",
-  "rice",
-  "canola",
-  "flaxseed",
-  "sunflower",
-];
+const COMMODITY_NAMES: Record<number, string> = {
+  0: "corn",
+  1: "wheat",
+  2: "soybeans",
+  3: "barley",
+  4: "oats",
+  5: "sorghum",
+  6: "rye",
+  7: "rice",
+  8: "canola",
+  9: "flaxseed",
+  10: "sunflower",
+  4100: "durum",
+  4101: "peas",
+  4102: "lentils",
+  4103: "chickpeas",
+  4104: "dry beans",
+  4105: "triticale",
+  4106: "mustard",
+  4107: "millet",
+  4108: "buckwheat",
+  4109: "canary seed",
+  4110: "safflower",
+  4111: "spelt",
+};
 const DISPLAY_UNITS = {
   gram: { symbol: "kg", decimalCount: 3 },
   centipound: { symbol: "lb", decimalCount: 2 },

@@ -18,7 +18,9 @@ test("format and parse account ids as the Rust implementation does", () => {
 });
 
 test("format commodities and quantities as the Rust implementation does", () => {
-  assert.deepEqual([...commodity_names.keys()].map(getCommodityName), commodity_names);
+  for (const [id, name] of commodity_names) {
+    assert.equal(getCommodityName(id), name);
+  }
   for (const [quantity, unit, text] of quantities) {
     assert.equal(formatQuantity({ quantity: BigInt(quantity), unit }), text);
   }

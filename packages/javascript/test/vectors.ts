@@ -41,7 +41,7 @@ export const VECTORS = JSON.parse(
   conventions: {
     formatted_accounts: [number, string][];
     parsed_accounts: [string, number | null][];
-    commodity_names: string[];
+    commodity_names: [number, string][];
     quantities: [number, "gram" | "centipound", string][];
   };
   requests: [transfer: RequestVector, ...RequestVector[]];

@@ -24,7 +24,7 @@ def test_format_and_parse_account_ids_as_rust_does() -> None:
 
 
 def test_format_commodities_and_quantities_as_rust_does() -> None:
-    for commodity, name in enumerate(CONVENTIONS["commodity_names"]):
+    for commodity, name in CONVENTIONS["commodity_names"]:
         assert get_commodity_name(commodity) == name
     for quantity, unit, text in CONVENTIONS["quantities"]:
         assert format_quantity(quantity, unit) == text

@@ -19,14 +19,14 @@ pub fn build_conventions() -> Value {
         "42\n",
         "4294967296",
     ];
-    let commodity_ids = (0..=COMMODITIES.len() as u16).map(CommodityId);
+    let commodity_ids = (COMMODITIES.iter().map(|entry| entry.id)).chain([CommodityId(11)]);
     let quantities = [0, 1, 100, 10_000, 25_401_200, MAX_QUANTITY].map(|quantity| {
         [Unit::Gram, Unit::Centipound].map(|unit| (quantity, unit, format_quantity(quantity, unit)))
     });
     json!({
         "formatted_accounts": formatted,
         "parsed_accounts": texts.map(|text| (text, text.parse::<AccountId>().ok())),
-        "commodity_names": commodity_ids.map(CommodityId::get_name).collect::<Vec<_>>(),
+        "commodity_names": commodity_ids.map(|id| (id, id.get_name())).collect::<Vec<_>>(),
         "quantities": quantities.as_flattened(),
     })
 }

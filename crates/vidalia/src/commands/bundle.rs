@@ -3,14 +3,14 @@
 use std::{collections::BTreeMap, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
-use vidalia_book::Amount;
+use vidalia_book::{Amount, get_issue_unit, parse_terms};
 use vidalia_cli::{
     failure::{CommandResult, UsageError},
     output::Output,
 };
 use vidalia_client::ProofTarget;
 use vidalia_types::{
-    AccountId, Operation, Receipt, ReceiptId, VersionedReceipt, format_quantity,
+    AccountId, Operation, Receipt, ReceiptId, Terms, VersionedReceipt, format_quantity,
     limits::{MAX_OPERATIONS, MAX_SPLIT_PARTS},
 };
 
@@ -83,7 +83,7 @@ impl FromStr for Step {
 }
 
 impl Action {
-    fn build_operation(&self, record: &Receipt) -> Result<Operation> {
+    fn build_operation(&self, record: &Receipt, terms: &Terms) -> Result<Operation> {
         let receipt = VersionedReceipt {
             id: record.id,
             version: record.version,
@@ -96,21 +96,24 @@ impl Action {
             Self::Cancel => Operation::Cancel { receipt },
             Self::Split(ref amounts) => Operation::Split {
                 receipt,
-                quantities: compute_parts(record, amounts)?,
+                quantities: compute_parts(record, terms, amounts)?,
             },
         })
     }
 }
 
-/// Returns the quantities of `amounts` in the unit of `receipt`, and then any remainder.
-fn compute_parts(receipt: &Receipt, amounts: &[Amount]) -> Result<Vec<u64>> {
+/// Returns the quantities of `amounts` in the unit of `receipt`, and then any remainder. A bushel
+/// weighs what it does in `terms`.
+fn compute_parts(receipt: &Receipt, terms: &Terms, amounts: &[Amount]) -> Result<Vec<u64>> {
     let whole = format!(
         "receipt {} with {}",
         receipt.id,
         format_quantity(receipt.quantity, receipt.unit)
     );
     let (mut quantities, mut remainder) = (Vec::new(), receipt.quantity);
+    let issue_unit = get_issue_unit(receipt, &parse_terms(&terms.text.0).unwrap_or_default());
     for amount in amounts {
+        let amount = amount.resolve_bushel(issue_unit, receipt.commodity);
         let quantity = (amount
             .to_mass(receipt.commodity)
             .and_then(|mass| mass.to_quantity(receipt.unit)))
@@ -150,7 +153,7 @@ pub async fn submit_bundle(arguments: BundleArguments, output: Output) -> Comman
     let (mut operations, mut parts) = (Vec::new(), Vec::new());
     for (step, proof) in arguments.steps.iter().zip(proofs) {
         let record = records.entry(step.receipt).or_insert(proof.receipt);
-        let operation = step.action.build_operation(record)?;
+        let operation = step.action.build_operation(record, &proof.terms)?;
         if let Operation::Split { quantities, .. } = &operation {
             parts.extend(
                 quantities

@@ -3,12 +3,38 @@
 use std::{fs::File, io::Read, path::Path};
 
 use serde_json::{Value, json};
-use vidalia_book::{RowError, TableError};
+use vidalia_book::{DecimalSeparator, FileFormat, RowError, TableError, TextEncoding};
 use vidalia_cli::failure::ExitStatus;
 use vidalia_node::files::FileError;
 
+/// Number of rows whose proofs, or requests, are in flight together.
+pub const CHUNK_ROWS: usize = 16_384;
 /// About three million rows of a book.
 const MAX_FILE_BYTES: u64 = 256 * 1024 * 1024;
+
+#[derive(Debug, clap::Args)]
+pub struct FormatArguments {
+    /// Do not read this column; repeatable. Any other unknown column stops the command
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// Encoding of a file without a byte-order mark [default: utf-8]
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<TextEncoding>,
+    /// point or comma [default: what the quantities show]
+    #[arg(long, value_name = "SEPARATOR")]
+    decimal_separator: Option<DecimalSeparator>,
+}
+
+impl From<FormatArguments> for FileFormat {
+    fn from(arguments: FormatArguments) -> Self {
+        Self {
+            encoding: arguments.encoding,
+            decimal_separator: arguments.decimal_separator,
+            ignored_columns: arguments.ignore_column,
+            ..Self::default()
+        }
+    }
+}
 
 /// Returns what `parse` makes of the content of `path`.
 pub fn read_table<T>(
@@ -61,11 +87,11 @@ impl Problems {
     }
 }
 
-/// Returns a line break and the names of `columns`, or nothing if there are none.
-pub fn describe_ignored_columns(columns: &[String]) -> String {
-    if columns.is_empty() {
-        String::new()
-    } else {
-        format!("\nignored columns: {}", columns.join(", "))
+/// Returns a line break, `label` and `items`, or nothing if there are no items.
+pub fn describe_list(label: &str, items: &[impl ToString]) -> String {
+    if items.is_empty() {
+        return String::new();
     }
+    let items = Vec::from_iter(items.iter().map(ToString::to_string));
+    format!("\n{label} {}", items.join(", "))
 }

@@ -17,4 +17,5 @@ mod main_job;
 mod rebuild;
 mod recovery;
 mod serving_state;
+mod spreadsheets;
 mod trader;

@@ -5,25 +5,36 @@ import re
 from vidalia.codec import U32_CODEC, raise_malformed
 from vidalia.formats import Unit
 
-_COMMODITY_NAMES = [
-    "corn",
-    "wheat",
-    "soybeans",
-    "barley",
-    "oats",
-    "sorghum",
-    "rye",
-    "rice",
-    "canola",
-    "flaxseed",
-    "sunflower",
-]
+_COMMODITY_NAMES = {
+    0: "corn",
+    1: "wheat",
+    2: "soybeans",
+    3: "barley",
+    4: "oats",
+    5: "sorghum",
+    6: "rye",
+    7: "rice",
+    8: "canola",
+    9: "flaxseed",
+    10: "sunflower",
+    4100: "durum",
+    4101: "peas",
+    4102: "lentils",
+    4103: "chickpeas",
+    4104: "dry beans",
+    4105: "triticale",
+    4106: "mustard",
+    4107: "millet",
+    4108: "buckwheat",
+    4109: "canary seed",
+    4110: "safflower",
+    4111: "spelt",
+}
 _SYMBOLS_AND_DECIMAL_COUNTS = {"gram": ("kg", 3), "centipound": ("lb", 2)}
 
 
 def get_commodity_name(commodity: int) -> str:
-    is_named = 0 <= commodity < len(_COMMODITY_NAMES)
-    return _COMMODITY_NAMES[commodity] if is_named else f"commodity {commodity}"
+    return _COMMODITY_NAMES.get(commodity, f"commodity {commodity}")
 
 
 def format_quantity(quantity: int, unit: Unit) -> str:

@@ -1,17 +1,21 @@
 //! `export`.
 
-use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::PathBuf};
+use std::{
+    fs::Permissions,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::ensure;
 use serde_json::json;
-use vidalia_book::ExportWriter;
+use vidalia_book::{ExportWriter, Totals};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UnavailableError},
     output::{Output, Progress},
 };
 use vidalia_client::{ProofTarget, ReadError};
 use vidalia_node::files::FileError;
-use vidalia_types::{ReceiptStatus, SiteId, api::ErrorCode};
+use vidalia_types::{Period, ReceiptStatus, SiteId, api::ErrorCode};
 
 use crate::commands::registry::RegistryArguments;
 
@@ -31,6 +35,9 @@ pub struct ExportArguments {
     /// Also list cancelled and split receipts
     #[arg(long)]
     include_retired: bool,
+    /// Continue at a later checkpoint if the first expires; a split in between is then left out
+    #[arg(long)]
+    allow_mixed_periods: bool,
 }
 
 pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandResult {
@@ -60,6 +67,14 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
             .await
         {
             Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
+                ensure!(
+                    arguments.allow_mixed_periods,
+                    UnavailableError(format!(
+                        "period {period} expired after {} of {} receipts, and nothing was written; use a faster connection, or pass --allow-mixed-periods",
+                        index * CHUNK_RECEIPTS,
+                        ids.len()
+                    ))
+                );
                 client.fetch_proofs(chunk, ProofTarget::Latest).await
             }
             result => result,
@@ -86,7 +101,23 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
         .map_err(|cause| FileError::new(path, cause.error))?;
     drop(progress);
 
-    let first_period = site.checkpoint.period;
+    print_summary(
+        path,
+        row_count,
+        &totals,
+        [site.checkpoint.period, period],
+        output,
+    );
+    Ok(ExitStatus::Success)
+}
+
+fn print_summary(
+    path: &Path,
+    row_count: usize,
+    totals: &Totals,
+    [first_period, period]: [Period; 2],
+    output: Output,
+) {
     let json = json!({"row_count": row_count, "totals": totals, "first_period": first_period, "last_period": period});
     let time = if period == first_period {
         format!("at period {period}")
@@ -98,5 +129,4 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
         path.display()
     );
     output.print_result(&json, text);
-    Ok(ExitStatus::Success)
 }

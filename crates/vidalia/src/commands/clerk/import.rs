@@ -6,19 +6,19 @@ use anyhow::{Result, ensure};
 use jiff::{Timestamp, civil::Date, tz::Offset};
 use serde_json::json;
 use vidalia_book::{
-    Amount, DateOrder, DecimalSeparator, Entry, ExpectedTotal, FileFormat, Row, TextEncoding,
-    Totals, ValueError, parse_book, parse_text,
+    Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Row, Totals, ValueError,
+    parse_book, parse_text,
 };
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, RejectedError, UsageError},
     output::Output,
 };
 use vidalia_client::ProofTarget;
-use vidalia_types::{AccountId, Commodity, SiteId};
+use vidalia_types::{AccountId, CommodityId, SiteId};
 
 use super::issuer::Issuer;
 use crate::commands::{
-    files::{describe_ignored_columns, read_table},
+    files::{FormatArguments, describe_list, read_table},
     registry::SignerArguments,
 };
 
@@ -38,12 +38,11 @@ pub struct ImportArguments {
     /// Publish this further column in the terms, for ever; repeatable
     #[arg(long, value_name = "NAME")]
     include_column: Vec<String>,
-    /// Encoding of a file without a byte-order mark [default: utf-8]
-    #[arg(long, value_name = "NAME")]
-    encoding: Option<TextEncoding>,
-    /// point or comma [default: what the quantities show]
-    #[arg(long, value_name = "SEPARATOR")]
-    decimal_separator: Option<DecimalSeparator>,
+    /// Pounds in a bushel, such as oats=34; repeatable [default: those of the United States]
+    #[arg(long, value_name = "COMMODITY=POUNDS")]
+    bushel_weight: Vec<BushelWeight>,
+    #[command(flatten)]
+    format: FormatArguments,
     /// dmy, mdy or ymd [default: what the dates show]
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
@@ -60,12 +59,12 @@ pub struct IssueArguments {
     #[arg(long, value_name = "ACCOUNT")]
     holder: AccountId,
     /// Such as corn, wheat or soybeans
-    #[arg(long, value_name = "NAME", value_parser = Commodity::parse)]
-    commodity: &'static Commodity,
+    #[arg(long, value_name = "NAME", value_parser = CommodityId::parse_name)]
+    commodity: CommodityId,
     /// Such as "US No. 2"
     #[arg(long, value_name = "TEXT", value_parser = parse_text)]
     grade: String,
-    /// A number and kg, t, lb or bu, such as 25401.2kg
+    /// A number and kg, t, lb, cwt, bu or "bu (34 lb)", such as 25401.2kg
     #[arg(long, value_name = "AMOUNT")]
     quantity: Amount,
     /// [default: today in UTC]
@@ -87,12 +86,12 @@ fn parse_field(text: &str) -> Result<(String, String), ValueError> {
 pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandResult {
     let target = ProofTarget::get_current();
     let format = FileFormat {
-        encoding: arguments.encoding,
-        decimal_separator: arguments.decimal_separator,
         date_order: arguments.date_order,
+        bushel_weights: arguments.bushel_weight,
+        ..arguments.format.into()
     };
     let book = read_table(&arguments.file, |bytes| {
-        parse_book(bytes, format, &arguments.include_column)
+        parse_book(bytes, &format, &arguments.include_column)
     })?;
     let mut totals = Totals::default();
     for Row { value: entry, .. } in &book.rows {
@@ -105,9 +104,10 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
         arguments
             .expect_total
             .iter()
-            .filter_map(|expected| totals.check_total(expected).err()),
+            .filter_map(|expected| totals.check_total(expected, &format).err()),
     );
-    let (new_count, existing_count) = (plan.new_rows.len(), plan.existing_count);
+    let (new_count, existing_count) = (plan.new_rows.len(), plan.existing_rows.len());
+    let cancelled_lines = issuer.find_cancelled_lines(&plan).await?;
     let problems = if arguments.dry_run {
         plan.problems
     } else {
@@ -129,14 +129,24 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
         "pledged_count": pledged_count,
         "dry_run": arguments.dry_run,
         "totals": totals,
+        "unit_weights": totals.list_unit_weights(),
+        "cancelled_lines": cancelled_lines,
         "ignored_columns": book.ignored_columns,
     });
     let status = problems.report_all(&mut json);
     let text = format_args!(
-        "{} rows ({pledged_count} pledged): {existing_count} issued before, {new_count} new, {issued_count} issued now{}{}\ntotals of the well-formed rows:{totals}",
+        "{} rows ({pledged_count} pledged): {existing_count} issued before, {new_count} new, {issued_count} issued now{}{}{}\ntotals of the well-formed rows:{totals}{}",
         book.row_count,
         if arguments.dry_run { " (dry run)" } else { "" },
-        describe_ignored_columns(&book.ignored_columns),
+        describe_list("ignored columns:", &book.ignored_columns),
+        describe_list(
+            "issued before and since cancelled, so not active: lines",
+            &cancelled_lines
+        ),
+        describe_list(
+            "weights used (see --bushel-weight):",
+            &totals.list_unit_weights()
+        ),
     );
     output.print_result(&json, text);
     Ok(status)
@@ -148,10 +158,10 @@ impl IssueArguments {
             receipt_number: self.receipt_number.clone(),
             holder: self.holder,
             pledgee: self.pledgee,
-            commodity: self.commodity.id,
+            commodity: self.commodity,
             grade: self.grade.clone(),
-            mass: self.quantity.to_mass(self.commodity.id)?,
-            unit: self.quantity.unit,
+            mass: self.quantity.to_mass(self.commodity)?,
+            unit: self.quantity.unit.resolve_bushel(None, self.commodity),
             issue_date: (self.issue_date)
                 .unwrap_or_else(|| Offset::UTC.to_datetime(Timestamp::now()).date()),
             further_fields: self.field.iter().cloned().collect(),
@@ -163,12 +173,22 @@ impl IssueArguments {
 pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> CommandResult {
     let entry = (arguments.build_entry())
         .map_err(|error| UsageError(format!("cannot issue {}: {error}", arguments.quantity)))?;
+    let mut totals = Totals::default();
+    totals.add_mass(entry.commodity, entry.unit, entry.mass);
+    let unit_weights = totals.list_unit_weights();
     let rows = [Row {
         line: 0,
         value: entry,
     }];
     let mut issuer = Issuer::open(&arguments.signer, ProofTarget::get_current()).await?;
     let plan = issuer.plan_rows(&rows).await?;
+    ensure!(
+        issuer.find_cancelled_lines(&plan).await?.is_empty(),
+        RejectedError(format!(
+            "the receipt with the number {:?} is cancelled, and a number is issued once; use a new one",
+            arguments.receipt_number
+        ))
+    );
     let problems = issuer.issue_rows(&rows, plan).await?;
     let row_messages = (problems.rows.iter())
         .map(|error| format!("{} {:?}: {}", error.column, error.value, error.message));
@@ -188,7 +208,10 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
     };
     output.print_result(
         &json!({"receipt": id, "issued_count": issued_count}),
-        format_args!("receipt {id} {verb}"),
+        format_args!(
+            "receipt {id} {verb}{}",
+            describe_list("weight used:", &unit_weights)
+        ),
     );
     Ok(ExitStatus::Success)
 }

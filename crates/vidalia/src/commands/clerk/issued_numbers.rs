@@ -18,7 +18,7 @@ use vidalia_types::{
     queries::SerialRange,
 };
 
-const CACHE_VERSION: u32 = 1;
+const CACHE_VERSION: u32 = 2;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.
 const MIN_UNCACHED_SERIALS: u64 = 2_000;
 const MAX_CONCURRENT_PAGES: usize = 8;
@@ -192,7 +192,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_cache_of_version_1() {
+    fn decode_cache_of_version_2() {
         let entry = (compute_digest(b"number"), 4u64, compute_digest(b"terms"));
         let bytes = vidalia_types::encode(&([1u8; 32], 2u64, 3u64, vec![entry]));
         let cache: IssuedNumbers = vidalia_types::decode(&bytes).unwrap();

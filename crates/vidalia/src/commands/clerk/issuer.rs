@@ -7,6 +7,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use jiff::{Timestamp, tz::Offset};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
 use vidalia_cli::{
     failure::RejectedError,
@@ -14,13 +15,13 @@ use vidalia_cli::{
 };
 use vidalia_client::{ProofTarget, SignedRequest};
 use vidalia_types::{
-    Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof,
+    Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, ReceiptStatus, SiteProof,
     limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES},
 };
 
 use super::issued_numbers::IssuedNumbers;
 use crate::commands::{
-    files::Problems,
+    files::{CHUNK_ROWS, Problems},
     registry::{Session, SignerArguments},
 };
 
@@ -32,6 +33,8 @@ const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES - 8 * 1024;
 const FULL_CHAIN_BYTES: usize = vidalia_types::api::MAX_BODY_BYTES - MAX_REQUEST_BYTES - 1024;
 /// Most conflicts for which the differing field is looked up.
 const MAX_EXPLAINED_CONFLICTS: usize = 1_000;
+/// The time zone in which each day starts first.
+const EARLIEST_OFFSET: Offset = Offset::constant(14);
 
 pub struct Issuer {
     session: Session,
@@ -46,7 +49,8 @@ pub struct Issuer {
 /// The rows that the site has not issued, and the reasons not to issue them.
 pub struct Plan<'a> {
     pub new_rows: Vec<&'a Row<Entry>>,
-    pub existing_count: usize,
+    /// The line and the receipt of each row that is issued with the same content.
+    pub existing_rows: Vec<(usize, ReceiptId)>,
     pub problems: Problems,
 }
 
@@ -82,7 +86,7 @@ impl Issuer {
     pub async fn plan_rows<'a>(&self, rows: &'a [Row<Entry>]) -> Result<Plan<'a>> {
         let mut plan = Plan {
             new_rows: Vec::new(),
-            existing_count: 0,
+            existing_rows: Vec::new(),
             problems: Problems::default(),
         };
         let mut conflicts = Vec::new();
@@ -90,7 +94,7 @@ impl Issuer {
             let entry = &row.value;
             match self.numbers.find_receipt(&entry.receipt_number) {
                 Some(issued) if issued.has_terms(&self.build_issuance(entry, 0)?.terms.0) => {
-                    plan.existing_count += 1
+                    plan.existing_rows.push((row.line, issued.id))
                 }
                 Some(issued) => conflicts.push((row, issued.id)),
                 None => plan.new_rows.push(row),
@@ -108,8 +112,34 @@ impl Issuer {
         plan.problems
             .rows
             .extend(self.explain_conflicts(&conflicts).await?);
+        plan.problems.rows.extend(self.check_dates(&plan.new_rows)?);
         plan.problems.file = self.check_limits(&plan.new_rows);
         Ok(plan)
+    }
+
+    /// Refuses each of `rows` whose date has begun nowhere at the time of the proved checkpoint.
+    fn check_dates(&self, rows: &[&Row<Entry>]) -> Result<Vec<RowError>> {
+        let now =
+            Timestamp::from_millisecond(self.site.checkpoint.period.get_end_ms().try_into()?)?;
+        let today = EARLIEST_OFFSET.to_datetime(now).date();
+        let message = format!("the date is in the future; expected {today} or earlier");
+        Ok((rows.iter().filter(|row| row.value.issue_date > today))
+            .map(|row| RowError::new(row.line, "issue_date", row.value.issue_date, &message))
+            .collect())
+    }
+
+    /// Returns the lines of the existing rows of `plan` whose receipts are proved to be cancelled.
+    pub async fn find_cancelled_lines(&self, plan: &Plan<'_>) -> Result<Vec<usize>> {
+        let target = ProofTarget::NotBefore(self.site.checkpoint.period);
+        let mut lines = Vec::new();
+        for chunk in plan.existing_rows.chunks(CHUNK_ROWS) {
+            let ids = Vec::from_iter(chunk.iter().map(|(_, id)| *id));
+            let proofs = self.session.client.fetch_proofs(&ids, target).await?;
+            lines.extend(chunk.iter().zip(proofs).filter_map(|((line, _), proof)| {
+                (proof.receipt.status == ReceiptStatus::Cancelled).then_some(*line)
+            }));
+        }
+        Ok(lines)
     }
 
     fn build_issuance(&self, entry: &Entry, serial: u64) -> Result<Issuance> {

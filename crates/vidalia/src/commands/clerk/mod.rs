@@ -3,6 +3,6 @@
 pub mod accounts;
 pub mod export;
 pub mod import;
-mod issued_numbers;
+pub mod issued_numbers;
 mod issuer;
 pub mod totals;

@@ -3,3 +3,4 @@
 pub mod history;
 pub mod holdings;
 pub mod transfer_file;
+mod transfer_plan;

@@ -1,185 +1,120 @@
 //! `transfer-file`.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use vidalia_book::{Row, RowError, TextEncoding, Transfer, parse_transfers};
+use vidalia_book::parse_transfers;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, Progress, get_variant_name},
 };
 use vidalia_client::{ProofTarget, SubmitError};
-use vidalia_types::{AccountId, Operation, Outcome, Receipt, ReceiptStatus, VersionedReceipt};
+use vidalia_types::{Operation, Outcome, Period, SiteId, VersionedReceipt};
 
+use super::transfer_plan::{Planner, ResolvedRow};
 use crate::commands::{
-    files::{Problems, describe_ignored_columns, read_table},
-    registry::{Session, SignerArguments},
+    files::{CHUNK_ROWS, FormatArguments, Problems, describe_list, read_table},
+    registry::SignerArguments,
 };
-
-/// Number of proofs, or of requests, that are in flight together.
-const CHUNK_ROWS: usize = 16_384;
 
 #[derive(Debug, clap::Args)]
 pub struct TransferFileArguments {
-    /// CSV file with the columns receipt and to
+    /// CSV file with the columns to and either receipt (the registry's id) or receipt_number (the
+    /// warehouse's); site, commodity, quantity and unit are optional, and must match the receipt
     file: PathBuf,
     #[command(flatten)]
     signer: SignerArguments,
     /// Check every row against the registry, but transfer nothing
     #[arg(long)]
     dry_run: bool,
-    /// Encoding of a file without a byte-order mark [default: utf-8]
-    #[arg(long, value_name = "NAME")]
-    encoding: Option<TextEncoding>,
+    /// The site that issued every receipt, in a file without the column site
+    #[arg(long, value_name = "ID")]
+    site: Option<SiteId>,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
-/// A transfer and the proved version of its receipt.
-type NewTransfer<'a> = (&'a Row<Transfer>, u32);
-
 #[derive(Default)]
-struct Report {
-    /// Rows whose recipient already holds the receipt.
-    existing_count: usize,
+struct Submissions {
     committed_count: usize,
     /// The line, request id and expiry of each request without an outcome.
     unknown: Vec<Value>,
-    problems: Problems,
 }
 
-impl Report {
-    fn add_error(&mut self, row: &Row<Transfer>, message: impl std::fmt::Display) {
-        self.problems.rows.push(RowError::new(
-            row.line,
-            "receipt",
-            row.value.receipt,
-            message,
-        ));
+/// Submits one request for each of `transfers`.
+async fn submit_chunk(
+    planner: &mut Planner<'_>,
+    transfers: &[(ResolvedRow<'_>, u32)],
+    submissions: &mut Submissions,
+) -> Result<()> {
+    let mut requests = Vec::new();
+    for &(ResolvedRow { row, id }, version) in transfers {
+        let (receipt, to) = (VersionedReceipt { id, version }, row.value.to);
+        let operations = vec![Operation::Transfer { receipt, to }];
+        requests.push(planner.session.sign_operations(operations).await?);
     }
-}
-
-/// Returns why `signer` cannot transfer `receipt`.
-fn find_transfer_error(receipt: &Receipt, signer: AccountId) -> Option<String> {
-    match receipt.pledgee {
-        _ if receipt.status != ReceiptStatus::Active => {
-            Some(format!("it is {}", get_variant_name(&receipt.status)))
-        }
-        _ if receipt.holder != signer => Some(format!(
-            "account {} holds it, not account {signer}",
-            receipt.holder
-        )),
-        pledgee => pledgee.map(|pledgee| format!("it is pledged to account {pledgee}")),
-    }
-}
-
-/// Returns the rows that proofs show to be possible and not yet done.
-async fn plan_transfers<'a>(
-    session: &Session,
-    rows: &'a [Row<Transfer>],
-    report: &mut Report,
-    progress: &Progress,
-) -> Result<Vec<NewTransfer<'a>>> {
-    let signer = session.prove_signer(ProofTarget::get_current()).await?;
-    let (known, unknown): (Vec<_>, Vec<_>) = rows
-        .iter()
-        .partition(|row| row.value.receipt.0 < signer.state.receipts.size);
-    unknown
-        .into_iter()
-        .for_each(|row| report.add_error(row, "the receipt does not exist"));
-    for row in rows
-        .iter()
-        .filter(|row| u64::from(row.value.to.0) >= signer.state.accounts.size)
-    {
-        report.problems.rows.push(RowError::new(
-            row.line,
-            "to",
-            row.value.to,
-            "the account does not exist",
-        ));
-    }
-    let mut transfers = Vec::new();
-    for (index, chunk) in known.chunks(CHUNK_ROWS).enumerate() {
-        progress.report_step(
-            "receipts verified",
-            (index * CHUNK_ROWS) as u64,
-            known.len() as u64,
-        );
-        let ids = Vec::from_iter(chunk.iter().map(|row| row.value.receipt));
-        let proofs = session
-            .client
-            .fetch_proofs(&ids, ProofTarget::NotBefore(signer.checkpoint.period))
-            .await?;
-        for (row, proof) in chunk.iter().zip(proofs) {
-            match find_transfer_error(&proof.receipt, session.account) {
-                _ if proof.receipt.holder == row.value.to => report.existing_count += 1,
-                Some(error) => report.add_error(row, error),
-                None => transfers.push((*row, proof.receipt.version)),
+    let results = planner.session.client.submit_batch(&requests).await;
+    let (mut rejected, mut outcomes, mut last_period) = (Vec::new(), BTreeMap::new(), Period(0));
+    for (&(resolved, _), result) in transfers.iter().zip(results) {
+        let row = resolved.row;
+        match result {
+            Ok(acknowledgment) if acknowledgment.result.outcome == Outcome::Committed => {
+                submissions.committed_count += 1
             }
+            Ok(rejection) => {
+                rejected.push(resolved);
+                outcomes.insert(row.line, rejection.result.outcome);
+                last_period =
+                    last_period.max(Period::from_timestamp(rejection.block.record.timestamp_ms));
+            }
+            Err(SubmitError::Unknown {
+                request_id,
+                expires_at_ms,
+                ..
+            }) => {
+                submissions.unknown.push(json!({"line": row.line, "request_id": request_id, "expires_at_ms": expires_at_ms}));
+            }
+            Err(error) => planner.add_error(row, error),
         }
     }
-    Ok(transfers)
+    // Another run, or a request of a killed one, may have transferred a rejected row.
+    match planner
+        .plan_rows(&rejected, ProofTarget::NotBefore(last_period))
+        .await
+    {
+        Ok(remaining) => {
+            for (ResolvedRow { row, .. }, _) in remaining {
+                let outcome = get_variant_name(&outcomes[&row.line]);
+                planner.add_error(row, format!("the registry rejected it ({outcome})"));
+            }
+            Ok(())
+        }
+        Err(error) => Err(error.context(format!(
+            "stopped after {} transfers; run the same command again to continue",
+            submissions.committed_count
+        ))),
+    }
 }
 
-/// Submits one request for each of `transfers`. Stops early if the registry does not answer.
+/// Submits `transfers` in chunks. Stops early if the registry does not answer.
 async fn submit_transfers(
-    session: &Session,
-    transfers: &[NewTransfer<'_>],
-    report: &mut Report,
-    progress: &Progress,
+    planner: &mut Planner<'_>,
+    transfers: &[(ResolvedRow<'_>, u32)],
+    submissions: &mut Submissions,
 ) -> Result<()> {
     for (index, chunk) in transfers.chunks(CHUNK_ROWS).enumerate() {
-        progress.report_step(
+        planner.progress.report_step(
             "transfers submitted",
             (index * CHUNK_ROWS) as u64,
             transfers.len() as u64,
         );
-        let mut requests = Vec::new();
-        for &(
-            Row {
-                value: transfer, ..
-            },
-            version,
-        ) in chunk
-        {
-            let receipt = VersionedReceipt {
-                id: transfer.receipt,
-                version,
-            };
-            requests.push(
-                session
-                    .sign_operations(vec![Operation::Transfer {
-                        receipt,
-                        to: transfer.to,
-                    }])
-                    .await?,
-            );
-        }
-        for ((row, _), result) in chunk
-            .iter()
-            .zip(session.client.submit_batch(&requests).await)
-        {
-            match result.map(|acknowledgment| acknowledgment.result.outcome) {
-                Ok(Outcome::Committed) => report.committed_count += 1,
-                Ok(outcome) => report.add_error(
-                    row,
-                    format!("the registry rejected it ({})", get_variant_name(&outcome)),
-                ),
-                Err(SubmitError::Unknown {
-                    request_id,
-                    expires_at_ms,
-                    ..
-                }) => {
-                    report.unknown.push(json!({"line": row.line, "request_id": request_id, "expires_at_ms": expires_at_ms}));
-                }
-                Err(error) => report.add_error(row, error),
-            }
-        }
-        if !report.unknown.is_empty() {
-            let message = format!(
+        submit_chunk(planner, chunk, submissions).await?;
+        if !submissions.unknown.is_empty() {
+            planner.problems.file.push(format!(
                 "{} transfers have no verified outcome; run the same command again",
-                report.unknown.len()
-            );
-            report.problems.file.push(message);
+                submissions.unknown.len()
+            ));
             break;
         }
     }
@@ -187,26 +122,41 @@ async fn submit_transfers(
 }
 
 pub async fn transfer_receipts(arguments: TransferFileArguments, output: Output) -> CommandResult {
+    let format = arguments.format.into();
     let file = read_table(&arguments.file, |bytes| {
-        parse_transfers(bytes, arguments.encoding)
+        parse_transfers(bytes, &format, arguments.site)
     })?;
-    let (session, progress, mut report) = (
-        arguments.signer.open_session()?,
-        Progress::start(),
-        Report::default(),
-    );
-    report.problems.rows = file.errors;
-    let transfers = plan_transfers(&session, &file.rows, &mut report, &progress).await?;
-    if !arguments.dry_run && report.problems.is_empty() {
-        submit_transfers(&session, &transfers, &mut report, &progress).await?;
+    let (session, progress) = (arguments.signer.open_session()?, Progress::start());
+    let mut planner = Planner {
+        session: &session,
+        progress: &progress,
+        existing_count: 0,
+        problems: Problems {
+            rows: file.errors,
+            file: Vec::new(),
+        },
+    };
+    let signer = session.prove_signer(ProofTarget::get_current()).await?;
+    let rows = planner
+        .resolve_rows(&file.rows, &signer, &arguments.signer.key)
+        .await?;
+    let transfers = planner
+        .plan_rows(&rows, ProofTarget::NotBefore(signer.checkpoint.period))
+        .await?;
+    let mut submissions = Submissions::default();
+    if !arguments.dry_run && planner.problems.is_empty() {
+        submit_transfers(&mut planner, &transfers, &mut submissions).await?;
     }
-    drop(progress);
-    let Report {
+    let Planner {
         existing_count,
+        problems,
+        ..
+    } = planner;
+    drop(progress);
+    let Submissions {
         committed_count,
         unknown,
-        problems,
-    } = report;
+    } = submissions;
     let mut json = json!({
         "row_count": file.row_count,
         "existing_count": existing_count,
@@ -218,10 +168,10 @@ pub async fn transfer_receipts(arguments: TransferFileArguments, output: Output)
     });
     let status = problems.report_all(&mut json);
     let text = format_args!(
-        "{} rows: {existing_count} already with their recipient, {} new, {committed_count} transferred now{}",
+        "{} rows: {existing_count} transferred before, {} new, {committed_count} transferred now{}",
         file.row_count,
         transfers.len(),
-        describe_ignored_columns(&file.ignored_columns),
+        describe_list("ignored columns:", &file.ignored_columns),
     );
     output.print_result(&json, text);
     Ok(if unknown.is_empty() {

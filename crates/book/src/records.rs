@@ -1,0 +1,98 @@
+//! From the bytes of a file to its CSV records.
+
+use csv::{ReaderBuilder, StringRecord, Trim};
+
+use crate::{TableError, TextEncoding};
+
+/// A value, and the line at which its row starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row<T> {
+    pub line: usize,
+    pub value: T,
+}
+
+/// Returns the text of `bytes` with line feeds as its only line ends. A byte-order mark overrides
+/// `encoding`.
+pub(crate) fn decode_text(
+    bytes: &[u8],
+    encoding: Option<TextEncoding>,
+) -> Result<String, TableError> {
+    let (text, encoding, has_errors) = encoding
+        .map_or(encoding_rs::UTF_8, |encoding| encoding.0)
+        .decode(bytes);
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    if has_errors {
+        let index = text
+            .lines()
+            .position(|line| line.contains(char::REPLACEMENT_CHARACTER));
+        return Err(TableError::Encoding {
+            line: index.unwrap_or(0) + 1,
+            encoding: encoding.name(),
+        });
+    }
+    Ok(text)
+}
+
+/// Returns `text` without the spaces before opening quotes. Refuses a quote that does not end its
+/// cell, because the `csv` crate would merge the following rows into that cell.
+pub(crate) fn check_quotes(
+    text: &str,
+    delimiter: u8,
+    first_line: usize,
+) -> Result<String, TableError> {
+    let separators = [char::from(delimiter), '\n'];
+    let (mut checked, mut rest) = (String::with_capacity(text.len()), text);
+    while !rest.is_empty() {
+        rest = rest.trim_start_matches(' ');
+        let build_error = || TableError::Quote(first_line + checked.matches('\n').count());
+        let mut quoted_length = 0;
+        // A doubled quote ends one quoted run and starts the next.
+        while let Some(content) = rest[quoted_length..].strip_prefix('"') {
+            quoted_length += content.find('"').ok_or_else(build_error)? + 2;
+        }
+        let tail = &rest[quoted_length..];
+        let tail_length = tail.find(separators).map_or(tail.len(), |index| index + 1);
+        if quoted_length > 0
+            && !tail[..tail_length]
+                .trim_end_matches(separators)
+                .trim()
+                .is_empty()
+        {
+            return Err(build_error());
+        }
+        let (cell, following) = rest.split_at(quoted_length + tail_length);
+        checked.push_str(cell);
+        rest = following;
+    }
+    Ok(checked)
+}
+
+/// Iterates over the records of `text` that have any text.
+pub(crate) fn read_records(
+    text: &str,
+    delimiter: u8,
+    first_line: usize,
+) -> impl Iterator<Item = Row<StringRecord>> {
+    let reader = (ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All))
+    .from_reader(text.as_bytes());
+    let records = reader
+        .into_records()
+        .map(|record| record.expect("a flexible reader accepts any UTF-8 in memory"));
+    records
+        .filter(|record| record.iter().any(|cell| !cell.is_empty()))
+        .map(move |value| {
+            // The position of a record precedes the empty lines before it.
+            let position = value.position().expect("a reader sets the position");
+            let empty_lines = text.as_bytes()[position.byte() as usize..]
+                .iter()
+                .take_while(|byte| **byte == b'\n');
+            Row {
+                line: first_line + position.line() as usize - 1 + empty_lines.count(),
+                value,
+            }
+        })
+}

@@ -1,0 +1,177 @@
+//! Compares the rows of a `transfer-file` with the registry.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use vidalia_book::{Row, RowError, Transfer};
+use vidalia_cli::output::{Progress, get_variant_name};
+use vidalia_client::ProofTarget;
+use vidalia_types::{
+    AccountId, AccountProof, Receipt, ReceiptId, ReceiptProof, ReceiptStatus, queries::ChangeKind,
+};
+
+use crate::commands::{
+    clerk::issued_numbers::IssuedNumbers,
+    files::{CHUNK_ROWS, Problems},
+    registry::Session,
+};
+
+/// Number of chains of title that are fetched together.
+const CHUNK_TITLES: usize = 32;
+
+/// A row and the receipt that it names.
+#[derive(Clone, Copy)]
+pub struct ResolvedRow<'a> {
+    pub row: &'a Row<Transfer>,
+    pub id: ReceiptId,
+}
+
+pub struct Planner<'a> {
+    pub session: &'a Session,
+    pub progress: &'a Progress,
+    /// Rows whose receipt has reached its recipient.
+    pub existing_count: usize,
+    pub problems: Problems,
+}
+
+/// Returns why `signer` cannot transfer `receipt`.
+fn find_transfer_error(receipt: &Receipt, signer: AccountId) -> Option<String> {
+    match receipt.pledgee {
+        _ if receipt.status != ReceiptStatus::Active => {
+            Some(format!("it is {}", get_variant_name(&receipt.status)))
+        }
+        _ if receipt.holder != signer => Some(format!(
+            "account {} holds it, not account {signer}",
+            receipt.holder
+        )),
+        pledgee => pledgee.map(|pledgee| format!("it is pledged to account {pledgee}")),
+    }
+}
+
+impl Planner<'_> {
+    pub fn add_error(&mut self, row: &Row<Transfer>, message: impl std::fmt::Display) {
+        let number = row.value.receipt_number.as_deref().unwrap_or_default();
+        self.problems.rows.push(match row.value.id {
+            Some(id) => RowError::new(row.line, "receipt", id, message),
+            None => RowError::new(row.line, "receipt_number", number, message),
+        });
+    }
+
+    /// Returns the `rows` that name distinct receipts which exist in the state of `signer`.
+    pub async fn resolve_rows<'a>(
+        &mut self,
+        rows: &'a [Row<Transfer>],
+        signer: &AccountProof,
+        key_file: &std::path::Path,
+    ) -> Result<Vec<ResolvedRow<'a>>> {
+        let client = &self.session.client;
+        let (mut site_numbers, mut first_lines) = (BTreeMap::new(), BTreeMap::new());
+        let mut resolved = Vec::new();
+        for row in rows {
+            let Transfer { id, site, to, .. } = row.value;
+            if u64::from(to.0) >= signer.state.accounts.size {
+                let error = RowError::new(row.line, "to", to, "the account does not exist");
+                self.problems.rows.push(error);
+            }
+            if let (None, Some(site)) = (id, site)
+                && u64::from(site.0) < signer.state.sites.size
+                && !site_numbers.contains_key(&site)
+            {
+                let target = ProofTarget::NotBefore(signer.checkpoint.period);
+                let proof = client.fetch_site_proof(site, target).await?;
+                let mut numbers = IssuedNumbers::load(client, &proof, key_file).await?;
+                numbers.update(client, &proof, self.progress).await?;
+                numbers.save_cache(key_file);
+                site_numbers.insert(site, numbers);
+            }
+            let find_by_number = || {
+                Some(
+                    site_numbers
+                        .get(&site?)?
+                        .find_receipt(row.value.receipt_number.as_ref()?)?
+                        .id,
+                )
+            };
+            let Some(id) = id
+                .filter(|id| id.0 < signer.state.receipts.size)
+                .or_else(|| find_by_number().filter(|_| id.is_none()))
+            else {
+                self.add_error(row, "the receipt does not exist");
+                continue;
+            };
+            match *first_lines.entry(id).or_insert(row.line) {
+                line if line == row.line => resolved.push(ResolvedRow { row, id }),
+                line => self.add_error(
+                    row,
+                    format!("line {line} has the same receipt; delete one of them"),
+                ),
+            }
+        }
+        Ok(resolved)
+    }
+
+    /// Returns the `rows` that are possible and not yet done at `target`, each with the version of
+    /// its receipt.
+    pub async fn plan_rows<'a>(
+        &mut self,
+        rows: &[ResolvedRow<'a>],
+        target: ProofTarget,
+    ) -> Result<Vec<(ResolvedRow<'a>, u32)>> {
+        let (mut possible, mut impossible) = (Vec::new(), Vec::new());
+        for (index, chunk) in rows.chunks(CHUNK_ROWS).enumerate() {
+            let done_count = (index * CHUNK_ROWS) as u64;
+            (self.progress).report_step("receipts verified", done_count, rows.len() as u64);
+            let ids = Vec::from_iter(chunk.iter().map(|resolved| resolved.id));
+            let proofs = self.session.client.fetch_proofs(&ids, target).await?;
+            for (&resolved, proof) in chunk.iter().zip(proofs) {
+                let (row, receipt) = (resolved.row, &proof.receipt);
+                if let Some(error) = row.value.find_mismatch(row.line, receipt, &proof.terms) {
+                    self.problems.rows.push(error);
+                    continue;
+                }
+                match find_transfer_error(receipt, self.session.account) {
+                    _ if receipt.holder == row.value.to => self.existing_count += 1,
+                    None => possible.push((resolved, receipt.version)),
+                    // A sale and a resale take two versions.
+                    Some(error)
+                        if receipt.holder == self.session.account || receipt.version < 2 =>
+                    {
+                        self.add_error(row, error)
+                    }
+                    Some(error) => impossible.push((row, proof, error)),
+                }
+            }
+            for titles in std::mem::take(&mut impossible).chunks(CHUNK_TITLES) {
+                let lookups = titles
+                    .iter()
+                    .map(|(_, proof, _)| self.find_last_buyer(proof));
+                for ((row, _, error), buyer) in titles.iter().zip(try_join_all(lookups).await?) {
+                    if buyer == Some(row.value.to) {
+                        self.existing_count += 1;
+                    } else {
+                        self.add_error(row, error);
+                    }
+                }
+            }
+        }
+        Ok(possible)
+    }
+
+    /// Returns the account to which the signer last transferred the receipt of `proof`.
+    async fn find_last_buyer(&self, proof: &ReceiptProof) -> Result<Option<AccountId>> {
+        let chain = self
+            .session
+            .client
+            .fetch_chain_of_title(proof.receipt.id)
+            .await?;
+        let expected = (
+            ChangeKind::Transfer,
+            Some(proof.receipt.id),
+            self.session.account,
+        );
+        Ok((chain.changes.iter())
+            .rfind(|change| (change.kind, change.receipt, change.signer) == expected)
+            .and_then(|change| change.holder))
+    }
+}
