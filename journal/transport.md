@@ -99,3 +99,17 @@ loaded machine, three runs of 4 s:
 
 By extrapolation, an operator's hundredth of 150,000 checkpoints and 90,000 proofs per second costs
 0.13 to 0.19 cores.
+
+## One peer delaying the others
+
+Release 0.1.0 had two shared resources that one peer could fill.
+
+**Name lookups.** `TcpStream::connect` resolves on tokio's blocking pool, five threads on two cores. The dial timeout abandoned the future but not `getaddrinfo`, so one name that timed out filled the pool, and no other peer could reconnect. The same 1.5 s timeout covered the lookup and every address, so a dead first name server (5 s in glibc) or a dead first address failed every dial.
+
+| Option | Verdict |
+|---|---|
+| A larger pool | Rejected: dials start faster than lookups end, so any size fills. |
+| An asynchronous resolver crate | Rejected: it bypasses `nsswitch.conf`, so the node and the administrator's tools could disagree. |
+| One lookup at a time for each name, on its own thread, with the last addresses kept | Chosen. Threads are bounded by the peer count, and a DNS outage no longer prevents a reconnection. |
+
+**The bulk mailbox.** It held 16 messages of any size, and the bulk thread blocked on it. Six-byte messages within the rate limit therefore took every slot: with 1,000 of them ahead, another peer's message needed over 20 turns of the core. Each link now has its own limit of 8 MiB, and the thread never blocks. A lower message rate was rejected because 33 peers multiply any rate.

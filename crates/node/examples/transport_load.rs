@@ -105,6 +105,7 @@ fn run_operator(
     let listener = bind_listener(([127, 0, 0, 1], base_port + id).into())?;
     let mut transport = Transport::start(&settings, listener, runtime.handle())?;
     let build_peer = |id: u16| Peer {
+        is_former: false,
         address: format!("127.0.0.1:{}", base_port + id),
         identity_key: SigningKey::from_seed(&[id as u8; 32]).get_public_key(),
     };

@@ -155,6 +155,7 @@ fn build_peer_table(identities: Vec<OperatorIdentity>) -> PeerTable {
             Peer {
                 address,
                 identity_key,
+                is_former: false,
             },
         )
     };

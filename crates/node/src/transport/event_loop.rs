@@ -124,6 +124,13 @@ impl EventLoop {
         !self.readable_links.is_empty()
     }
 
+    /// Records that the core has taken every message of earlier turns.
+    pub fn record_delivery(&mut self) {
+        self.links
+            .values_mut()
+            .for_each(|link| link.undelivered_bytes = 0);
+    }
+
     pub fn pause_link(&mut self, key: LinkKey, duration: Duration) {
         if let Some(link) = self.links.get_mut(&key) {
             link.paused_until = link.paused_until.max(Instant::now() + duration);
@@ -143,8 +150,10 @@ impl EventLoop {
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
         };
         for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
-            link.push_frame(&frame, now);
-            self.unflushed_links.push(*key);
+            if to != Recipient::All || !link.peer.is_former {
+                link.push_frame(&frame, now);
+                self.unflushed_links.push(*key);
+            }
         }
     }
 
@@ -200,7 +209,11 @@ impl EventLoop {
 
     fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
         let may_block = self.notifier.begin_wait() && !self.has_unread_input();
-        let timeout = if may_block { timeout } else { Duration::ZERO };
+        let timeout = match may_block {
+            false => Duration::ZERO,
+            true if self.throttled_links.is_empty() => timeout,
+            true => timeout.min(MAINTENANCE_INTERVAL),
+        };
         let result = self.poll.poll(&mut self.events, Some(timeout));
         self.notifier.end_wait();
         match result {
@@ -324,6 +337,7 @@ fn read_link<M: PeerMessage>(
         counters.received_messages.inc();
         counters.received_bytes.inc_by(payload.len() as u64);
         link.last_message_at = now;
+        link.undelivered_bytes += size_of::<M>() + payload.len();
         messages.push((link.operator, message));
         Ok(())
     });

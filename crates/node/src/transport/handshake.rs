@@ -13,17 +13,16 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vidalia_types::{Channel, OperatorId, PublicKey, RegistryId, decode, encode};
 
 use super::{
+    dialer::Dialer,
     peers::{Peer, PeerWatch, find_operator},
     tls,
 };
 use crate::listener::{accept_connection, configure_socket};
 
 /// Version of the hello, the framing and every peer message.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 /// Length of the encoded `(version, registry_id, channel)`.
 const HELLO_BYTES: usize = 2 + 32 + 1;
-/// Shorter than the second SYN retransmission, so that a healed partition is noticed within 1 s.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel closes a connection whose sent data stays unacknowledged for this long. Without it,
 /// exponential retransmission backoff would prolong a partition after it has healed.
@@ -76,6 +75,7 @@ pub struct Session {
 pub struct Handshaker {
     registry_id: RegistryId,
     peers: PeerWatch,
+    dialer: Dialer,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -90,6 +90,7 @@ impl Handshaker {
         Ok(Self {
             registry_id,
             peers,
+            dialer: Dialer::default(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
@@ -100,7 +101,7 @@ impl Handshaker {
         peer: &Peer,
         channel: Channel,
     ) -> Result<Session, HandshakeError> {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&peer.address)).await??;
+        let socket = self.dialer.connect_socket(&peer.address).await?;
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
         let handshake = async {
             // The name is neither sent nor checked: the raw public key identifies the server.
@@ -226,7 +227,7 @@ mod tests {
         let peers = tokio::sync::watch::channel(Arc::default()).1;
         let handshaker = Handshaker::new(registry_id, &[1; 32], peers).unwrap();
         let mut hello = [7; HELLO_BYTES];
-        [hello[0], hello[1], hello[34]] = [1, 0, 0];
+        [hello[0], hello[1], hello[34]] = [2, 0, 0];
         assert_eq!(handshaker.parse_hello(&hello).unwrap(), Channel::Control);
         for (index, bit) in (0..HELLO_BYTES).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
             let mut mutated = hello;

@@ -29,6 +29,8 @@ const FRAME_LIFETIME: Duration = Duration::from_secs(3);
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 /// Rate and burst at which messages are read from one link; the rest wait in the socket.
 pub const MESSAGES_PER_SECOND: u64 = 4_000;
+/// A `Bulk` link is not read while the core has not taken this many of its bytes.
+pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
 /// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
@@ -52,6 +54,8 @@ pub struct Link {
     pub last_message_at: Instant,
     /// Nothing is read before this time.
     pub paused_until: Instant,
+    /// The size of the messages that were read and that the core may not have taken yet.
+    pub undelivered_bytes: usize,
     queue: SendQueue,
     message_budget: TokenBucket,
     created_at: Instant,
@@ -81,6 +85,7 @@ impl Link {
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
             created_at: now,
             paused_until: now,
+            undelivered_bytes: 0,
             has_lower_id: local_operator < operator,
             next_dial_at: Some(now),
             dial_delay: MIN_DIAL_DELAY,
@@ -102,7 +107,9 @@ impl Link {
 
     pub fn has_message_budget(&mut self, now: Instant) -> bool {
         let now_ms = (now - self.created_at).as_millis() as u64;
-        now >= self.paused_until && self.message_budget.try_take(now_ms, 0)
+        now >= self.paused_until
+            && (self.channel != Channel::Bulk || self.undelivered_bytes < MAX_UNDELIVERED_BYTES)
+            && self.message_budget.try_take(now_ms, 0)
     }
 
     pub fn charge_messages(&mut self, message_count: usize) {
@@ -154,8 +161,8 @@ impl Link {
 
     /// Returns whether a dial is due, and if so marks it as in progress.
     pub fn try_begin_dial(&mut self, now: Instant) -> bool {
-        let is_needed =
-            self.connection.is_none() && (self.channel != Channel::Bulk || !self.queue.is_empty());
+        let is_permanent = self.channel != Channel::Bulk && !self.peer.is_former;
+        let is_needed = self.connection.is_none() && (is_permanent || !self.queue.is_empty());
         is_needed && self.next_dial_at.take_if(|time| *time <= now).is_some()
     }
 

@@ -5,6 +5,7 @@
 //! on the async runtime. No call blocks on a peer.
 
 mod connection;
+mod dialer;
 mod event_loop;
 mod frame;
 mod handshake;
@@ -25,6 +26,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::JoinSet};
 use vidalia_types::{Channel, OperatorId, Recipient, RegistryId};
 
@@ -40,9 +42,15 @@ pub use self::{
 
 /// `Bulk` messages on the way to their thread; a further one is dropped.
 const MAX_OUTBOUND_BULK_MESSAGES: usize = 1_024;
-/// Decoded `Bulk` messages on the way from their thread, which stops reading at this limit.
-const MAX_INBOUND_BULK_MESSAGES: usize = 16;
 const BULK_POLL_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Decoded `Bulk` messages on the way from their thread. Each link has its own limit of bytes in it,
+/// so that no peer can stop the reading of another.
+struct BulkInbox<M> {
+    messages: Vec<(OperatorId, M)>,
+    /// Whether the core has emptied `messages` since the thread last looked.
+    was_drained: bool,
+}
 
 /// A message that a `Transport` carries. Its encoding is never empty.
 pub trait PeerMessage: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
@@ -70,7 +78,7 @@ pub struct Transport<M> {
     statistics: Arc<TransportStatistics>,
     /// One for each bulk thread.
     bulk_senders: Vec<MailSender<(Recipient, Arc<M>)>>,
-    bulk_messages: Mailbox<(OperatorId, M)>,
+    bulk_inboxes: Vec<Arc<Mutex<BulkInbox<M>>>>,
     coalescing_interval: Duration,
     last_turn_at: Instant,
     _accept_task: JoinSet<()>,
@@ -99,9 +107,7 @@ impl<M: PeerMessage> Transport<M> {
         let event_loop =
             EventLoop::new(context.clone(), &[Channel::Control, Channel::Lane], (0, 1))?;
         let thread_count = settings.bulk_thread_count;
-        let (inbound, bulk_messages) = event_loop
-            .get_notifier()
-            .create_mailbox(MAX_INBOUND_BULK_MESSAGES * thread_count);
+        let mut bulk_inboxes = Vec::new();
         let (mut senders, mut bulk_senders) = (vec![event_loop.get_handshake_sender()], Vec::new());
         for index in 0..thread_count {
             let bulk_loop =
@@ -111,10 +117,15 @@ impl<M: PeerMessage> Transport<M> {
                 .create_mailbox(MAX_OUTBOUND_BULK_MESSAGES);
             senders.push(bulk_loop.get_handshake_sender());
             bulk_senders.push(bulk_sender);
-            let (peers, inbound) = (context.peers.clone(), inbound.clone());
+            let (peers, notifier) = (context.peers.clone(), event_loop.get_notifier().clone());
+            let inbox = Arc::new(Mutex::new(BulkInbox {
+                messages: Vec::new(),
+                was_drained: false,
+            }));
+            bulk_inboxes.push(inbox.clone());
             thread::Builder::new()
                 .name("bulk".to_owned())
-                .spawn(move || run_bulk_loop(bulk_loop, &peers, &outbound, &inbound))?;
+                .spawn(move || run_bulk_loop(bulk_loop, &peers, &outbound, &inbox, &notifier))?;
         }
 
         let route_session = move |session: Session| {
@@ -136,7 +147,7 @@ impl<M: PeerMessage> Transport<M> {
             peers,
             statistics: context.statistics,
             bulk_senders,
-            bulk_messages,
+            bulk_inboxes,
             coalescing_interval: settings.coalescing_interval,
             last_turn_at: Instant::now(),
             _accept_task: accept_task,
@@ -201,7 +212,11 @@ impl<M: PeerMessage> Transport<M> {
         }
         let timeout = deadline.saturating_duration_since(Instant::now());
         self.event_loop.receive_messages(timeout, messages)?;
-        messages.extend(self.bulk_messages.drain_items());
+        for inbox in &self.bulk_inboxes {
+            let mut inbox = inbox.lock();
+            inbox.was_drained = true;
+            messages.append(&mut inbox.messages);
+        }
         self.last_turn_at = Instant::now();
         Ok(())
     }
@@ -212,16 +227,26 @@ fn run_bulk_loop<M: PeerMessage>(
     mut event_loop: EventLoop,
     peers: &peers::PeerWatch,
     outbound: &Mailbox<(Recipient, Arc<M>)>,
-    inbound: &MailSender<(OperatorId, M)>,
+    inbox: &Mutex<BulkInbox<M>>,
+    notifier: &Notifier,
 ) {
     let mut messages = Vec::new();
     while peers.has_changed().is_ok() {
         event_loop
             .receive_messages(BULK_POLL_TIMEOUT, &mut messages)
             .expect("polling registered sockets cannot fail");
-        messages
-            .drain(..)
-            .for_each(|message| inbound.send_item(message));
+        let has_messages = !messages.is_empty();
+        let was_drained = {
+            let mut inbox = inbox.lock();
+            inbox.messages.append(&mut messages);
+            std::mem::take(&mut inbox.was_drained)
+        };
+        if was_drained {
+            event_loop.record_delivery();
+        }
+        if has_messages {
+            notifier.notify_loop();
+        }
         for (to, message) in outbound.drain_items() {
             event_loop.queue_message(to, &*message);
         }

@@ -11,6 +11,8 @@ pub struct Peer {
     /// `host:port`.
     pub address: String,
     pub identity_key: PublicKey,
+    /// A former member may connect, but gets no broadcasts and is dialed only for a message to it.
+    pub is_former: bool,
 }
 
 /// The peers by id.

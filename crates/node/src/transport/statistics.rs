@@ -50,8 +50,8 @@ impl TransportStatistics {
 
     pub(super) fn set_peers(&self, table: &PeerTable) {
         let mut peers = self.peers.lock();
-        peers.retain(|operator, _| table.contains_key(operator));
-        for (operator, peer) in table {
+        peers.retain(|operator, _| table.get(operator).is_some_and(|peer| !peer.is_former));
+        for (operator, peer) in table.iter().filter(|(_, peer)| !peer.is_former) {
             peers.entry(*operator).or_default().address = peer.address.clone();
         }
     }

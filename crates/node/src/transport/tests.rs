@@ -60,6 +60,7 @@ impl Network {
         let peer = Peer {
             address: listener.local_addr().unwrap().to_string(),
             identity_key: SigningKey::from_seed(&seed).get_public_key(),
+            is_former: false,
         };
         self.table.insert(OperatorId(id), peer);
         let settings = TransportSettings {
@@ -395,4 +396,96 @@ fn pause_lane_without_loss_busy_waiting_or_timeout() {
     assert!(paused_at.elapsed() >= duration);
     assert!(network.endpoints[1].inbox.ends_with(&[control, lane]));
     assert_eq!(count_connections(&network), connection_count);
+}
+
+#[test]
+fn dial_name_while_blocking_threads_are_busy() {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .max_blocking_threads(1)
+        .enable_all()
+        .build()
+        .unwrap();
+    let mut network = Network {
+        endpoints: Vec::new(),
+        table: PeerTable::new(),
+        runtime,
+    };
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    network.runtime.spawn_blocking(move || receiver.recv());
+    network.endpoints = Vec::from([0, 1].map(|id| network.create_endpoint(id)));
+    for peer in network.table.values_mut() {
+        peer.address = peer.address.replace("127.0.0.1", "localhost");
+    }
+    for endpoint in &mut network.endpoints {
+        endpoint.transport.set_peers(network.table.clone());
+    }
+    network.check_delivery(0, 1);
+}
+
+#[test]
+fn deliver_bulk_message_in_few_turns_behind_flood_of_other_peer() {
+    const MAX_TURN_COUNT: usize = 20;
+    // Operators 1 and 3 share a bulk thread.
+    let mut network = Network::start(4);
+    for sender in [1, 3] {
+        network.check_delivery(sender, 0);
+    }
+    let [small, expected] = [0, 100_000].map(|size| TestMessage(Channel::Bulk, vec![0; size]));
+    for (sender, message, count) in [(3, &small, 1_000), (1, &expected, 1)] {
+        for _ in 0..count {
+            let transport = &mut network.endpoints[sender].transport;
+            transport.queue_message(Recipient::Operator(OperatorId(0)), message.clone());
+        }
+        thread::sleep(SETTLING_TIME);
+    }
+    let Endpoint {
+        transport, inbox, ..
+    } = &mut network.endpoints[0];
+    assert!((0..MAX_TURN_COUNT).any(|_| {
+        transport
+            .exchange_messages(Instant::now() + SETTLING_TIME, inbox)
+            .unwrap();
+        inbox.contains(&(OperatorId(1), expected.clone()))
+    }));
+}
+
+#[test]
+fn stop_reading_bulk_link_until_its_messages_are_taken() {
+    const MESSAGE_BYTES: usize = 1 << 20;
+    let mut network = Network::start(2);
+    network.check_delivery(1, 0);
+    let (message, count) = (TestMessage(Channel::Bulk, vec![0; MESSAGE_BYTES]), 20);
+    for _ in 0..count {
+        let transport = &mut network.endpoints[1].transport;
+        transport.queue_message(Recipient::All, message.clone());
+    }
+    thread::sleep(SETTLING_TIME);
+    let read_bytes = network.get_counters(0, Channel::Bulk).received_bytes.get() as usize;
+    assert!(read_bytes < link::MAX_UNDELIVERED_BYTES + 2 * MESSAGE_BYTES);
+    network.run_until(|network| {
+        let inbox = network.endpoints[0].inbox.iter();
+        inbox
+            .filter(|(_, actual)| actual.1.len() == MESSAGE_BYTES)
+            .count()
+            == count
+    });
+}
+
+#[test]
+fn answer_former_member_without_broadcasting_to_it() {
+    let mut network = Network::start(2);
+    let mut table = network.table.clone();
+    table.get_mut(&OperatorId(1)).unwrap().is_former = true;
+    network.endpoints[0].transport.set_peers(table);
+    network.check_delivery(1, 0);
+    let broadcast = TestMessage(Channel::Control, Vec::new());
+    let transport = &mut network.endpoints[0].transport;
+    assert!(transport.get_statistics().get_peers().is_empty());
+    transport.queue_message(Recipient::All, broadcast.clone());
+    network.check_delivery(0, 1);
+    assert!(
+        !network.endpoints[1]
+            .inbox
+            .contains(&(OperatorId(0), broadcast))
+    );
 }
