@@ -6,7 +6,7 @@ use serde_json::json;
 use vidalia_client::{ConfigurationError, ReadError, SubmitError};
 use vidalia_node::{NodeError, files::FileError};
 
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 /// The exit status of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ pub struct UnavailableError(pub String);
 
 /// Prints `error`, in JSON mode also as the command's result, and returns its exit status.
 pub fn report_failure(error: &anyhow::Error, output: Output) -> ExitStatus {
-    eprintln!("error: {error:#}");
+    print_diagnostic(format_args!("error: {error:#}"));
     if output == Output::Json {
         let mut json = json!({"error": format!("{error:#}")});
         if let Some(SubmitError::Unknown {

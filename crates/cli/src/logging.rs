@@ -11,6 +11,8 @@ pub fn initialize_logging(output: Output) {
     let filter = EnvFilter::try_from_env("VIDALIA_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
+        // The report of a failed write goes to standard error too, and panics if that fails.
+        .log_internal_errors(false)
         .with_writer(stderr);
     match output {
         Output::Json => builder.json().init(),

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{Write, stdout},
+    io::{Write, stderr, stdout},
     time::{Duration, Instant},
 };
 
@@ -30,6 +30,11 @@ impl Output {
     }
 }
 
+/// Prints a line to standard error. Unlike `eprintln!`, it does not panic if that fails.
+pub fn print_diagnostic(text: impl Display) {
+    writeln!(stderr(), "{text}").ok();
+}
+
 /// A progress bar on a terminal, and occasional lines otherwise.
 pub struct Progress {
     bar: ProgressBar,
@@ -55,10 +60,10 @@ impl Progress {
             && last_line_at.elapsed() >= LINE_INTERVAL
         {
             *last_line_at = Instant::now();
-            eprintln!(
+            print_diagnostic(format_args!(
                 "{:>3}s {done_count}/{total_count} {message}",
                 self.bar.elapsed().as_secs()
-            );
+            ));
         }
     }
 }

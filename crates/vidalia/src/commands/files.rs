@@ -4,7 +4,7 @@ use std::{fs::File, io::Read, path::Path};
 
 use serde_json::{Value, json};
 use vidalia_book::{DecimalSeparator, FileFormat, RowError, TableError, TextEncoding};
-use vidalia_cli::failure::ExitStatus;
+use vidalia_cli::{failure::ExitStatus, output::print_diagnostic};
 use vidalia_node::files::FileError;
 
 /// Number of rows whose proofs, or requests, are in flight together.
@@ -81,7 +81,7 @@ impl Problems {
             .extend((bad_row_count > 0).then(|| format!("bad rows: {bad_row_count}")));
         let summary = self.file.join("; ");
         let lines: String = self.rows.iter().map(|error| format!("{error}\n")).collect();
-        eprintln!("{lines}error: {summary}");
+        print_diagnostic(format_args!("{lines}error: {summary}"));
         json["error"] = json!(summary);
         ExitStatus::Rejected
     }

@@ -14,6 +14,7 @@ mod http_api;
 mod import;
 mod keys;
 mod main_job;
+mod process;
 mod rebuild;
 mod recovery;
 mod serving_state;

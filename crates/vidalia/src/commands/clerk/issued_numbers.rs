@@ -8,7 +8,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{build_number_key, parse_terms};
-use vidalia_cli::output::Progress;
+use vidalia_cli::output::{Progress, print_diagnostic};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
@@ -112,7 +112,9 @@ impl IssuedNumbers {
             Ok(write_atomic_file(&directory, &name, CACHE_VERSION, self)?)
         });
         if let Err(error) = result {
-            eprintln!("warning: cannot cache the verified receipt numbers: {error:#}");
+            print_diagnostic(format_args!(
+                "warning: cannot cache the verified receipt numbers: {error:#}"
+            ));
         }
     }
 
