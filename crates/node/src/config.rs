@@ -86,7 +86,7 @@ impl Default for PeersConfig {
 #[serde(deny_unknown_fields, default)]
 pub struct ApiConfig {
     pub listen_address: SocketAddr,
-    /// Further clients wait in the listen backlog.
+    /// A further client replaces the oldest idle connection, or else waits in the listen backlog.
     pub max_connections: NonZero<u32>,
     /// HTTP requests per second and client address, also the burst size. An address also gets at
     /// most a quarter of `max_connections`. 0 turns both limits off.

@@ -11,6 +11,9 @@ use axum::{
 use vidalia_replica::Restriction;
 use vidalia_types::api::{ErrorCode, ErrorResponse};
 
+/// Longest message, which may repeat a part of the request.
+const MAX_MESSAGE_CHARACTERS: usize = 400;
+
 /// An `ErrorResponse` that a handler returns.
 #[derive(Clone, Debug)]
 pub struct ApiError(pub ErrorResponse);
@@ -19,7 +22,11 @@ pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        Self(ErrorResponse::new(code, message))
+        let mut message = message.to_string();
+        if let Some((length, _)) = message.char_indices().nth(MAX_MESSAGE_CHARACTERS) {
+            message.replace_range(length.., "...");
+        }
+        Self(ErrorResponse { code, message })
     }
 
     pub fn from_malformed(cause: impl Display) -> Self {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    body::Bytes,
+    body::{Bytes, HttpBody},
     extract::{FromRequest, FromRequestParts, Request},
     http::{HeaderName, HeaderValue, header},
     response::{IntoResponse, Response},
@@ -92,6 +92,12 @@ impl<S: Send + Sync> FromRequest<S> for Body {
             Some(value) if value == BINARY_CONTENT_TYPE => Format::Binary,
             _ => Format::Json,
         };
+        let announced_bytes = usize::try_from(request.body().size_hint().lower());
+        check_count(
+            "body bytes",
+            announced_bytes.unwrap_or(usize::MAX),
+            MAX_BODY_BYTES,
+        )?;
         let budget = request
             .extensions()
             .get::<MemoryBudget>()

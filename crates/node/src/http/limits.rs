@@ -15,13 +15,21 @@ use super::{ApiError, ApiResult, memory::MemoryBudget};
 /// Addresses without a connection are forgotten once in this many connections.
 const CONNECTIONS_PER_CLEANUP: usize = 4_096;
 
-/// The request budget of one address. Each of its connections holds a reference.
+/// The request budget of one address. Each of its connections holds one clone.
+#[derive(Clone)]
 pub struct AddressBudget {
-    limiter: Option<DefaultDirectRateLimiter>,
+    limiter: Option<Arc<DefaultDirectRateLimiter>>,
     pub memory: MemoryBudget,
 }
 
 impl AddressBudget {
+    /// `AddressLimits` holds one clone itself.
+    fn count_connections(&self) -> usize {
+        self.limiter
+            .as_ref()
+            .map_or(0, |limiter| Arc::strong_count(limiter) - 1)
+    }
+
     /// Counts one request.
     pub fn check_rate(&self) -> ApiResult<()> {
         if self
@@ -41,7 +49,7 @@ pub struct AddressLimits {
     /// `None` turns the limits of an address off.
     requests_per_second: Option<NonZero<u32>>,
     max_connections: usize,
-    budgets: HashMap<IpAddr, Arc<AddressBudget>>,
+    budgets: HashMap<IpAddr, AddressBudget>,
     connection_count: usize,
     memory: MemoryBudget,
 }
@@ -70,22 +78,22 @@ impl AddressLimits {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
-        let create_budget = || {
-            Arc::new(AddressBudget {
-                limiter: Some(RateLimiter::direct(Quota::per_second(rate))),
-                memory: self.memory.create_address_budget(),
-            })
+        let create_budget = || AddressBudget {
+            limiter: Some(Arc::new(RateLimiter::direct(Quota::per_second(rate)))),
+            memory: self.memory.create_address_budget(),
         };
         let budget = self.budgets.entry(key).or_insert_with(create_budget);
-        // The map holds one reference itself.
-        let budget = (Arc::strong_count(budget) <= self.max_connections).then(|| budget.clone());
+        // A proxy on this machine carries the connections of all clients.
+        let has_room = address.to_canonical().is_loopback()
+            || budget.count_connections() < self.max_connections;
+        let budget = has_room.then(|| Arc::new(budget.clone()));
         self.connection_count += 1;
         if self
             .connection_count
             .is_multiple_of(CONNECTIONS_PER_CLEANUP)
         {
             self.budgets
-                .retain(|_, budget| Arc::strong_count(budget) > 1);
+                .retain(|_, budget| budget.count_connections() > 0);
         }
         budget
     }
@@ -109,6 +117,22 @@ mod tests {
         assert!(admit_text(&mut limits, "2001:db8:0:1::1").is_some());
         drop(held);
         assert!(admit_text(&mut limits, "192.0.2.1").is_some());
+    }
+
+    #[test]
+    fn count_connection_with_a_request_in_progress_once() {
+        let mut limits = AddressLimits::new(1, 2);
+        let connection = admit_text(&mut limits, "192.0.2.1").unwrap();
+        let _request = connection.clone();
+        assert!(admit_text(&mut limits, "192.0.2.1").is_some());
+    }
+
+    #[test]
+    fn exempt_local_proxy_from_connection_limit() {
+        let mut limits = AddressLimits::new(1, 1);
+        let held = ["127.0.0.1", "::ffff:127.0.0.1", "::1", "::1"]
+            .map(|address| admit_text(&mut limits, address));
+        assert!(held.iter().all(Option::is_some));
     }
 
     #[test]

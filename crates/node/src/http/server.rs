@@ -1,20 +1,26 @@
 //! An HTTP/1.1 server with limits on connections, header time and the request rate of an address.
 
+mod idle;
+
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::{Body, HttpBody},
     response::{IntoResponse, Response},
 };
+use futures_util::StreamExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    server::graceful::GracefulShutdown,
-};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
-use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    time::timeout,
+};
 use tower::ServiceExt;
 
+use self::idle::{ConnectionActivity, IdleConnections, RequestGuard};
 use super::{
     ApiResult, add_cors_headers,
     limits::{AddressBudget, AddressLimits},
@@ -32,6 +38,8 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
 /// Time in which open requests may finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time after which a further idle connection is closed, if the previous one has not ended.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
 /// File descriptors that clients leave to peers and files. Failing to open a file is fatal.
 const RESERVED_DESCRIPTORS: u64 = 3_072;
 
@@ -45,12 +53,67 @@ fn limit_connections(configured: u64, descriptor_limit: u64) -> usize {
 async fn handle_request(
     router: Router,
     budget: &AddressBudget,
+    guard: RequestGuard,
     mut request: Request<Incoming>,
 ) -> ApiResult<Response> {
     budget.check_rate()?;
     request.extensions_mut().insert(budget.memory.clone());
     let Ok(response) = router.oneshot(request).await;
-    budget.memory.charge_response(response).await
+    let response = budget.memory.charge_response(response).await?;
+    Ok(response.map(|body| attach_guard(body, guard)))
+}
+
+/// Keeps `guard` until a streamed `body` has ended.
+fn attach_guard(body: Body, guard: RequestGuard) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    Body::from_stream(body.into_data_stream().inspect(move |_| {
+        let _guard = &guard;
+    }))
+}
+
+/// Serves `socket` until the client closes it, it is evicted, or `shutdown` changes.
+async fn serve_connection(
+    socket: TcpStream,
+    router: Router,
+    budget: Arc<AddressBudget>,
+    activity: Arc<ConnectionActivity>,
+    mut shutdown: watch::Receiver<()>,
+) {
+    let service = service_fn(|request| {
+        let (budget, router, guard) = (budget.clone(), router.clone(), activity.start_request());
+        async move {
+            let response = handle_request(router, &budget, guard, request).await;
+            Ok::<_, Infallible>(add_cors_headers(response.into_response()))
+        }
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(socket), service);
+    let mut connection = std::pin::pin!(connection);
+    tokio::select! {
+        _ = connection.as_mut() => return,
+        () = activity.wait_for_eviction() => {}
+        _ = shutdown.changed() => {}
+    }
+    // This lets a request that has just arrived finish. It would also wait for a partial header.
+    connection.as_mut().graceful_shutdown();
+    while timeout(DRAIN_TIMEOUT, connection.as_mut()).await.is_err() && activity.is_busy() {}
+}
+
+/// Returns one of `permits`, and closes idle connections until one is free.
+async fn acquire_permit(permits: &Arc<Semaphore>, idle: &IdleConnections) -> OwnedSemaphorePermit {
+    loop {
+        if permits.available_permits() == 0 {
+            idle.evict_oldest();
+        }
+        if let Ok(permit) = timeout(EVICTION_INTERVAL, permits.clone().acquire_owned()).await {
+            return permit.expect("the semaphore is never closed");
+        }
+    }
 }
 
 /// Serves `router` on `listener` until `shutdown` completes and the open requests have ended.
@@ -67,15 +130,9 @@ pub async fn serve_http(
         config.requests_per_second_per_address,
         max_connections.div_ceil(4),
     );
-    let mut builder = http1::Builder::new();
-    builder
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(MAX_BUFFER_BYTES);
-    let connections = GracefulShutdown::new();
+    let (mut idle, connections) = (IdleConnections::default(), watch::Sender::new(()));
     let accept_clients = async {
         loop {
-            let permit = permits.clone().acquire_owned().await;
             let (socket, address) = accept_connection(&listener).await;
             let (Some(budget), Ok(())) = (
                 limits.try_admit_connection(address.ip()),
@@ -83,18 +140,14 @@ pub async fn serve_http(
             ) else {
                 continue;
             };
-            let router = router.clone();
-            let service = service_fn(move |request| {
-                let (budget, router) = (budget.clone(), router.clone());
-                async move {
-                    let response = handle_request(router, &budget, request)
-                        .await
-                        .into_response();
-                    Ok::<_, Infallible>(add_cors_headers(response))
-                }
-            });
-            let connection =
-                connections.watch(builder.serve_connection(TokioIo::new(socket), service));
+            let permit = acquire_permit(&permits, &idle).await;
+            let connection = serve_connection(
+                socket,
+                router.clone(),
+                budget,
+                idle.add_connection(),
+                connections.subscribe(),
+            );
             tokio::spawn(async move { drop((connection.await, permit)) });
         }
     };
@@ -103,68 +156,9 @@ pub async fn serve_http(
         () = shutdown => {}
     }
     drop(listener);
-    timeout(DRAIN_TIMEOUT, connections.shutdown()).await.ok();
+    connections.send_replace(());
+    timeout(DRAIN_TIMEOUT, connections.closed()).await.ok();
 }
 
 #[cfg(test)]
-mod tests {
-    use axum::{body::Body, routing::get};
-    use bytes::Bytes;
-    use tokio::{
-        io::{AsyncReadExt, AsyncWriteExt},
-        net::TcpStream,
-    };
-
-    use super::*;
-
-    const RESPONSE_BYTES: usize = 30 << 20;
-
-    /// Returns the connection of a request for `path`, and the status if one was sent.
-    async fn start_request(address: std::net::SocketAddr, path: &str) -> (TcpStream, [u8; 3]) {
-        let mut socket = TcpStream::connect(address).await.unwrap();
-        let request = format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut status_line = [0; 12];
-        socket.read_exact(&mut status_line).await.ok();
-        (socket, *status_line.last_chunk().unwrap())
-    }
-
-    #[tokio::test]
-    async fn refuse_large_responses_while_earlier_ones_are_unread() {
-        let bytes = Bytes::from(vec![0; RESPONSE_BYTES]);
-        let stream = futures_util::stream::iter([Ok::<_, Infallible>(bytes.clone())]);
-        let router = Router::new()
-            .route("/whole", get(async move || bytes))
-            .route("/stream", get(async move || Body::from_stream(stream)))
-            .route("/small", get(async || "small"));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
-        tokio::spawn(serve_http(
-            listener,
-            router,
-            ApiConfig::default(),
-            std::future::pending(),
-        ));
-
-        let mut sockets = Vec::new();
-        for (path, expected) in [
-            ("/whole", b"200"),
-            ("/stream", b"200"),
-            ("/whole", b"429"),
-            ("/small", b"200"),
-        ] {
-            let (socket, status) = start_request(address, path).await;
-            assert_eq!(&status, expected, "{path}");
-            sockets.push(socket);
-        }
-        let byte_count = sockets[0].read_to_end(&mut Vec::new()).await.unwrap();
-        assert!(byte_count > RESPONSE_BYTES);
-        assert_eq!(&start_request(address, "/whole").await.1, b"200");
-    }
-
-    #[test]
-    fn leave_descriptors_for_peers_and_files() {
-        let actual = [1_024, 4_096, 10_000, u64::MAX].map(|limit| limit_connections(16_384, limit));
-        assert_eq!(actual, [256, 1_024, 6_928, 16_384]);
-    }
-}
+mod tests;

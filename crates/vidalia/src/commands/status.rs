@@ -103,9 +103,10 @@ fn describe_progress(diagnostics: &Diagnostics) -> Vec<Row> {
             describe_age(period.get_end_ms())
         )
     });
-    let group_key = diagnostics
-        .group_public_key
-        .map(|key| format!("{key} (key epoch {})", status.key_epoch));
+    let group_key = diagnostics.group_public_key.map(|key| {
+        let count = status.key_epoch;
+        format!("{key} (epoch {}; resharings: {count})", count + 1)
+    });
     vec![
         (
             "operator",

@@ -1,0 +1,137 @@
+use std::net::SocketAddr;
+
+use axum::{
+    body::Body,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use super::*;
+
+const RESPONSE_BYTES: usize = 30 << 20;
+
+/// Bounds a hang; the server's own timeouts for a header and a body are longer.
+const TEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+async fn start_server(router: Router, max_connections: u32) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let config = ApiConfig {
+        max_connections: max_connections.try_into().unwrap(),
+        ..ApiConfig::default()
+    };
+    tokio::spawn(serve_http(listener, router, config, std::future::pending()));
+    address
+}
+
+/// Returns the connection of a request for `path`, and the status if one was sent.
+async fn start_request(address: SocketAddr, path: &str) -> (TcpStream, [u8; 3]) {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let request = format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).await.ok();
+    (socket, *status_line.last_chunk().unwrap())
+}
+
+#[tokio::test]
+async fn refuse_large_responses_while_earlier_ones_are_unread() {
+    let bytes = Bytes::from(vec![0; RESPONSE_BYTES]);
+    let stream = futures_util::stream::iter([Ok::<_, Infallible>(bytes.clone())]);
+    let router = Router::new()
+        .route("/whole", get(async move || bytes))
+        .route("/stream", get(async move || Body::from_stream(stream)))
+        .route("/small", get(async || "small"));
+    let address = start_server(router, ApiConfig::default().max_connections.get()).await;
+    let mut sockets = Vec::new();
+    for (path, expected) in [
+        ("/whole", b"200"),
+        ("/stream", b"200"),
+        ("/whole", b"429"),
+        ("/small", b"200"),
+    ] {
+        let (socket, status) = start_request(address, path).await;
+        assert_eq!(&status, expected, "{path}");
+        sockets.push(socket);
+    }
+    let byte_count = sockets[0].read_to_end(&mut Vec::new()).await.unwrap();
+    assert!(byte_count > RESPONSE_BYTES);
+    assert_eq!(&start_request(address, "/whole").await.1, b"200");
+}
+
+#[test]
+fn leave_descriptors_for_peers_and_files() {
+    let actual = [1_024, 4_096, 10_000, u64::MAX].map(|limit| limit_connections(16_384, limit));
+    assert_eq!(actual, [256, 1_024, 6_928, 16_384]);
+}
+
+#[tokio::test]
+async fn close_oldest_idle_connection_for_a_new_one_and_keep_busy_ones() {
+    let release = Arc::new(Semaphore::new(0));
+    let waiter = release.clone();
+    let get_stream = async move || {
+        let chunk = async move { waiter.acquire().await.map(|_| "complete") };
+        Body::from_stream(futures_util::stream::once(chunk))
+    };
+    let router = Router::new()
+        .route("/stream", get(get_stream))
+        .route("/small", get(async || "small"));
+    let address = start_server(router, 3).await;
+    let (mut busy, _) = start_request(address, "/stream").await;
+    let mut idle = [
+        TcpStream::connect(address).await.unwrap(),
+        TcpStream::connect(address).await.unwrap(),
+    ];
+    idle[0]
+        .write_all(b"GET /small HTTP/1.1\r\npartial")
+        .await
+        .unwrap();
+    idle[1]
+        .write_all(b"GET /small HTTP/1.1\r\n\r\n")
+        .await
+        .unwrap();
+    let mut sockets = Vec::new();
+    for mut socket in idle {
+        let (new_socket, status) = timeout(TEST_TIMEOUT, start_request(address, "/stream"))
+            .await
+            .unwrap();
+        assert_eq!(&status, b"200");
+        sockets.push(new_socket);
+        timeout(TEST_TIMEOUT, socket.read_to_end(&mut Vec::new()))
+            .await
+            .unwrap()
+            .unwrap();
+    }
+    release.add_permits(1);
+    let mut text = String::new();
+    busy.read_to_string(&mut text).await.unwrap();
+    assert!(text.contains("complete"), "{text}");
+}
+
+#[tokio::test]
+async fn refuse_oversized_content_length_before_the_body_arrives() {
+    let router = Router::new().route("/", post(async |_: crate::http::Body| ()));
+    let mut socket = TcpStream::connect(start_server(router, 4).await)
+        .await
+        .unwrap();
+    socket
+        .write_all(b"POST / HTTP/1.1\r\ncontent-length: 1048577\r\n\r\n")
+        .await
+        .unwrap();
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
+}
+
+#[tokio::test]
+async fn truncate_input_that_an_error_repeats() {
+    let address = start_server(crate::http::finish_router(Router::new()), 4).await;
+    let (mut socket, status) = start_request(address, &format!("/{}", "x".repeat(30_000))).await;
+    assert_eq!(&status, b"404");
+    let byte_count = socket.read_to_end(&mut Vec::new()).await.unwrap();
+    assert!(byte_count < 1_000, "{byte_count}");
+}
