@@ -104,7 +104,7 @@ fn time_queries(log: &TestLog, index: &HistoryIndex, samples: &[(ReceiptId, Requ
     let mut change_count = 0;
     time_query("changes of a receipt", |sample| {
         change_count += index
-            .read_receipt_changes(get_sample(sample).0, PageQuery::default())
+            .read_receipt_changes(get_sample(sample).0, PageQuery::default(), None)
             .unwrap()
             .changes
             .len();
@@ -117,7 +117,7 @@ fn time_queries(log: &TestLog, index: &HistoryIndex, samples: &[(ReceiptId, Requ
             limit: Some(1_000),
         };
         assert_eq!(
-            read_changes(&log.log.get_reader(), query, ChangeFilter::default())
+            read_changes(&log.log.get_reader(), query, ChangeFilter::default(), None)
                 .unwrap()
                 .changes
                 .len(),

@@ -2,20 +2,19 @@
 
 use vidalia_storage::LogReader;
 use vidalia_types::{
-    AccountId, Batch, ExecutionRecord, Height, Operation, Outcome, RawRequest, ReceiptId,
-    RequestBody, RequestId, Signer, VersionedReceipt, decode,
+    AccountId, Batch, BlockRecord, ExecutionRecord, Height, Operation, Outcome, RawRequest,
+    ReceiptId, RequestBody, RequestId, ResultDetail, Signer, VersionedReceipt, decode,
     queries::{Change, ChangeKind, PastResult, get_first_cursor},
-    split_payload,
 };
 
-use crate::{HistoryError, HistoryResult};
-
-/// Execution has passed a block that is this far below the last committed one, except in catch-up.
-const EXECUTION_LAG_BLOCKS: u64 = 256;
+use crate::{
+    HistoryError, HistoryResult, reconstruction::recover_ids, requests::iterate_executed_requests,
+};
 
 pub(crate) struct ExecutedBlock {
-    execution: ExecutionRecord,
-    batches: Vec<Batch>,
+    pub(crate) execution: ExecutionRecord,
+    pub(crate) batches: Vec<Batch>,
+    details: Vec<ResultDetail>,
 }
 
 /// A request that has an outcome.
@@ -23,38 +22,34 @@ pub(crate) struct ExecutedRequest<'a> {
     block: &'a ExecutedBlock,
     raw: RawRequest<'a>,
     outcome: Outcome,
+    detail: ResultDetail,
     /// Without their cursor and request id, which `ExecutedBlock::collect_changes` adds.
     pub(crate) changes: &'a [Change],
 }
 
-impl ExecutedBlock {
-    /// Returns `None` if the block at `height` has not been executed yet.
-    pub(crate) fn read(log: &LogReader, height: Height) -> HistoryResult<Option<Self>> {
-        if let Some(block) = Self::try_read(log, height)? {
-            return Ok(Some(block));
-        }
-        // A state sync skips the execution of blocks that may have been committed.
-        let later_height = Height(log.get_last_height().0.saturating_sub(EXECUTION_LAG_BLOCKS));
-        if height < log.get_first_height()
-            || (height < later_height && log.read_execution(later_height)?.is_some())
-        {
-            return Self::try_read(log, height)?
-                .map(Some)
-                .ok_or(HistoryError::Pruned(height));
-        }
-        Ok(None)
+/// Returns the execution record at `height`, or the reason for its absence.
+pub(crate) fn read_execution(log: &LogReader, height: Height) -> HistoryResult<ExecutionRecord> {
+    if height > log.get_executed_height() {
+        return Err(HistoryError::Behind(height));
     }
+    log.read_execution(height)?
+        .ok_or(HistoryError::Pruned(height))
+}
 
-    fn try_read(log: &LogReader, height: Height) -> HistoryResult<Option<Self>> {
-        let Some(execution) = log.read_execution(height)? else {
-            return Ok(None);
-        };
+impl ExecutedBlock {
+    pub(crate) fn read(log: &LogReader, height: Height) -> HistoryResult<Self> {
+        let execution = read_execution(log, height)?;
         let batches = if execution.outcomes.is_empty() {
-            Some(Vec::new())
+            Vec::new()
         } else {
             log.read_batches(height)?
+                .ok_or(HistoryError::Pruned(height))?
         };
-        Ok(batches.map(|batches| Self { execution, batches }))
+        Ok(Self {
+            details: recover_ids(log, &execution, &batches)?,
+            execution,
+            batches,
+        })
     }
 
     pub(crate) fn get_payload_bytes(&self) -> usize {
@@ -63,19 +58,18 @@ impl ExecutedBlock {
 
     /// Calls `visit` for each request with an outcome, in order.
     pub(crate) fn visit_requests(&self, mut visit: impl FnMut(&ExecutedRequest)) {
-        let mut builder = ChangeBuilder {
-            execution: &self.execution,
-            next_receipt: self.execution.first_receipt,
-            next_account: self.execution.first_account,
-        };
-        let requests = self
-            .batches
-            .iter()
-            .flat_map(|batch| split_payload(&batch.payload).flatten());
+        let mut details = self.details.iter().copied().peekable();
         let mut changes = Vec::new();
-        for (bytes, outcome) in requests.zip(&self.execution.outcomes) {
-            let (Ok(raw), Some(outcome)) = (RawRequest::parse(bytes), *outcome) else {
-                continue;
+        for ((raw, outcome), index) in
+            iterate_executed_requests(&self.execution, &self.batches).zip(0..)
+        {
+            let detail = details
+                .next_if(|detail| detail.result_index == index)
+                .unwrap_or_default();
+            let mut builder = ChangeBuilder {
+                record: &self.execution.digest.record,
+                next_receipt: detail.first_receipt,
+                next_account: detail.first_account,
             };
             changes.clear();
             if outcome == Outcome::Committed
@@ -95,6 +89,7 @@ impl ExecutedBlock {
                 block: self,
                 raw,
                 outcome,
+                detail,
                 changes: &changes,
             });
         }
@@ -143,14 +138,14 @@ impl ExecutedRequest<'_> {
             height: record.height,
             timestamp_ms: record.timestamp_ms,
             first_receipt: self.changes.iter().find_map(find_new_receipt),
-            first_account: self.changes.iter().find_map(|change| change.account),
+            first_account: Some(self.detail.first_account).filter(|id| *id != AccountId(0)),
         }
     }
 }
 
-/// Assigns ids to new receipts and accounts as execution did.
+/// Builds the changes of one request, whose new receipts and accounts have consecutive ids.
 struct ChangeBuilder<'a> {
-    execution: &'a ExecutionRecord,
+    record: &'a BlockRecord,
     next_receipt: ReceiptId,
     next_account: AccountId,
 }
@@ -163,7 +158,7 @@ impl ChangeBuilder<'_> {
     }
 
     fn build_change(&mut self, signer: AccountId, operation: &Operation) -> Option<Change> {
-        let record = self.execution.digest.record;
+        let record = self.record;
         let build = |kind, target: Option<&VersionedReceipt>| Change {
             cursor: 0,
             height: record.height,

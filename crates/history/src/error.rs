@@ -7,10 +7,24 @@ use vidalia_types::Height;
 pub enum HistoryError {
     #[error("this operator has no history at height {0}")]
     Pruned(Height),
-    #[error("the history index is being built and has reached height {0}")]
+    #[error("this operator has not yet executed or indexed height {0}")]
     Behind(Height),
+    #[error("this operator is repairing its history: {0}")]
+    Damaged(StorageError),
+    #[error("the log does not determine the results of the block at height {0}")]
+    Ambiguous(Height),
     #[error(transparent)]
-    Storage(#[from] StorageError),
+    Storage(StorageError),
+}
+
+impl From<StorageError> for HistoryError {
+    fn from(error: StorageError) -> Self {
+        if error.is_corruption() {
+            Self::Damaged(error)
+        } else {
+            Self::Storage(error)
+        }
+    }
 }
 
 pub type HistoryResult<T> = Result<T, HistoryError>;

@@ -3,11 +3,11 @@
 //! The runs and then the pending entries cover consecutive heights without a gap, so the absence
 //! of an id from the index means its absence from those blocks.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
-use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult};
-use vidalia_types::{Height, queries::ChangeKind};
+use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
+use vidalia_types::{Height, StateRoot, queries::ChangeKind};
 
 use crate::{
     HistoryError, HistoryResult,
@@ -52,8 +52,12 @@ pub(crate) struct IndexState {
     pub(crate) end: Height,
     /// Set when a read finds a corrupt run.
     pub(crate) is_corrupt: bool,
-    /// Whether the log had every block at the previous maintenance.
-    was_log_complete: bool,
+    /// The state root after the last indexed block.
+    state_root: StateRoot,
+    /// Whether older blocks were dropped that a rebuild would drop again.
+    is_cut_off: bool,
+    /// `LogReader::get_diverged_end` when the indexed blocks were last known to be valid.
+    diverged_end: Height,
 }
 
 /// Finds the blocks that name a receipt, an account or a request.
@@ -62,6 +66,22 @@ pub struct HistoryIndex {
     directory: Arc<dyn FileSystem>,
     settings: IndexSettings,
     pub(crate) state: Mutex<IndexState>,
+}
+
+/// Returns the lowest height that `log` has not pruned. A later one may await its repair.
+pub(crate) fn find_lowest_height(log: &LogReader) -> Height {
+    let pruned = (log.list_gaps().into_iter()).find(|gap| gap.start == Height(1));
+    pruned.map_or(Height(1), |gap| gap.end)
+}
+
+/// Returns the run `name`, if it is intact and was built from the blocks that `log` has.
+fn open_run(
+    log: &LogReader,
+    directory: &dyn FileSystem,
+    name: RunName,
+) -> StorageResult<Option<Run>> {
+    let last = ignore_corruption(log.read_execution(Height(name.end.0 - 1)))?.flatten();
+    Ok(last.and_then(|execution| Run::open(directory, name, execution.digest.state_root).ok()))
 }
 
 impl IndexState {
@@ -88,7 +108,7 @@ impl IndexState {
                 self.pending.extend(keys.map(|key| key.to_entry(offset)));
             }
         });
-        self.end = self.end.get_next();
+        (self.end, self.state_root) = (self.end.get_next(), block.execution.digest.state_root);
     }
 }
 
@@ -108,7 +128,7 @@ impl HistoryIndex {
         for file_name in file_names {
             let name = RunName::parse(&file_name)
                 .filter(|name| runs.last().is_none_or(|last| last.name.end == name.first));
-            match name.and_then(|name| Run::open(&*directory, name).ok()) {
+            match name.map_or(Ok(None), |name| open_run(&log, &*directory, name))? {
                 Some(run) => runs.push(run),
                 None => directory.remove_file(&file_name)?,
             }
@@ -122,42 +142,48 @@ impl HistoryIndex {
             pending_first: end,
             end,
             is_corrupt: false,
-            was_log_complete: false,
+            state_root: StateRoot::default(),
+            is_cut_off: false,
+            diverged_end: log.get_diverged_end(),
         };
-        Ok(Self {
+        let index = Self {
             log,
             directory,
             settings,
             state: Mutex::new(state),
-        })
+        };
+        index.restart_outdated_index(&mut index.state.lock())?;
+        Ok(index)
+    }
+
+    /// Returns the heights that the index covers.
+    pub fn get_indexed_range(&self) -> Range<Height> {
+        let state = self.state.lock();
+        state.get_first_height()..state.end
     }
 
     /// Does a bounded amount of indexing, merging and removal, and returns whether the index has
     /// reached the last executed block. Only one thread may call it.
     pub fn run_maintenance(&self) -> HistoryResult<bool> {
         let mut state = self.state.lock();
-        let log_first = self.log.get_first_height();
-        let is_log_complete = log_first == Height(1);
-        let was_log_complete = std::mem::replace(&mut state.was_log_complete, is_log_complete);
-        // An index that its size limit has cut off has more than half of that size.
-        let has_backfill = is_log_complete
-            && !was_log_complete
-            && state.get_first_height() > log_first
-            && state.get_byte_count() < self.settings.max_bytes / 2;
-        if state.is_corrupt || has_backfill {
-            self.restart_index(&mut state, log_first)?;
-        }
+        self.restart_outdated_index(&mut state)?;
         let is_current = match self.add_blocks(&mut state) {
-            Err(HistoryError::Pruned(height)) => {
-                self.restart_index(&mut state, log_first.max(height.get_next()))?;
+            Ok(is_current) => is_current,
+            Err(error @ (HistoryError::Storage(_) | HistoryError::Behind(_))) => return Err(error),
+            Err(error) => {
+                let first = self.log.get_first_height().max(state.end.get_next());
+                self.restart_index(&mut state, first)?;
+                state.is_cut_off = matches!(error, HistoryError::Ambiguous(_));
                 false
             }
-            result => result?,
         };
         self.flush_pending(&mut state)?;
+        let lowest_height = find_lowest_height(&self.log);
         while let Some(oldest) = state.runs.first()
-            && (oldest.name.end <= log_first || state.get_byte_count() > self.settings.max_bytes)
+            && let is_too_large = state.get_byte_count() > self.settings.max_bytes
+            && (oldest.name.end <= lowest_height || is_too_large)
         {
+            state.is_cut_off |= is_too_large;
             self.remove_runs([state.runs.remove(0)])?;
         }
         drop(state);
@@ -170,17 +196,20 @@ impl HistoryIndex {
 
     /// Adds up to `BLOCKS_PER_STEP` blocks, and returns whether no executed block is left.
     pub(crate) fn add_blocks(&self, state: &mut IndexState) -> HistoryResult<bool> {
+        if state.is_corrupt || state.diverged_end != self.log.get_diverged_end() {
+            return Ok(false);
+        }
         for _ in 0..BLOCKS_PER_STEP {
+            if state.end > self.log.get_executed_height() {
+                return Ok(true);
+            }
             // Queries add blocks while a merge delays the flush, so the bound is a multiple.
             if state.pending.len() >= 4 * self.settings.flush_entry_count
                 || state.end.0 - state.pending_first.0 >= 4 * MAX_PENDING_BLOCKS
             {
                 break;
             }
-            match ExecutedBlock::read(&self.log, state.end)? {
-                Some(block) => state.add_block(&block),
-                None => return Ok(true),
-            }
+            state.add_block(&ExecutedBlock::read(&self.log, state.end)?);
         }
         Ok(false)
     }
@@ -190,9 +219,24 @@ impl HistoryIndex {
         self.state.lock().is_corrupt |= error.is_corruption();
     }
 
+    /// Starts again if the index is corrupt, may hold void results, or lacks blocks that the log has.
+    fn restart_outdated_index(&self, state: &mut IndexState) -> StorageResult<()> {
+        let log_first = self.log.get_first_height();
+        // An index that its size limit cut off before the start has more than half of that size.
+        let is_incomplete = log_first == Height(1)
+            && state.get_first_height() > log_first
+            && !state.is_cut_off
+            && state.get_byte_count() < self.settings.max_bytes / 2;
+        if state.is_corrupt || is_incomplete || state.diverged_end != self.log.get_diverged_end() {
+            self.restart_index(state, log_first)?;
+        }
+        Ok(())
+    }
+
     fn restart_index(&self, state: &mut IndexState, first: Height) -> StorageResult<()> {
         state.pending.clear();
         (state.pending_first, state.end, state.is_corrupt) = (first, first, false);
+        (state.is_cut_off, state.diverged_end) = (false, self.log.get_diverged_end());
         self.remove_runs(std::mem::take(&mut state.runs))
     }
 
@@ -216,7 +260,9 @@ impl HistoryIndex {
         state.pending.sort_unstable();
         state.pending.dedup();
         let mut entries = state.pending.iter().copied();
-        let run = Run::write(&*self.directory, name, || Ok(entries.next()))?;
+        let run = Run::write(&*self.directory, name, state.state_root, || {
+            Ok(entries.next())
+        })?;
         state.runs.push(run);
         state.pending.clear();
         state.pending_first = name.end;

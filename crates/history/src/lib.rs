@@ -3,6 +3,8 @@
 //! The whole feed needs only the log. The other queries use a [`HistoryIndex`] from receipt, account
 //! and request ids to heights. The index is derived data: it is built behind execution, holds no
 //! answer itself, and is built again when it is lost or corrupt. See `journal/history-index.md`.
+//!
+//! A query returns all that its heights hold, or fails.
 #![warn(
     clippy::disallowed_types,
     clippy::disallowed_methods,
@@ -16,8 +18,12 @@ mod error;
 mod feed;
 mod index;
 mod lookup;
+mod reconstruction;
+mod requests;
+mod results;
 mod run;
 
 pub use error::{HistoryError, HistoryResult};
 pub use feed::read_changes;
 pub use index::{HistoryIndex, IndexSettings};
+pub use results::{read_results, rebuild_results};

@@ -5,74 +5,89 @@ use std::ops::Range;
 use vidalia_types::{
     AccountId, Height, ReceiptId, RequestId,
     queries::{
-        Change, ChangeFilter, ChangePage, PageQuery, RequestHistory, get_cursor_height,
+        Change, ChangeFilter, ChangeKind, ChangePage, PageQuery, RequestHistory, get_cursor_height,
         get_first_cursor,
     },
 };
 
 use crate::{
     HistoryError, HistoryIndex, HistoryResult,
-    block::ExecutedBlock,
+    block::{ExecutedBlock, read_execution},
     entry::Key,
-    feed::{fill_page, read_changes, start_page},
+    feed::{fill_page, get_start_cursor, read_changes, select_end, start_page},
+    index::find_lowest_height,
 };
 
 /// Most blocks that one lookup returns.
 const MAX_HEIGHTS: usize = 1_024;
 
 impl HistoryIndex {
-    /// Returns the changes of receipt `id`, with the split that created it, if any.
+    /// Returns the changes of receipt `id` up to `last_height`, with the split that created it, if
+    /// any. The index need not cover the heights before its creation.
     pub fn read_receipt_changes(
         &self,
         id: ReceiptId,
         query: PageQuery,
+        last_height: Option<Height>,
     ) -> HistoryResult<ChangePage> {
-        self.read_indexed_changes(&[Key::from_receipt(id)], query, |change| {
-            change.receipt == Some(id) || change.parts.contains(&id)
-        })
+        let is_match = |change: &Change| change.receipt == Some(id) || change.parts.contains(&id);
+        let read_page = |query| {
+            self.read_indexed_changes(&[Key::from_receipt(id)], query, last_height, is_match)
+        };
+        let is_creation =
+            |change: &Change| change.kind == ChangeKind::Issue || change.parts.contains(&id);
+        let (page, start) = (
+            read_page(query)?,
+            get_cursor_height(get_start_cursor(query)),
+        );
+        if start < page.first_height && !page.changes.first().is_some_and(is_creation) {
+            return Err(HistoryError::Pruned(start));
+        }
+        Ok(page)
     }
 
-    /// Returns what [`read_changes`] returns for `account`, but reads only the blocks that match.
-    /// Blocks that are older than the index are scanned.
+    /// Returns the changes that [`read_changes`] returns for `account`, but reads only the blocks
+    /// that match. Blocks that are older than the index are scanned.
     pub fn read_account_changes(
         &self,
         account: AccountId,
         query: PageQuery,
+        last_height: Option<Height>,
     ) -> HistoryResult<ChangePage> {
-        let first_height = self.log.get_first_height();
-        let cursor = Some(start_page(query, first_height).next_cursor);
         let keys = [Key::from_account(account), Key::ENFORCEMENT];
         let filter = ChangeFilter {
             account: Some(account),
         };
-        let is_match = |change: &Change| filter.is_match(change);
-        match self.read_indexed_changes(&keys, PageQuery { cursor, ..query }, is_match) {
-            Err(HistoryError::Pruned(_)) => read_changes(&self.log, query, filter),
-            result => Ok(ChangePage {
-                first_height,
-                ..result?
-            }),
+        let start = get_cursor_height(get_start_cursor(query));
+        if start >= self.get_indexed_range().start {
+            let is_match = |change: &Change| filter.is_match(change);
+            let page = self.read_indexed_changes(&keys, query, last_height, is_match)?;
+            if start >= page.first_height {
+                return Ok(page);
+            }
         }
+        read_changes(&self.log, query, filter, last_height)
     }
 
-    /// Returns the changes for which `is_match` holds in the blocks that have one of `keys`.
+    /// Returns the changes for which `is_match` holds in the blocks that have one of `keys`. It
+    /// skips the heights below the `first_height` of the page, which the caller must check.
     fn read_indexed_changes(
         &self,
         keys: &[Key],
         query: PageQuery,
+        last_height: Option<Height>,
         is_match: impl Fn(&Change) -> bool,
     ) -> HistoryResult<ChangePage> {
-        let first = get_cursor_height(query.cursor.unwrap_or(0));
-        let (heights, searched) = self.find_heights(keys, first)?;
+        let first = get_cursor_height(get_start_cursor(query));
+        let (mut heights, searched) = self.find_heights(keys, first)?;
+        let end = select_end(last_height, searched.end)?;
+        heights.retain(|height| *height < end);
         let mut page = start_page(query, searched.start);
-        if get_cursor_height(page.next_cursor) < searched.start {
-            return Err(HistoryError::Pruned(first));
-        }
         let is_truncated = heights.len() >= MAX_HEIGHTS;
         fill_page(&mut page, &self.log, heights, query, is_match)?;
         page.has_more |= is_truncated;
         if !page.has_more {
-            page.next_cursor = page.next_cursor.max(get_first_cursor(searched.end));
+            page.next_cursor = page.next_cursor.max(get_first_cursor(end));
         }
         Ok(page)
     }
@@ -82,20 +97,18 @@ impl HistoryIndex {
         let (heights, searched) = self.find_heights(&[Key::from_request(id)], Height(0))?;
         let mut result = None;
         for height in heights {
-            let block =
-                ExecutedBlock::read(&self.log, height)?.ok_or(HistoryError::Behind(height))?;
+            let block = ExecutedBlock::read(&self.log, height)?;
             block.visit_requests(|request| {
                 if result.is_none() && request.compute_id() == *id {
                     result = Some(request.to_result());
                 }
             });
         }
-        let read_timestamp = |height| -> HistoryResult<u64> {
-            let execution = self
-                .log
-                .read_execution(height)?
-                .ok_or(HistoryError::Behind(height))?;
-            Ok(execution.digest.record.timestamp_ms)
+        if searched.is_empty() {
+            return Err(HistoryError::Behind(searched.end));
+        }
+        let read_timestamp = |height| {
+            read_execution(&self.log, height).map(|execution| execution.digest.record.timestamp_ms)
         };
         Ok(RequestHistory {
             result,
@@ -116,10 +129,10 @@ impl HistoryIndex {
         first: Height,
     ) -> HistoryResult<(Vec<Height>, Range<Height>)> {
         let mut state = self.state.lock();
-        if state.is_corrupt || !self.add_blocks(&mut state)? {
+        if !self.add_blocks(&mut state)? {
             return Err(HistoryError::Behind(state.end));
         }
-        let searched = state.get_first_height().max(self.log.get_first_height())..state.end;
+        let searched = state.get_first_height().max(find_lowest_height(&self.log))..state.end;
         let first = first.max(searched.start);
         let mut heights = Vec::new();
         for key in keys {

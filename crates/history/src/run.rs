@@ -4,24 +4,24 @@ use std::{cmp::Reverse, collections::BinaryHeap, fmt, sync::Arc};
 
 use vidalia_storage::{
     CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
-    append_checksum, replace_file, strip_checksum,
+    replace_file,
 };
-use vidalia_types::Height;
+use vidalia_types::{Height, StateRoot, encode};
 
 use crate::entry::{Entry, Key, MAX_RUN_HEIGHTS};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLHINDX",
-    version: 2,
+    version: 3,
 };
 pub(crate) const FILE_PREFIX: &str = "history-index-";
-/// Entries under one checksum; only the last page of a run has fewer.
+/// Entries under one checksum; the last page of a run, and no other, has fewer.
 const PAGE_ENTRIES: usize = 511;
 const PAGE_BYTES: usize = PAGE_ENTRIES * size_of::<Entry>() + CHECKSUM_BYTES;
 /// Pages in one sequential read or write.
 const TRANSFER_PAGES: u64 = 32;
 /// A merge syncs after this many writes (4 MiB), so that a sync of the log never waits for more.
-const WRITES_PER_SYNC: usize = 32;
+const WRITES_PER_SYNC: u64 = 32;
 
 /// A run covers the heights `first..end`. Its `level` is the number of merges that built it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,53 +64,95 @@ impl fmt::Display for RunName {
 pub(crate) struct Run {
     pub(crate) name: RunName,
     pub(crate) byte_count: u64,
+    /// The state root after the last block of the run.
+    state_root: StateRoot,
     file: Arc<dyn File>,
 }
 
+/// Returns the checksum of the `entries` of page `page_index`. It is valid at no other position, in
+/// no other run, and for no other sequence of blocks than the one that led to `state_root`.
+fn compute_page_checksum(
+    name: RunName,
+    state_root: StateRoot,
+    page_index: u64,
+    entries: &[u8],
+) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&encode(&(name.first, name.end, state_root, page_index)));
+    hasher.update(entries);
+    hasher.finalize().to_le_bytes()
+}
+
 impl Run {
-    pub(crate) fn open(directory: &dyn FileSystem, name: RunName) -> StorageResult<Self> {
+    /// Opens the run `name` after checking its last page, which a truncated run lacks.
+    pub(crate) fn open(
+        directory: &dyn FileSystem,
+        name: RunName,
+        state_root: StateRoot,
+    ) -> StorageResult<Self> {
         let file_name = name.to_string();
         let file = (directory.open_file(&file_name)?)
             .ok_or_else(|| StorageError::from_corruption(&file_name, "the file is missing"))?;
         FORMAT.check_header(&file_name, &file.read_bytes(0, HEADER_BYTES)?)?;
-        Ok(Self {
+        let run = Self {
             name,
             byte_count: file.get_length()?,
+            state_root,
             file,
-        })
+        };
+        if (run.byte_count - HEADER_BYTES as u64).is_multiple_of(PAGE_BYTES as u64) {
+            return Err(StorageError::from_corruption(
+                file_name,
+                "the last page is missing",
+            ));
+        }
+        run.read_pages(run.get_page_count() - 1, 1)?;
+        Ok(run)
+    }
+
+    fn get_page_count(&self) -> u64 {
+        (self.byte_count - HEADER_BYTES as u64).div_ceil(PAGE_BYTES as u64)
     }
 
     /// Durably writes the ascending entries that `get_next_entry` returns.
     pub(crate) fn write(
         directory: &dyn FileSystem,
         name: RunName,
+        state_root: StateRoot,
         mut get_next_entry: impl FnMut() -> StorageResult<Option<Entry>>,
     ) -> StorageResult<Self> {
         replace_file(directory, &name.to_string(), |file| {
             file.append(&FORMAT.encode_header())?;
-            let (mut buffer, mut page_start, mut write_count) = (Vec::new(), 0, 0usize);
-            while let Some(entry) = get_next_entry()? {
-                buffer.extend_from_slice(&entry.to_le_bytes());
-                if buffer.len() - page_start + CHECKSUM_BYTES < PAGE_BYTES {
-                    continue;
+            let (mut buffer, mut page_start, mut page_index) = (Vec::new(), 0, 0);
+            loop {
+                let entry = get_next_entry()?;
+                if let Some(entry) = entry {
+                    buffer.extend_from_slice(&entry.to_le_bytes());
+                    if buffer.len() - page_start + CHECKSUM_BYTES < PAGE_BYTES {
+                        continue;
+                    }
                 }
-                append_checksum(&mut buffer, page_start);
-                if buffer.len() == TRANSFER_PAGES as usize * PAGE_BYTES {
+                buffer.extend(compute_page_checksum(
+                    name,
+                    state_root,
+                    page_index,
+                    &buffer[page_start..],
+                ));
+                if entry.is_none() {
+                    return file.append(&buffer);
+                }
+                page_index += 1;
+                if page_index.is_multiple_of(TRANSFER_PAGES) {
                     file.append(&buffer)?;
                     buffer.clear();
-                    write_count += 1;
-                    if write_count.is_multiple_of(WRITES_PER_SYNC) {
-                        file.sync()?;
-                    }
+                }
+                if page_index.is_multiple_of(TRANSFER_PAGES * WRITES_PER_SYNC) {
+                    file.sync()?;
                 }
                 page_start = buffer.len();
             }
-            if buffer.len() > page_start {
-                append_checksum(&mut buffer, page_start);
-            }
-            file.append(&buffer)
         })?;
-        Self::open(directory, name)
+        Self::open(directory, name, state_root)
     }
 
     /// Writes the entries of `sources`, which are within the heights of `name`, as one run.
@@ -134,17 +176,22 @@ impl Run {
         for index in 0..sources.len() {
             heads.extend(read_source(index)?);
         }
-        Self::write(directory, name, || {
-            let Some(mut head) = heads.peek_mut() else {
-                return Ok(None);
-            };
-            let Reverse((entry, index)) = *head;
-            match read_source(index)? {
-                Some(next) => *head = next,
-                None => drop(std::collections::binary_heap::PeekMut::pop(head)),
-            }
-            Ok(Some(entry))
-        })
+        Self::write(
+            directory,
+            name,
+            sources[sources.len() - 1].state_root,
+            || {
+                let Some(mut head) = heads.peek_mut() else {
+                    return Ok(None);
+                };
+                let Reverse((entry, index)) = *head;
+                match read_source(index)? {
+                    Some(next) => *head = next,
+                    None => drop(std::collections::binary_heap::PeekMut::pop(head)),
+                }
+                Ok(Some(entry))
+            },
+        )
     }
 
     /// Appends to `heights`, until it has `limit` items, the heights of `key` from `first` on.
@@ -160,10 +207,7 @@ impl Run {
         }
         let target = key.to_entry(first.0.saturating_sub(self.name.first.0));
         // The last page that starts at or before `target`, or else the first page.
-        let (mut low, mut high) = (
-            0,
-            (self.byte_count - HEADER_BYTES as u64).div_ceil(PAGE_BYTES as u64),
-        );
+        let (mut low, mut high) = (0, self.get_page_count());
         while high - low > 1 {
             let middle = low.midpoint(high);
             if self
@@ -192,8 +236,12 @@ impl Run {
         let offset = (HEADER_BYTES as u64 + first_page * PAGE_BYTES as u64).min(self.byte_count);
         let length = (page_count * PAGE_BYTES as u64).min(self.byte_count - offset) as usize;
         let mut entries = Vec::with_capacity(length / size_of::<Entry>());
-        for page in self.file.read_bytes(offset, length)?.chunks(PAGE_BYTES) {
-            let content = strip_checksum(page).ok_or_else(|| {
+        let bytes = self.file.read_bytes(offset, length)?;
+        for (page, page_index) in bytes.chunks(PAGE_BYTES).zip(first_page..) {
+            let parts = page.split_last_chunk().filter(|(content, checksum)| {
+                **checksum == compute_page_checksum(self.name, self.state_root, page_index, content)
+            });
+            let (content, _) = parts.ok_or_else(|| {
                 StorageError::from_corruption(self.file.get_name(), "checksum mismatch")
             })?;
             entries.extend(

@@ -8,7 +8,7 @@ use common::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_history::*;
-use vidalia_storage::{FileSystem, MemoryFileSystem};
+use vidalia_storage::{FileSystem, HEADER_BYTES, MemoryFileSystem};
 use vidalia_types::{queries::*, *};
 
 const SETTINGS: IndexSettings = IndexSettings {
@@ -85,17 +85,17 @@ impl Harness {
     /// Checks every answer of `index`, and returns the first height that it covers.
     #[track_caller]
     fn check_index(&self, index: &HistoryIndex) -> Height {
-        let first_height = index
-            .read_receipt_changes(ReceiptId(0), PageQuery::default())
-            .unwrap()
-            .first_height;
+        let first_height = index.get_indexed_range().start;
         for receipt in (0..=RECEIPT_COUNT).map(ReceiptId) {
             let expected = (self.model.iter()).filter(|entry| {
                 entry.receipt == receipt
                     && entry.outcome == Outcome::Committed
                     && entry.height >= first_height
             });
-            let actual = collect_pages(70, |query| index.read_receipt_changes(receipt, query));
+            let actual = collect_pages(70, |query| {
+                let cursor = query.cursor.or(Some(get_first_cursor(first_height)));
+                index.read_receipt_changes(receipt, PageQuery { cursor, ..query }, None)
+            });
             assert!(
                 actual
                     .iter()
@@ -218,7 +218,7 @@ fn drop_oldest_runs_at_size_limit() {
         limit: None,
     };
     assert!(matches!(
-        index.read_receipt_changes(ReceiptId(0), query),
+        index.read_receipt_changes(ReceiptId(0), query, None),
         Err(HistoryError::Pruned(_))
     ));
 }
@@ -241,6 +241,7 @@ fn never_answer_across_gap_in_log() {
         &harness.log.log.get_reader(),
         query,
         ChangeFilter::default(),
+        None,
     );
     assert!(matches!(result, Err(HistoryError::Pruned(Height(31)))));
 }
@@ -266,7 +267,7 @@ fn page_through_feed_without_loss_or_repetition() {
         let filter = ChangeFilter {
             account: account.map(AccountId),
         };
-        let changes = collect_pages(limit, |query| read_changes(&reader, query, filter));
+        let changes = collect_pages(limit, |query| read_changes(&reader, query, filter, None));
         let actual = Vec::from_iter(changes.iter().map(|change| change.request_id));
         assert_eq!(actual, if is_named { &expected[..] } else { &[] });
     }
@@ -302,7 +303,7 @@ fn assign_ids_only_for_committed_requests() {
         (Some(parts[0]), Some(FIRST_ACCOUNT.get_next()))
     );
     let changes = index
-        .read_receipt_changes(parts[1], PageQuery::default())
+        .read_receipt_changes(parts[1], PageQuery::default(), None)
         .unwrap()
         .changes;
     let summaries = Vec::from_iter(
@@ -339,6 +340,7 @@ fn list_account_changes_like_scan_without_reading_other_blocks() {
             ChangeFilter {
                 account: Some(account),
             },
+            None,
         )
     };
     // The second index has dropped its oldest runs.
@@ -349,15 +351,174 @@ fn list_account_changes_like_scan_without_reading_other_blocks() {
         });
         catch_up(&index);
         let page = index
-            .read_account_changes(AccountId(3), PageQuery::default())
+            .read_account_changes(AccountId(3), PageQuery::default(), None)
             .unwrap();
         assert_eq!(page.changes.len() == 40 && !page.has_more, is_one_page);
         for account in [1, 2, 3, 4].map(AccountId) {
-            let actual = collect_pages(1_500, |query| index.read_account_changes(account, query));
+            let actual = collect_pages(1_500, |query| {
+                index.read_account_changes(account, query, None)
+            });
             assert!(
                 actual == collect_pages(1_500, |query| scan_log(account, query)),
                 "account {account}"
             );
         }
     }
+}
+
+/// Checks that an index that `damage` has changed gives no wrong answer, and is then complete.
+#[track_caller]
+fn check_rebuild_after(damage: impl Fn(&MemoryFileSystem, &[String])) {
+    let settings = IndexSettings {
+        flush_entry_count: 4_096,
+        ..SETTINGS
+    };
+    for is_open in [false, true] {
+        let mut harness = Harness::new(7);
+        let mut index = harness.open_index(settings);
+        harness.append_and_index(&index, 800);
+        let names = harness.directory.list_files().unwrap();
+        assert_eq!(names.len(), 3);
+        damage(&harness.directory, &names);
+        if !is_open {
+            index = harness.open_index(settings);
+        }
+        for entry in harness.model.iter().step_by(5) {
+            catch_up(&index);
+            if let Ok(history) = index.find_request(&entry.id) {
+                assert!(history.result.is_some(), "height {}", entry.height);
+            }
+        }
+        for receipt in (0..RECEIPT_COUNT).map(ReceiptId) {
+            (index.read_receipt_changes(receipt, PageQuery::default(), None)).ok();
+            catch_up(&index);
+        }
+        assert_eq!(harness.check_index(&index), Height(1));
+    }
+}
+
+fn edit_file(directory: &MemoryFileSystem, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let file = directory.open_writable_file(name).unwrap().unwrap();
+    let mut bytes = file.read_all().unwrap();
+    edit(&mut bytes);
+    file.truncate(0).unwrap();
+    file.append(&bytes).unwrap();
+}
+
+const PAGE_BYTES: usize = 4_092;
+
+#[test]
+fn rebuild_run_that_is_truncated_at_page_boundary() {
+    for (run_index, page_count) in [(0, 0), (1, 1), (2, 2)] {
+        check_rebuild_after(|directory, names| {
+            edit_file(directory, &names[run_index], |bytes| {
+                bytes.truncate(HEADER_BYTES + page_count * PAGE_BYTES)
+            })
+        });
+    }
+}
+
+#[test]
+fn rebuild_run_with_swapped_pages() {
+    check_rebuild_after(|directory, names| {
+        edit_file(directory, &names[1], |bytes| {
+            bytes[HEADER_BYTES..][..3 * PAGE_BYTES].rotate_left(PAGE_BYTES)
+        })
+    });
+}
+
+#[test]
+fn rebuild_run_that_is_overwritten_by_another() {
+    check_rebuild_after(|directory, names| {
+        let source = directory.open_file(&names[0]).unwrap().unwrap();
+        edit_file(directory, &names[1], |bytes| {
+            *bytes = source.read_all().unwrap()
+        })
+    });
+}
+
+#[test]
+fn rebuild_run_that_is_missing_or_unreadable() {
+    for run_index in 0..3 {
+        check_rebuild_after(|directory, names| directory.remove_file(&names[run_index]).unwrap());
+    }
+    check_rebuild_after(|directory, names| directory.make_sector_unreadable(&names[1], 9_000));
+}
+
+#[test]
+fn rebuild_index_of_another_log() {
+    let mut other = Harness::new(8);
+    other.append_and_index(&other.open_index(SETTINGS), 100);
+    let mut harness = Harness {
+        directory: other.directory,
+        ..Harness::new(9)
+    };
+    (0..100).for_each(|_| harness.append_random_block());
+    let index = harness.open_index(SETTINGS);
+    catch_up(&index);
+    assert_eq!(harness.check_index(&index), Height(1));
+}
+
+#[test]
+fn return_equal_pages_up_to_last_height_as_log_grows() {
+    let mut harness = Harness::new(10);
+    let (index, reader) = (harness.open_index(SETTINGS), harness.log.log.get_reader());
+    let (last_height, filter) = (Some(Height(20)), ChangeFilter::default());
+    let query = PageQuery {
+        cursor: None,
+        limit: Some(1_000),
+    };
+    let read_pages = || {
+        [
+            read_changes(&reader, query, filter, last_height),
+            index.read_account_changes(AccountId(2), query, last_height),
+            index.read_receipt_changes(ReceiptId(9), query, last_height),
+        ]
+    };
+    harness.append_and_index(&index, 19);
+    for page in read_pages() {
+        assert!(matches!(page, Err(HistoryError::Behind(Height(20)))));
+    }
+    harness.append_and_index(&index, 1);
+    let expected = read_pages().map(Result::unwrap);
+    for page in &expected {
+        assert_eq!(
+            (page.next_cursor, page.has_more),
+            (get_first_cursor(Height(21)), false)
+        );
+    }
+    harness.append_and_index(&index, 30);
+    assert_eq!(read_pages().map(Result::unwrap), expected);
+}
+
+#[test]
+fn answer_from_partial_history_only_for_receipt_created_in_it() {
+    let mut harness = Harness::new(11);
+    harness.log.height = Height(50);
+    let split = Operation::Split {
+        receipt: VersionedReceipt {
+            id: ReceiptId(3),
+            version: 4,
+        },
+        quantities: vec![1, 2],
+    };
+    let (request, _) = build_request(0, vec![split, build_transfer(FIRST_RECEIPT.0, 2)]);
+    harness
+        .log
+        .append_block(&[(request, Some(Outcome::Committed))]);
+    let (index, query) = (harness.open_index(SETTINGS), PageQuery::default());
+    for page in [
+        read_changes(
+            &harness.log.log.get_reader(),
+            query,
+            ChangeFilter::default(),
+            None,
+        ),
+        index.read_account_changes(AccountId(2), query, None),
+        index.read_receipt_changes(ReceiptId(3), query, None),
+    ] {
+        assert!(matches!(page, Err(HistoryError::Pruned(Height(1)))));
+    }
+    let page = index.read_receipt_changes(FIRST_RECEIPT, query, None);
+    assert_eq!(page.unwrap().changes.len(), 2);
 }

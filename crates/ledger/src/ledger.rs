@@ -7,7 +7,8 @@ use vidalia_governance::Governance;
 use vidalia_storage::{FileSystem, TermsReader, TermsStore};
 use vidalia_types::{
     Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, ExecutionRecord,
-    Genesis, Height, ParsedBatch, Period, SealedPeriods, StateRoot, StateSummary,
+    Genesis, Height, ParsedBatch, Period, ResultDetails, SealedPeriods, StateRoot, StateSummary,
+    is_frontier_height,
 };
 
 use crate::{
@@ -159,8 +160,8 @@ impl Ledger {
             .map_err(|cause| LedgerError::UnsupportedVersion { height, cause })?;
         let mut tables = self.shared.tables.write();
         let mut window = self.shared.window.write();
-        let (first_receipt, first_account) =
-            (tables.get_next_receipt_id(), tables.get_next_account_id());
+        let frontier =
+            is_frontier_height(block.height).then(|| self.system.blocks.get_roots().to_vec());
         let execution = Execution {
             block,
             tables: &mut tables,
@@ -172,6 +173,9 @@ impl Ledger {
         let window_block_count = window.get_recent_blocks().blocks.len() + 1;
         drop(window);
 
+        let details =
+            (results.iter().zip(0..)).filter_map(|(result, index)| result.get_detail(index));
+        let details = ResultDetails::Listed(details.collect());
         let results = ResultTree::new(results);
         let record = BlockRecord {
             height: block.height,
@@ -200,8 +204,8 @@ impl Ledger {
         Ok(ExecutionRecord {
             digest,
             outcomes,
-            first_receipt,
-            first_account,
+            details,
+            frontier,
         })
     }
 

@@ -3,7 +3,7 @@
 use vidalia_merkle::Record;
 use vidalia_types::{
     Account, AccountId, CommodityId, NO_PLEDGEE, PublicKey, Receipt, ReceiptId, ReceiptStatus,
-    RequestId, RequestResult, SiteId, Unit, decode, encode,
+    RequestId, RequestResult, ResultDetail, SiteId, Unit, decode, encode,
 };
 use zerocopy::{
     FromBytes, Immutable, IntoBytes,
@@ -140,6 +140,18 @@ impl ResultRecord {
     /// Returns `None` if the record has no valid outcome.
     pub(crate) fn to_result(self) -> Option<RequestResult> {
         decode(self.as_bytes()).ok()
+    }
+
+    /// Returns the detail of this result, which is at `result_index`, unless that is empty.
+    #[inline]
+    pub(crate) fn get_detail(&self, result_index: u32) -> Option<ResultDetail> {
+        let detail = ResultDetail {
+            result_index,
+            operation_index: self.operation_index,
+            first_receipt: ReceiptId(self.first_receipt.get()),
+            first_account: AccountId(self.first_account.get()),
+        };
+        (!detail.is_empty()).then_some(detail)
     }
 
     #[inline]

@@ -27,7 +27,8 @@ const QUERY_THREAD_COUNT: usize = 2;
 const MAX_QUERIES: usize = 64;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// How long, and at what interval, a query is repeated while the index is behind.
+/// How long, and at what interval, a query is repeated while the index is behind or a file is
+/// under repair.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -65,8 +66,12 @@ pub struct HistoryService {
 impl From<HistoryError> for ApiError {
     fn from(error: HistoryError) -> Self {
         match error {
-            HistoryError::Pruned(_) => Self::new(ErrorCode::PeriodExpired, error),
-            HistoryError::Behind(_) => Self::new(ErrorCode::NotReady, error),
+            HistoryError::Pruned(_) | HistoryError::Ambiguous(_) => {
+                Self::new(ErrorCode::PeriodExpired, error)
+            }
+            HistoryError::Behind(_) | HistoryError::Damaged(_) => {
+                Self::new(ErrorCode::NotReady, error)
+            }
             HistoryError::Storage(_) => Self::from_internal(error),
         }
     }
@@ -134,7 +139,9 @@ impl HistoryService {
                 }
             });
             match receiver.await.map_err(ApiError::from_internal)? {
-                Err(HistoryError::Behind(_)) if Instant::now() < deadline => {
+                Err(HistoryError::Behind(_) | HistoryError::Damaged(_))
+                    if Instant::now() < deadline =>
+                {
                     sleep(CATCH_UP_INTERVAL).await
                 }
                 result => return Ok(result?),

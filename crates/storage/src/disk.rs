@@ -189,7 +189,7 @@ impl File for DiskFile {
             {
                 Err(build_short_read_error(&self.name, offset, buffer.len()))
             }
-            result => self.add_context("read", result),
+            result => result.map_err(|cause| StorageError::from_read(&self.name, cause)),
         }
     }
 

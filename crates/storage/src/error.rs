@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rustix::io::Errno;
+
 /// The result of a storage operation.
 pub type StorageResult<T> = Result<T, StorageError>;
 
@@ -36,6 +38,14 @@ impl StorageError {
             operation,
             name: name.to_string(),
             cause,
+        }
+    }
+
+    /// Returns the error for a failed read of `name`. An unreadable sector is corruption.
+    pub fn from_read(name: impl ToString, cause: io::Error) -> Self {
+        match Errno::from_io_error(&cause) {
+            Some(Errno::IO | Errno::BADMSG) => Self::from_corruption(name, cause),
+            _ => Self::from_io("read", name, cause),
         }
     }
 

@@ -1,14 +1,20 @@
 //! The interface between stored formats and a disk.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
-use crate::{StorageError, StorageResult};
+use crate::{StorageError, StorageResult, ignore_corruption};
 
 /// Suffix of a file that is still being written and has no meaning after a restart.
 pub const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// Largest buffer of `copy_range`.
 const COPY_BUFFER_BYTES: u64 = 1024 * 1024;
+
+/// The unit in which a disk writes, or fails to read.
+pub(crate) const SECTOR_BYTES: usize = 512;
+/// Most unreadable sectors that `salvage_bytes` replaces. More indicate a failed or detached device,
+/// whose files must be left as they are.
+const MAX_UNREADABLE_SECTORS: usize = 256;
 
 /// One flat directory. A creation, rename or removal is durable after `sync_directory`.
 pub trait FileSystem: Send + Sync {
@@ -91,7 +97,43 @@ pub fn replace_file(
     directory.sync_directory()
 }
 
-/// Appends the bytes `range` of `source` to `destination`.
+/// Returns the bytes `range` of `file` with zeros for each unreadable sector, which the checksums of
+/// the format then detect, and the end of the last such sector or 0.
+pub(crate) fn salvage_bytes(file: &dyn File, range: Range<u64>) -> StorageResult<(Vec<u8>, u64)> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    let error = match file.read_at(range.start, &mut bytes) {
+        Err(error) if error.is_corruption() && range.end <= file.get_length()? => error,
+        result => return result.map(|()| (bytes, 0)),
+    };
+    let (mut unreadable_count, mut unreadable_end) = (0, 0);
+    for (sector, offset) in (bytes.chunks_mut(SECTOR_BYTES)).zip(range.step_by(SECTOR_BYTES)) {
+        if ignore_corruption(file.read_at(offset, sector))?.is_none() {
+            sector.fill(0);
+            (unreadable_count, unreadable_end) =
+                (unreadable_count + 1, offset + sector.len() as u64);
+        }
+        if unreadable_count > MAX_UNREADABLE_SECTORS {
+            return Err(StorageError::from_io(
+                "read",
+                file.get_name(),
+                io::Error::other(error),
+            ));
+        }
+    }
+    tracing::warn!(
+        file = file.get_name(),
+        unreadable_count,
+        "skipped unreadable sectors"
+    );
+    Ok((bytes, unreadable_end))
+}
+
+/// Like `salvage_bytes`, for the whole content of `file`.
+pub(crate) fn salvage_file(file: &dyn File) -> StorageResult<Vec<u8>> {
+    Ok(salvage_bytes(file, 0..file.get_length()?)?.0)
+}
+
+/// Appends the bytes `range` of `source`, as `salvage_bytes` returns them, to `destination`.
 pub(crate) fn copy_range(
     source: &dyn File,
     range: Range<u64>,
@@ -99,7 +141,7 @@ pub(crate) fn copy_range(
 ) -> StorageResult<()> {
     for offset in range.clone().step_by(COPY_BUFFER_BYTES as usize) {
         let length = COPY_BUFFER_BYTES.min(range.end - offset);
-        destination.append(&source.read_bytes(offset, length as usize)?)?;
+        destination.append(&salvage_bytes(source, offset..offset + length)?.0)?;
     }
     Ok(())
 }

@@ -124,15 +124,6 @@ fn write_nothing_after_failed_write_or_sync() {
     }
 }
 
-fn list_segments(disks: &Disks, suffix: &str) -> Vec<(String, u64)> {
-    let get_length = |name: &str| disks.data.open_file(name).unwrap().unwrap().get_length();
-    let names = disks.data.list_files().unwrap().into_iter();
-    names
-        .filter(|name| name.ends_with(suffix))
-        .map(|name| (name.clone(), get_length(&name).unwrap()))
-        .collect()
-}
-
 /// Checks that the damage to `disks` is reported, and is remembered after a power loss.
 #[track_caller]
 fn check_damage_report(disks: &Disks) {
@@ -154,13 +145,56 @@ fn report_damage_at_every_byte_of_active_segment() {
     for offset in 0..length {
         let disks = original.copy_files();
         disks.data.flip_bit(&name, 8 * offset + offset % 8);
+        let recovered = disks.copy_files().open_log().unwrap().1;
         let is_watermark = (16..24).contains(&offset);
         if is_watermark {
-            assert_eq!(disks.open_log().unwrap().1, expected);
+            assert_eq!(recovered, expected);
+        } else if recovered.safety == expected.safety {
+            assert!(recovered.is_damaged && recovered.voted.contains(&build_block(10)));
         } else {
             check_damage_report(&disks);
         }
     }
+}
+
+#[test]
+fn report_active_segment_that_an_older_one_has_overwritten() {
+    let disks = Disks::default();
+    disks.write_rounds(30);
+    let [source, target] =
+        [".sealed", ".active"].map(|suffix| list_segments(&disks, suffix).remove(0).0);
+    let bytes = disks.data.open_file(&source).unwrap().unwrap().read_all();
+    (disks
+        .data
+        .create_file(&target)
+        .unwrap()
+        .append(&bytes.unwrap()))
+    .unwrap();
+    check_damage_report(&disks);
+}
+
+#[test]
+fn ignore_frame_within_request_behind_damage() {
+    let body = [&[4], &encode(&build_safety(77))[..]].concat();
+    let write_vote = |request: &[u8]| {
+        let (disks, batches) = (Disks::default(), vec![build_batch_of(0, 1, request)]);
+        let block = build_block_of(77, 0, &batches);
+        let (mut log, _) = disks.open_log().unwrap();
+        log.append(&[Record::Voted { block, batches }], true)
+            .unwrap();
+        (list_segments(&disks, ".active").remove(0).0, disks)
+    };
+    let marker = vec![0xa5; 8 + body.len()];
+    let (name, disks) = write_vote(&marker);
+    let bytes = (disks.data.open_file(&name).unwrap().unwrap().read_all()).unwrap();
+    let offset = (bytes.windows(marker.len()).position(|part| part == marker)).unwrap() as u32;
+    let checksum = crc32fast::hash(&[&offset.to_le_bytes(), &body[..]].concat());
+    let header = [body.len() as u32, checksum].map(u32::to_le_bytes).concat();
+
+    let (name, disks) = write_vote(&[header, body].concat());
+    disks.data.flip_bit(&name, 8 * u64::from(offset - 20));
+    let safety = disks.open_log().unwrap().1.safety.unwrap();
+    assert!(safety.is_vote_log_incomplete && safety.last_vote.height == Height(0));
 }
 
 #[test]

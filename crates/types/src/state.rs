@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, BlockHash, ByteString, CommodityId, Hash, Height, Outcome, PublicKey, ReceiptId,
-    RegistryId, SiteId, StateRoot, encode, hash_value,
+    RegistryId, RequestResult, SiteId, StateRoot, encode, hash_value,
 };
 
 /// The unit of a quantity. Metric masses use grams; pounds and bushels use hundredths of a pound.
@@ -166,10 +166,59 @@ pub struct ExecutionRecord {
     pub digest: BlockDigest,
     /// One entry for each request of the block's batches; `None` for a skipped request.
     pub outcomes: Vec<Option<Outcome>>,
-    /// The id of the first receipt that the block created, or would have created.
+    pub details: ResultDetails,
+    /// The roots of the perfect subtrees of the blocks tree before this block, largest first.
+    /// Execution sets it at each height for which `is_frontier_height` holds.
+    pub frontier: Option<Vec<Hash>>,
+}
+
+/// Distance between the heights whose `ExecutionRecord` has a frontier.
+pub const FRONTIER_INTERVAL: u64 = 16;
+
+pub fn is_frontier_height(height: Height) -> bool {
+    height.0 % FRONTIER_INTERVAL == 1
+}
+
+/// What the results of a block hold beyond their requests and outcomes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ResultDetails {
+    /// Log format 1 kept only the next unused ids before the block.
+    FirstIds {
+        first_receipt: ReceiptId,
+        first_account: AccountId,
+    },
+    /// By ascending `result_index`, without the results in which all three fields are 0.
+    Listed(Vec<ResultDetail>),
+}
+
+/// The fields of the `RequestResult` at `result_index` that only execution can determine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ResultDetail {
+    pub result_index: u32,
+    pub operation_index: u8,
     pub first_receipt: ReceiptId,
-    /// The same for accounts.
     pub first_account: AccountId,
+}
+
+impl ResultDetail {
+    pub fn is_empty(&self) -> bool {
+        (
+            self.operation_index,
+            self.first_receipt.0,
+            self.first_account.0,
+        ) == (0, 0, 0)
+    }
+
+    /// Returns the list for `ResultDetails::Listed`.
+    pub fn from_results(results: &[RequestResult]) -> Vec<Self> {
+        let details = results.iter().zip(0..).map(|(result, result_index)| Self {
+            result_index,
+            operation_index: result.operation_index,
+            first_receipt: result.first_receipt,
+            first_account: result.first_account,
+        });
+        details.filter(|detail| !detail.is_empty()).collect()
+    }
 }
 
 /// The preimage of a state root.

@@ -83,7 +83,7 @@ async fn get_receipt_history(
     api.history
         .run_query(move || {
             index
-                .read_receipt_changes(id, query)
+                .read_receipt_changes(id, query, None)
                 .map(build_unproved_response)
         })
         .await
@@ -111,13 +111,13 @@ async fn list_changes(
     {
         let read = move || {
             index
-                .read_account_changes(account, query)
+                .read_account_changes(account, query, None)
                 .map(build_unproved_response)
         };
         return api.history.run_query(read).await;
     }
     let log = api.core.frontend.get_log();
     api.history
-        .run_query(move || read_changes(&log, query, filter).map(build_unproved_response))
+        .run_query(move || read_changes(&log, query, filter, None).map(build_unproved_response))
         .await
 }

@@ -29,6 +29,7 @@ impl LogArchive {
             let mut catalog = shared.catalog.write();
             catalog.sealed.remove(&name);
             catalog.corrupt.remove(&name);
+            (catalog.lost).retain(|(table, key)| !name.get_range(*table).contains(key));
             drop(catalog);
             shared.data.remove_file(&name.to_string())?;
             shared.bulk.remove_file(&name.to_string())?;
@@ -97,10 +98,16 @@ impl LogArchive {
             write_segment(file, &frames)?;
             append_index(file, frames.get_end_offset(), frames.index.clone())
         })?;
+        // A damaged copy from before the bulk directory was set would hide the new one.
+        if self.shared.data.get_location() != self.shared.bulk.get_location() {
+            self.shared.data.remove_file(&name.to_string())?;
+        }
         self.shared.open_segments.remove(name);
         let mut catalog = self.shared.catalog.write();
-        catalog.sealed.insert(name);
+        // A replaced segment may have had other checkpoints between the same bounds.
+        catalog.checkpoint_loss_count += u64::from(!catalog.sealed.insert(name));
         catalog.corrupt.remove(&name);
+        catalog.mark_stored(&frames.index);
         Ok(())
     }
 

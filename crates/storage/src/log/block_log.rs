@@ -10,7 +10,7 @@ use super::{
     index::{Index, Table, format_active_name},
     record::{BlockWithBatches, Summary},
     recovery::{Listing, ScannedSegment, open_active_file},
-    segment::{FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
+    segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
 };
 use crate::{File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file};
 
@@ -26,6 +26,7 @@ struct ActiveSegment {
     length: u32,
     synced_length: u32,
     commit_count: u64,
+    has_old_format: bool,
     uncommitted: Uncommitted,
 }
 
@@ -54,15 +55,13 @@ impl ActiveSegment {
             length,
             synced_length: length,
             commit_count: 0,
+            has_old_format: false,
             uncommitted,
         })
     }
 
     /// Continues the undamaged segment `scanned`, and returns it with its index.
-    fn resume(
-        mut scanned: ScannedSegment,
-        uncommitted: Uncommitted,
-    ) -> StorageResult<(Self, Index)> {
+    fn resume(scanned: ScannedSegment, uncommitted: Uncommitted) -> StorageResult<(Self, Index)> {
         scanned.truncate_to_prefix()?;
         let name = scanned.index.build_name(scanned.number);
         let segment = Self {
@@ -72,6 +71,7 @@ impl ActiveSegment {
             length: scanned.length,
             synced_length: scanned.length,
             commit_count: name.get_range(Table::Commits).count() as u64,
+            has_old_format: scanned.version != Some(FORMAT.version),
             uncommitted,
         };
         Ok((segment, scanned.index))
@@ -101,9 +101,12 @@ impl BlockLog {
         data.sync_directory()?;
         let mut listing = Listing::read(&*data, &*bulk)?;
         let (active, index, summary, is_damaged) = recover_active(&*data, &listing, &registry_id)?;
+        let mut damaged_names = Vec::new();
         for number in listing.active_numbers.range(..active.number) {
-            let name = ScannedSegment::read(&*data, *number)?.seal(&*data)?;
+            let scanned = ScannedSegment::read(&*data, *number)?;
+            let (is_damaged, name) = (scanned.is_damaged, scanned.seal(&*data)?);
             listing.sealed.extend(name);
+            damaged_names.extend(name.filter(|_| is_damaged));
         }
         let recovered = Recovered {
             safety: summary.safety,
@@ -123,6 +126,9 @@ impl BlockLog {
             is_poisoned: false,
         };
         log.reader.extend_active(index, &log.summary);
+        for height in (damaged_names.iter()).flat_map(|name| name.get_range(Table::Commits)) {
+            log.reader.check_height(Height(height))?;
+        }
         Ok((log, recovered))
     }
 
@@ -184,6 +190,7 @@ impl BlockLog {
         let is_jump = matches!(record, Record::Committed { block, .. }
             if block.height > self.summary.last_height.get_next());
         (is_jump && self.active.commit_count > 0)
+            || self.active.has_old_format
             || self.active.commit_count >= self.segment_blocks
             || end_offset - self.active.initial_length >= self.segment_bytes
     }
@@ -272,26 +279,40 @@ fn recover_active(
 ) -> StorageResult<(ActiveSegment, Index, Summary, bool)> {
     let active_number = listing.active_numbers.last().copied();
     let sealed_number = listing.sealed.last().map(|name| name.number);
-    let (mut summary, mut blocks) = (Summary::default(), Vec::new());
+    let sealed_height = listing.get_last_height(Table::Commits);
+    let (mut summary, mut blocks, mut has_last_vote) = (Summary::default(), Vec::new(), false);
     if let Some(number) = active_number {
         let mut scanned = ScannedSegment::read(data, number)?;
         let uncommitted = scanned.load_uncommitted(registry_id)?;
         summary = scanned.summary.clone();
-        if !scanned.is_damaged && active_number > sealed_number {
+        // An intact segment that ends below a sealed one has been overwritten with an older one.
+        let is_newest = active_number > sealed_number
+            && (scanned.is_damaged || summary.last_height >= sealed_height);
+        if !scanned.is_damaged && is_newest {
             let (active, index) = ActiveSegment::resume(scanned, uncommitted)?;
             return Ok((active, index, summary, false));
         }
-        blocks = uncommitted.get_blocks();
+        (blocks, has_last_vote) = (
+            uncommitted.get_blocks(),
+            is_newest && !scanned.may_lack_vote,
+        );
     }
     let last_number = active_number.max(sealed_number);
     if let Some(number) = last_number {
-        tracing::warn!("log segment {number} is damaged or has no successor; votes may be lost");
-        summary
-            .safety
-            .get_or_insert_default()
-            .is_vote_log_incomplete = true;
-        summary.last_height = (summary.last_height).max(listing.get_last_height(Table::Commits));
+        summary.last_height = summary.last_height.max(sealed_height);
+        summary.last_executed_height =
+            (summary.last_executed_height).max(listing.get_last_height(Table::Executions));
         blocks.retain(|(block, _)| block.height > summary.last_height);
+        has_last_vote &= summary.safety.is_some_and(|safety| {
+            let height = safety.last_vote.height;
+            height <= summary.last_height || blocks.iter().any(|(block, _)| block.height == height)
+        });
+        tracing::warn!(
+            has_last_vote,
+            "log segment {number} is damaged or has no successor"
+        );
+        let safety = summary.safety.get_or_insert_default();
+        safety.is_vote_log_incomplete |= !has_last_vote;
     }
     let active = ActiveSegment::create(data, last_number.unwrap_or(0) + 1, &summary, &blocks)?;
     Ok((active, Index::default(), summary, last_number.is_some()))

@@ -7,29 +7,19 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Batch, Block, Checkpoint, ExecutionRecord, Height, QuorumCertificate, SafetyState,
-    SealedPeriods, decode,
+    AccountId, Batch, Block, BlockDigest, Checkpoint, ExecutionRecord, Height, Outcome,
+    QuorumCertificate, ReceiptId, ResultDetails, SafetyState, SealedPeriods, decode,
 };
 
-use super::{index::Index, record::Summary};
+use super::{
+    index::{Index, Span, Table},
+    record::Summary,
+};
 use crate::{File, StorageError, StorageResult};
 
-const FRAME_HEADER_BYTES: usize = 8;
+pub(super) const FRAME_HEADER_BYTES: usize = 8;
 /// The Borsh discriminant of `Entry::Batch`.
 pub(super) const BATCH_TAG: u8 = 0;
-
-/// The position of a frame in its segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Span {
-    pub(super) offset: u32,
-    pub(super) length: u32,
-}
-
-impl Span {
-    pub(super) fn get_end(self) -> usize {
-        self.offset as usize + self.length as usize
-    }
-}
 
 /// A stored block.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -45,6 +35,15 @@ pub(super) struct CommitEntry {
     pub(super) height: Height,
     pub(super) block_span: Span,
     pub(super) certificate: Option<QuorumCertificate>,
+}
+
+/// An execution record in a segment of format version 1.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct ExecutionV1 {
+    digest: BlockDigest,
+    outcomes: Vec<Option<Outcome>>,
+    first_receipt: ReceiptId,
+    first_account: AccountId,
 }
 
 macro_rules! define_entries {
@@ -72,13 +71,42 @@ define_entries! {
     Batch(Batch),
     Block(BlockEntry),
     Commit(CommitEntry),
-    Executed(ExecutionRecord),
+    ExecutedV1(ExecutionV1),
     Safety(SafetyState),
     Sealed(SealedPeriods),
     Checkpoint(Checkpoint),
     Summary(Summary),
     Index(Index),
     Diverged(Range<Height>),
+    Executed(ExecutionRecord),
+}
+
+impl Entry {
+    /// Returns the table that indexes this entry, and its key there.
+    pub(super) fn get_key(&self) -> Option<(Table, u64)> {
+        match self {
+            Self::Commit(commit) => Some((Table::Commits, commit.height.0)),
+            Self::Executed(record) => Some((Table::Executions, record.digest.record.height.0)),
+            Self::Checkpoint(checkpoint) => Some((Table::Checkpoints, checkpoint.period.0)),
+            _ => None,
+        }
+    }
+}
+
+/// Decodes the frame `body`, and converts an `ExecutedV1` entry to an `Executed` one.
+pub(super) fn decode_entry(body: &[u8]) -> Option<Entry> {
+    Some(match decode(body).ok()? {
+        Entry::ExecutedV1(record) => Entry::Executed(ExecutionRecord {
+            digest: record.digest,
+            outcomes: record.outcomes,
+            details: ResultDetails::FirstIds {
+                first_receipt: record.first_receipt,
+                first_account: record.first_account,
+            },
+            frontier: None,
+        }),
+        entry => entry,
+    })
 }
 
 fn compute_checksum(offset: u32, body_parts: [&[u8]; 2]) -> u32 {
@@ -100,9 +128,27 @@ pub(super) fn parse_frame(bytes: &[u8], offset: u32) -> Option<(Span, &[u8])> {
 
 /// Reads the frame at `span`, which must hold a `T`.
 pub(super) fn read_entry<T: TryFrom<Entry>>(file: &dyn File, span: Span) -> StorageResult<T> {
+    read_matching_entry(file, span, |_| true)
+}
+
+/// Like `read_entry`, for a frame that an index lists under `key`. The file may have been
+/// overwritten with another segment since its index was read.
+pub(super) fn read_indexed_entry<T: TryFrom<Entry>>(
+    file: &dyn File,
+    span: Span,
+    key: (Table, u64),
+) -> StorageResult<T> {
+    read_matching_entry(file, span, |entry| entry.get_key() == Some(key))
+}
+
+fn read_matching_entry<T: TryFrom<Entry>>(
+    file: &dyn File,
+    span: Span,
+    is_match: impl FnOnce(&Entry) -> bool,
+) -> StorageResult<T> {
     let bytes = file.read_bytes(span.offset.into(), span.length as usize)?;
     parse_frame(&bytes, span.offset)
-        .and_then(|(_, body)| decode::<Entry>(body).ok()?.try_into().ok())
+        .and_then(|(_, body)| decode_entry(body).filter(is_match)?.try_into().ok())
         .ok_or_else(|| {
             let reason = format!("invalid frame at offset {}", span.offset);
             StorageError::from_corruption(file.get_name(), reason)
@@ -137,7 +183,9 @@ impl<'a> FrameBuffer<'a> {
 
     pub(super) fn push_entry(&mut self, entry: &Entry) -> Span {
         let span = self.push_frame(entry, &[]);
-        self.index.add_entry(entry, span);
+        if let Some(key) = entry.get_key() {
+            self.index.add_span(key, span);
+        }
         span
     }
 

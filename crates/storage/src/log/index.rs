@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::frame::{Entry, Span};
 use crate::parse_file_number;
 
 /// The start of every file name of the log.
@@ -14,8 +13,21 @@ pub(super) const BACKFILL_NUMBER: u64 = 0;
 const ACTIVE_SUFFIX: &str = ".active";
 const SEALED_SUFFIX: &str = ".sealed";
 
+/// The position of a frame in its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Span {
+    pub(super) offset: u32,
+    pub(super) length: u32,
+}
+
+impl Span {
+    pub(super) fn get_end(self) -> usize {
+        self.offset as usize + self.length as usize
+    }
+}
+
 /// What an index maps: heights to commits, heights to execution records, periods to checkpoints.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Table {
     Commits,
     Executions,
@@ -27,14 +39,7 @@ pub(super) enum Table {
 pub(super) struct Index([BTreeMap<u64, Span>; 3]);
 
 impl Index {
-    /// Adds `entry`, stored at `span`, if a table holds its kind.
-    pub(super) fn add_entry(&mut self, entry: &Entry, span: Span) {
-        let (table, key) = match entry {
-            Entry::Commit(commit) => (Table::Commits, commit.height.0),
-            Entry::Executed(record) => (Table::Executions, record.digest.record.height.0),
-            Entry::Checkpoint(checkpoint) => (Table::Checkpoints, checkpoint.period.0),
-            _ => return,
-        };
+    pub(super) fn add_span(&mut self, (table, key): (Table, u64), span: Span) {
         self.0[table as usize].insert(key, span);
     }
 
@@ -46,6 +51,16 @@ impl Index {
 
     pub(super) fn find_span(&self, table: Table, key: u64) -> Option<Span> {
         self.0[table as usize].get(&key).copied()
+    }
+
+    pub(super) fn list_highest_keys(
+        &self,
+        table: Table,
+        keys: Range<u64>,
+        max_count: usize,
+    ) -> Vec<u64> {
+        let entries = self.0[table as usize].range(keys).rev();
+        entries.take(max_count).map(|(key, _)| *key).collect()
     }
 
     /// Returns the name of the sealed segment `number` that has this index.
@@ -76,6 +91,10 @@ impl SealedName {
             *bound = numbers.next()??;
         }
         Some(Self { number, bounds }).filter(|parsed| parsed.to_string() == name)
+    }
+
+    pub(super) fn is_backfilled(&self) -> bool {
+        self.number == BACKFILL_NUMBER
     }
 
     pub(super) fn get_range(&self, table: Table) -> Range<u64> {

@@ -6,11 +6,13 @@
 
 mod archive;
 mod block_log;
+mod catalog;
 mod frame;
 mod index;
 mod reader;
 mod record;
 mod recovery;
+mod scan;
 mod segment;
 
 pub use archive::LogArchive;

@@ -51,7 +51,8 @@ pub struct Recovered {
     pub sealed: Vec<SealedPeriods>,
     /// The most recent checkpoints, by ascending period.
     pub checkpoints: Vec<Checkpoint>,
-    /// Synced records were lost. The log has then durably set `is_vote_log_incomplete` in `safety`.
+    /// Synced records were lost. If the last vote or its block may be among them, the log has
+    /// durably set `is_vote_log_incomplete` in `safety`.
     pub is_damaged: bool,
 }
 

@@ -2,15 +2,22 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use vidalia_types::{Batch, Height, ParsedBatch, RegistryId, decode};
+use vidalia_types::{Batch, Height, ParsedBatch, RegistryId};
 
 use super::{
-    frame::{BATCH_TAG, BlockEntry, Entry, Span, parse_frame, read_entry},
-    index::{Index, PREFIX, SealedName, Table, format_active_name, parse_active_name},
+    frame::{BlockEntry, Entry, read_entry},
+    index::{Index, PREFIX, SealedName, Span, Table, format_active_name, parse_active_name},
     record::Summary,
-    segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, parse_watermark, sync_segment},
+    scan::scan_frames,
+    segment::{
+        FORMAT, FRAMES_OFFSET, Uncommitted, append_index, check_header, parse_watermark,
+        sync_segment,
+    },
 };
-use crate::{File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX, ignore_corruption};
+use crate::{
+    File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX, ignore_corruption,
+    replace_file, salvage_bytes,
+};
 
 /// The segments in the data and bulk directories.
 #[derive(Default)]
@@ -49,85 +56,90 @@ pub(super) fn open_active_file(data: &dyn FileSystem, number: u64) -> StorageRes
         .ok_or_else(|| StorageError::from_corruption(name, "the file is missing"))
 }
 
-/// The valid prefix of an active segment.
+/// The valid frames of an active segment.
 pub(super) struct ScannedSegment {
     pub(super) number: u64,
     pub(super) file: Arc<dyn File>,
+    /// `None` if the header is damaged.
+    pub(super) version: Option<u32>,
+    /// The end of the last valid frame.
     pub(super) length: u32,
     pub(super) index: Index,
     pub(super) summary: Summary,
-    /// Whether the prefix ends below the watermark.
+    /// Whether synced bytes are invalid or missing.
     pub(super) is_damaged: bool,
+    /// Whether they may have held a safety state that is newer than that of `summary`.
+    pub(super) may_lack_vote: bool,
     uncommitted_blocks: Vec<(BlockEntry, Span)>,
-    /// The bytes of the prefix above the watermark.
-    unsynced_bytes: Vec<u8>,
+    /// The first `length` bytes, as far as they exist.
+    bytes: Vec<u8>,
+    synced_length: usize,
 }
 
 impl ScannedSegment {
     pub(super) fn read(data: &dyn FileSystem, number: u64) -> StorageResult<Self> {
         let file = open_active_file(data, number)?;
-        let bytes = file.read_all()?;
-        let has_header = ignore_corruption(FORMAT.check_header(file.get_name(), &bytes))?.is_some();
+        let (mut bytes, unreadable_end) = salvage_bytes(&*file, 0..file.get_length()?)?;
+        let version = ignore_corruption(check_header(file.get_name(), &bytes))?;
+        // Without a watermark, any invalid frame may have been synced.
+        let watermark = parse_watermark(&bytes).map_or(bytes.len(), |length| length as usize);
+        let synced_length = watermark.max(unreadable_end as usize);
+        let scan = scan_frames(&bytes, synced_length);
+        bytes.truncate(scan.length as usize);
         let mut segment = Self {
             number,
             file,
-            length: FRAMES_OFFSET,
+            version,
+            length: scan.length,
             index: Index::default(),
             summary: Summary::default(),
-            is_damaged: true,
+            is_damaged: scan.is_damaged || version.is_none() || unreadable_end > 0,
+            may_lack_vote: scan.may_lack_vote,
             uncommitted_blocks: Vec::new(),
-            unsynced_bytes: Vec::new(),
+            bytes,
+            synced_length,
         };
-        if has_header {
-            while segment.apply_next_frame(&bytes).is_some() {}
-            let length = segment.length as usize;
-            // Without a watermark, any invalid frame may have been synced.
-            let watermark = parse_watermark(&bytes).map_or(bytes.len(), |length| length as usize);
-            segment.is_damaged = length < watermark || segment.length == FRAMES_OFFSET;
-            segment.unsynced_bytes = bytes.get(watermark..length).unwrap_or(&[]).to_vec();
+        for (entry, span) in scan.entries {
+            segment.apply_entry(entry, span);
         }
         Ok(segment)
     }
 
-    /// Applies the frame at `self.length` of `bytes`, or returns `None` at the end of the prefix.
-    fn apply_next_frame(&mut self, bytes: &[u8]) -> Option<()> {
-        let (span, body) = parse_frame(bytes.get(self.length as usize..)?, self.length)?;
-        if *body.first()? != BATCH_TAG {
-            let entry = decode(body).ok()?;
-            self.index.add_entry(&entry, span);
-            let summary = &mut self.summary;
-            match entry {
-                Entry::Block(block) => self.uncommitted_blocks.push((block, span)),
-                Entry::Commit(commit) => {
-                    summary.last_height = commit.height;
-                    (self.uncommitted_blocks)
-                        .retain(|(entry, _)| entry.block.height > commit.height);
-                }
-                Entry::Executed(record) => summary.add_execution(&record),
-                Entry::Safety(safety) => summary.safety = Some(safety),
-                Entry::Sealed(sealed) => _ = summary.add_sealed(sealed),
-                Entry::Checkpoint(checkpoint) => _ = summary.add_checkpoint(checkpoint),
-                Entry::Diverged(heights) => summary.diverged.push(heights),
-                Entry::Summary(initial_summary) => *summary = initial_summary,
-                Entry::Batch(_) | Entry::Index(_) => return None,
-            }
+    fn apply_entry(&mut self, entry: Entry, span: Span) {
+        if let Some(key) = entry.get_key() {
+            self.index.add_span(key, span);
         }
-        self.length = u32::try_from(span.get_end()).ok()?;
-        Some(())
+        let summary = &mut self.summary;
+        match entry {
+            Entry::Block(block) => self.uncommitted_blocks.push((block, span)),
+            Entry::Commit(commit) => {
+                summary.last_height = commit.height;
+                (self.uncommitted_blocks).retain(|(entry, _)| entry.block.height > commit.height);
+            }
+            Entry::Executed(record) => summary.add_execution(&record),
+            Entry::Safety(safety) => summary.safety = Some(safety),
+            Entry::Sealed(sealed) => _ = summary.add_sealed(sealed),
+            Entry::Checkpoint(checkpoint) => _ = summary.add_checkpoint(checkpoint),
+            Entry::Diverged(heights) => summary.diverged.push(heights),
+            Entry::Summary(initial_summary) => *summary = initial_summary,
+            Entry::Batch(_) | Entry::Index(_) | Entry::ExecutedV1(_) => {}
+        }
     }
 
-    /// Reads the batches of the uncommitted blocks.
+    /// Reads the batches of the uncommitted blocks, and drops each block with a damaged batch.
     pub(super) fn load_uncommitted(
         &mut self,
         registry_id: &RegistryId,
     ) -> StorageResult<Uncommitted> {
         let mut uncommitted = Uncommitted::default();
         for (entry, span) in self.uncommitted_blocks.drain(..) {
-            let references = entry.block.batches.iter().zip(&entry.batch_spans);
-            let batches = references.map(|(reference, span)| {
-                let batch =
-                    ParsedBatch::parse(registry_id, read_entry::<Batch>(&*self.file, *span)?);
-                let batch = batch
+            let batches = (entry.batch_spans.iter()).map(|span| read_entry(&*self.file, *span));
+            let Some(batches) = ignore_corruption::<Vec<Batch>>(batches.collect())? else {
+                continue;
+            };
+            let references = entry.block.batches.iter().zip(batches);
+            let batches = references.map(|(reference, batch)| {
+                let batch = ParsedBatch::parse(registry_id, batch)
                     .ok()
                     .filter(|batch| batch.get_digest() == reference.digest);
                 batch.map(Arc::new).ok_or_else(|| {
@@ -144,22 +156,28 @@ impl ScannedSegment {
         Ok(uncommitted)
     }
 
-    /// Cuts off what follows the valid prefix and makes the prefix durable.
-    pub(super) fn truncate_to_prefix(&mut self) -> StorageResult<()> {
+    /// Cuts off what follows the last valid frame and makes the rest durable.
+    pub(super) fn truncate_to_prefix(&self) -> StorageResult<()> {
         self.file.truncate(self.length.into())?;
         // After a failed sync, Linux may keep pages in its cache that it will never write back.
-        let unsynced_bytes = std::mem::take(&mut self.unsynced_bytes);
-        let offset = u64::from(self.length) - unsynced_bytes.len() as u64;
-        self.file.write_at(offset, &unsynced_bytes)?;
+        let offset = self.synced_length.min(self.bytes.len());
+        self.file.write_at(offset as u64, &self.bytes[offset..])?;
         sync_segment(&*self.file, self.length)
     }
 
-    /// Seals the valid prefix, or removes the segment if it has no frame. A later active segment
-    /// must be durable.
+    /// Seals the valid frames, or removes the segment if it has none. A later active segment must
+    /// be durable.
     pub(super) fn seal(mut self, data: &dyn FileSystem) -> StorageResult<Option<SealedName>> {
         let active_name = format_active_name(self.number);
         if self.length == FRAMES_OFFSET {
             return data.remove_file(&active_name).map(|()| None);
+        }
+        if self.is_damaged {
+            // A write into a page with an unreadable sector can fail, so the file is replaced.
+            let header = FORMAT.encode_header();
+            let parts = [&header, &self.bytes[header.len()..]];
+            replace_file(data, &active_name, |file| file.append_parts(&parts))?;
+            self.file = open_active_file(data, self.number)?;
         }
         self.truncate_to_prefix()?;
         let name = self.index.build_name(self.number);

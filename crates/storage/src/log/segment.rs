@@ -10,22 +10,34 @@ use std::{collections::BTreeMap, sync::Arc};
 use vidalia_types::{BatchDigest, Block, ParsedBatch, QuorumCertificate};
 
 use super::{
-    frame::{BlockEntry, CommitEntry, Entry, FrameBuffer, Span, read_entry},
-    index::Index,
+    frame::{BlockEntry, CommitEntry, Entry, FrameBuffer, read_entry},
+    index::{Index, SealedName, Span},
     record::BlockWithBatches,
 };
 use crate::{
-    File, StorageResult,
+    File, StorageError, StorageResult,
     header::{FileFormat, HEADER_BYTES, append_checksum, strip_checksum},
 };
 
 pub(super) const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLBKLOG",
+    version: 2,
+};
+/// It lacks `Entry::Executed`, so such a segment is read but not continued.
+const FORMAT_V1: FileFormat = FileFormat {
     version: 1,
+    ..FORMAT
 };
 /// Offset of the first frame, after the header and the checksummed watermark.
 pub(super) const FRAMES_OFFSET: u32 = HEADER_BYTES as u32 + 8;
 const TRAILER_BYTES: u64 = 4;
+
+/// Checks the header of the segment `name` that starts with `bytes`, and returns its version.
+pub(super) fn check_header(name: &str, bytes: &[u8]) -> StorageResult<u32> {
+    let check_format =
+        |format: FileFormat| format.check_header(name, bytes).map(|()| format.version);
+    check_format(FORMAT_V1).or_else(|_| check_format(FORMAT))
+}
 
 fn encode_watermark(length: u32) -> Vec<u8> {
     let mut bytes = length.to_le_bytes().to_vec();
@@ -60,15 +72,21 @@ pub(super) fn append_index(file: &dyn File, length: u32, index: Index) -> Storag
     file.append(&length.to_le_bytes())
 }
 
-/// Reads the index of the sealed segment `file`.
-pub(super) fn read_index(file: &dyn File) -> StorageResult<Index> {
-    FORMAT.check_header(file.get_name(), &file.read_bytes(0, HEADER_BYTES)?)?;
+/// Reads the index of the sealed segment `file`, which must agree with its `name`.
+pub(super) fn read_index(file: &dyn File, name: SealedName) -> StorageResult<Index> {
+    check_header(file.get_name(), &file.read_bytes(0, HEADER_BYTES)?)?;
     let trailer_offset = file.get_length()?.saturating_sub(TRAILER_BYTES);
     let mut trailer = [0; TRAILER_BYTES as usize];
     file.read_at(trailer_offset, &mut trailer)?;
     let offset = u32::from_le_bytes(trailer);
     let length = (trailer_offset as u32).saturating_sub(offset);
-    read_entry(file, Span { offset, length })
+    let index: Index = read_entry(file, Span { offset, length })?;
+    let actual_name = index.build_name(name.number);
+    if actual_name != name {
+        let reason = format!("it has the key ranges of {actual_name}");
+        return Err(StorageError::from_corruption(file.get_name(), reason));
+    }
+    Ok(index)
 }
 
 /// The uncommitted blocks and batches of one segment, which later frames refer to.

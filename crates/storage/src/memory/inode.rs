@@ -1,11 +1,14 @@
 //! The content of a simulated file, and what of it is durable.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use rand::{Rng, RngExt};
 
-/// The unit in which unsynced writes reach the simulated disk.
-const SECTOR_BYTES: usize = 512;
+use crate::SECTOR_BYTES;
 
 #[derive(Clone, Default)]
 pub(super) struct Inode {
@@ -14,15 +17,38 @@ pub(super) struct Inode {
     synced_length: usize,
     /// The durable content of each sector below `synced_length` that changed since the last sync.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
+    /// The sectors whose reads fail until they are written.
+    unreadable_sectors: BTreeSet<usize>,
+}
+
+fn get_sectors(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / SECTOR_BYTES..bytes.end.div_ceil(SECTOR_BYTES)
 }
 
 impl Inode {
+    /// Destroys the sector that holds the byte at `offset`.
+    pub(super) fn make_unreadable(&mut self, offset: usize) {
+        let sector = offset / SECTOR_BYTES;
+        let content = Arc::make_mut(&mut self.content);
+        if let Some(bytes) = content.chunks_mut(SECTOR_BYTES).nth(sector) {
+            bytes.fill(0);
+            self.unreadable_sectors.insert(sector);
+        }
+    }
+
+    pub(super) fn is_readable(&self, bytes: Range<usize>) -> bool {
+        self.unreadable_sectors
+            .range(get_sectors(bytes))
+            .next()
+            .is_none()
+    }
+
     fn save_sectors(&mut self, range: Range<usize>) {
         let end = range.end.min(self.synced_length);
         if range.start >= end {
             return;
         }
-        for sector in range.start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
+        for sector in get_sectors(range.start..end) {
             let start = sector * SECTOR_BYTES;
             let end = (start + SECTOR_BYTES).min(self.synced_length);
             self.synced_sectors
@@ -34,6 +60,8 @@ impl Inode {
     pub(super) fn write_at(&mut self, offset: usize, bytes: &[u8]) {
         let range = offset..offset + bytes.len();
         self.save_sectors(range.clone());
+        let sectors = get_sectors(range.clone());
+        (self.unreadable_sectors).retain(|sector| !sectors.contains(sector));
         let content = Arc::make_mut(&mut self.content);
         content.resize(content.len().max(range.end), 0);
         content[range].copy_from_slice(bytes);

@@ -143,6 +143,13 @@ impl MemoryFileSystem {
         true
     }
 
+    /// Makes reads of the sector at `offset` of the file `name` fail until it is written.
+    pub fn make_sector_unreadable(&self, name: &str, offset: u64) {
+        if let Some(inode) = self.state.lock().entries.get(name) {
+            inode.lock().make_unreadable(offset as usize);
+        }
+    }
+
     /// Flips `bit_count` bits, each in a file and at a position chosen by `seed`.
     pub fn flip_random_bits(&self, seed: u64, bit_count: usize) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -291,6 +298,12 @@ impl File for MemoryFile {
         let bytes = (inode.content.get(offset as usize..))
             .and_then(|rest| rest.get(..buffer.len()))
             .ok_or_else(|| build_short_read_error(&self.name, offset, buffer.len()))?;
+        if !inode.is_readable(offset as usize..offset as usize + bytes.len()) {
+            return Err(StorageError::from_read(
+                &self.name,
+                rustix::io::Errno::IO.into(),
+            ));
+        }
         buffer.copy_from_slice(bytes);
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::{
     File, FileSystem, MAX_TERMS_ENTRY_BYTES, StorageError, StorageResult, TermsChunk,
     header::{FileFormat, HEADER_BYTES},
-    replace_file,
+    replace_file, salvage_file,
 };
 
 /// Number of terms in a sealed segment.
@@ -173,7 +173,7 @@ pub fn salvage_terms_segment(
     if !is_sealed {
         file = directory.open_file(&format_tail_name(segment))?;
     }
-    let bytes = file.map_or(Ok(Vec::new()), |file| file.read_all())?;
+    let bytes = file.map_or(Ok(Vec::new()), |file| salvage_file(&*file))?;
     let mut rest = bytes.get(HEADER_BYTES..).unwrap_or(&[]);
     let chunks: Vec<_> = (ranges.into_iter())
         .map(|range| TermsChunk::search_entries(range, &mut rest))

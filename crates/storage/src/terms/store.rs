@@ -10,7 +10,7 @@ use super::segment::{
 };
 use crate::{
     File, FileSystem, SEGMENT_TERMS, StorageError, StorageResult, TermsChunk, cache::SegmentCache,
-    header::HEADER_BYTES, ignore_corruption, write_terms_segment,
+    header::HEADER_BYTES, ignore_corruption, salvage_file, write_terms_segment,
 };
 
 /// Most sealed segments that a store keeps open.
@@ -225,7 +225,7 @@ fn open_tail(directory: &dyn FileSystem, segment: u64) -> StorageResult<Tail> {
     let Some(file) = directory.open_writable_file(&format_tail_name(segment))? else {
         return Ok(tail);
     };
-    let mut bytes = file.read_all()?;
+    let mut bytes = salvage_file(&*file)?;
     if ignore_corruption(FORMAT.check_header(file.get_name(), &bytes))?.is_none() {
         return Ok(tail);
     }

@@ -3,14 +3,18 @@
 
 use std::sync::Arc;
 
-use vidalia_storage::{BlockLog, MemoryFileSystem, Record, Recovered, StorageResult};
+use vidalia_storage::{BlockLog, FileSystem, MemoryFileSystem, Record, Recovered, StorageResult};
 use vidalia_types::*;
 
 pub const REGISTRY_ID: RegistryId = RegistryId([7; 32]);
 
 pub fn build_batch(lane: u16, sequence: u64, request_bytes: usize) -> Arc<ParsedBatch> {
+    build_batch_of(lane, sequence, &vec![sequence as u8 | 1; request_bytes])
+}
+
+pub fn build_batch_of(lane: u16, sequence: u64, request: &[u8]) -> Arc<ParsedBatch> {
     let mut payload = Vec::new();
-    append_request(&mut payload, &vec![sequence as u8 | 1; request_bytes]);
+    append_request(&mut payload, request);
     let header = BatchHeader {
         epoch: Epoch(1),
         lane: OperatorId(lane),
@@ -81,8 +85,8 @@ pub fn build_execution(height: u64) -> ExecutionRecord {
     ExecutionRecord {
         digest,
         outcomes,
-        first_receipt: Default::default(),
-        first_account: Default::default(),
+        details: ResultDetails::Listed(Vec::new()),
+        frontier: None,
     }
 }
 
@@ -206,4 +210,14 @@ pub fn build_terms(indexes: std::ops::Range<u64>) -> Vec<Terms> {
         text: ByteString(vec![index as u8; (index % 7) as usize]),
     };
     indexes.map(build).collect()
+}
+
+/// Returns the name and length of each file in the data directory that ends in `suffix`.
+pub fn list_segments(disks: &Disks, suffix: &str) -> Vec<(String, u64)> {
+    let get_length = |name: &str| disks.data.open_file(name).unwrap().unwrap().get_length();
+    let names = disks.data.list_files().unwrap().into_iter();
+    names
+        .filter(|name| name.ends_with(suffix))
+        .map(|name| (name.clone(), get_length(&name).unwrap()))
+        .collect()
 }
