@@ -1,6 +1,6 @@
-//! The files that `scripts/update-fixtures` recorded from a registry of one operator.
+//! The files that release 0.1.0 wrote for a registry of one operator.
 
-use std::{fs, process::Command, sync::Arc};
+use std::{fs, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -19,19 +19,11 @@ use vidalia_types::{
 };
 use vidalia_verify::{Expectation, Freshness, GroupKey, Verifier};
 
-use super::{check_samples, get_fixture_path};
+use super::{check_samples, copy_fixture, get_fixture_path};
 use crate::harness::{Process, Workspace, wait_for_success};
 
-/// Returns a workspace with a copy of the recorded registry in `net`.
 fn copy_registry() -> Workspace {
-    let workspace = Workspace::create();
-    let mut command = Command::new("cp");
-    command
-        .arg("-R")
-        .arg(get_fixture_path("registry"))
-        .arg(workspace.get_path("net"));
-    assert!(command.status().unwrap().success());
-    workspace
+    copy_fixture("registry")
 }
 
 /// Starts the operator of `copy_registry` on free ports, and returns it with its URL.

@@ -2,16 +2,32 @@
 
 mod files;
 mod messages;
+mod upgrade;
 
 use std::{
     env, fs,
     path::{Path, PathBuf},
+    process::Command,
 };
+
+use crate::harness::Workspace;
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("tests/fixtures")
         .join(name)
+}
+
+/// Returns a workspace with a copy of the fixture directory `name` in `net`.
+fn copy_fixture(name: &str) -> Workspace {
+    let workspace = Workspace::create();
+    let mut command = Command::new("cp");
+    command
+        .arg("-R")
+        .arg(get_fixture_path(name))
+        .arg(workspace.get_path("net"));
+    assert!(command.status().unwrap().success());
+    workspace
 }
 
 /// Checks that the fixture `name` has one line for each of `samples`: its label and its bytes in
