@@ -81,13 +81,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
 }
 
 async fn time_history(client: &Client, account_count: u32) -> Result<(), ReadError> {
+    let last_height = client.fetch_height(ProofTarget::Latest).await?;
     let read_feed = async |cursor| {
         let query = PageQuery {
             cursor,
             limit: Some(1_000),
         };
         client
-            .fetch_unverified_changes(query, ChangeFilter::default())
+            .fetch_changes(query, ChangeFilter::default(), last_height)
             .await
     };
     let (mut samples, mut cursor) = (Vec::new(), None);
@@ -107,7 +108,7 @@ async fn time_history(client: &Client, account_count: u32) -> Result<(), ReadErr
     time_query("changes of a receipt", async |index| {
         let receipt = samples[index].receipt.unwrap_or_default();
         Ok(client
-            .fetch_unverified_receipt_changes(receipt, PageQuery::default())
+            .fetch_receipt_changes(receipt, PageQuery::default(), last_height)
             .await?
             .changes
             .len())
@@ -115,7 +116,8 @@ async fn time_history(client: &Client, account_count: u32) -> Result<(), ReadErr
     .await?;
     time_query("changes of an account", async |_| {
         let account = Some(AccountId(rand::random_range(0..account_count)));
-        let page = client.fetch_unverified_changes(PageQuery::default(), ChangeFilter { account });
+        let page =
+            client.fetch_changes(PageQuery::default(), ChangeFilter { account }, last_height);
         Ok(page.await?.changes.len())
     })
     .await?;

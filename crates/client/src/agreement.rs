@@ -1,7 +1,7 @@
 //! Unproved answers, which count only when more operators give them than can be faulty.
 
 use serde::de::DeserializeOwned;
-use vidalia_types::{RegistryId, api::InfoResponse};
+use vidalia_types::{RegistryId, api::InfoResponse, hash_parts, queries::AnswerDigest};
 
 use crate::{
     Client, ReadError,
@@ -53,22 +53,52 @@ impl Client {
         path: &str,
         select: impl Fn(T) -> U,
     ) -> Result<U, ReadError> {
-        let agreement_count = self.get_agreement_count();
+        self.fetch_confirmed_json(path, select, |_| self.get_agreement_count())
+            .await
+    }
+
+    /// Returns `select` of the JSON at `path` once `get_required_count` of that value operators
+    /// agree on it.
+    pub(crate) async fn fetch_confirmed_json<T: DeserializeOwned, U: Clone + PartialEq>(
+        &self,
+        path: &str,
+        select: impl Fn(T) -> U,
+        get_required_count: impl Fn(&U) -> usize,
+    ) -> Result<U, ReadError> {
         let mut tally = Tally::new();
-        let read = Read {
-            width: agreement_count,
-            ..Read::new(Call::build_get(path.to_owned()))
-        };
-        self.run_read(read, |operator, body| {
+        self.run_read(Read::from_path(path).with_agreement(), |operator, body| {
             let answer = select(parse_json(body).map_err(Verdict::Invalid)?);
+            let required_count = get_required_count(&answer);
             let count = tally.add_answer(operator, answer.clone());
-            if count < agreement_count {
-                let description = format!("{count} operators agree, expected {agreement_count}");
+            if count < required_count {
+                let description = format!("{count} operators agree, expected {required_count}");
                 return Err(Verdict::Unconfirmed(description));
             }
             Ok(answer)
         })
         .await
+    }
+
+    /// Returns the JSON at `path`, which has a query and names a checkpoint or a height. More
+    /// operators than can be faulty state its digest, and one of them sends it.
+    pub(crate) async fn fetch_agreed_document<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<T, ReadError> {
+        let select = |answer: AnswerDigest| answer.digest;
+        let expected = self
+            .fetch_agreed_json(&format!("{path}&digest=true"), select)
+            .await?;
+        let read = self.run_read(Read::from_path(path).with_optional_data(), |_, body| {
+            let actual = hash_parts(&[body]);
+            if actual != expected {
+                let description =
+                    format!("expected an answer with digest {expected}, got {actual}");
+                return Err(Verdict::Unconfirmed(description));
+            }
+            parse_json(body).map_err(Verdict::Invalid)
+        });
+        read.await
     }
 
     /// Returns the JSON at `path` from the first operator that answers, and may lie.

@@ -1,15 +1,18 @@
 //! Construction of a client and the state that its clones share.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit};
 use vidalia_verify::{GroupKey, Verifier};
 
-use crate::{ConfigurationError, Statistics, health::Health, transport::Transport};
+use crate::{
+    ConfigurationError, Statistics, clock::OffsetCache, health::Health, transport::Transport,
+};
 
 /// Returns the Unix time in milliseconds, or 0 if the clock is set before 1970.
 pub fn get_unix_ms() -> u64 {
@@ -17,7 +20,7 @@ pub fn get_unix_ms() -> u64 {
     elapsed.unwrap_or_default().as_millis() as u64
 }
 
-/// Timeouts of a [`Client`].
+/// The timeouts and the clock of a [`Client`].
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
     /// Time from signing to the expiry of a request.
@@ -26,6 +29,8 @@ pub struct ClientOptions {
     pub submit_timeout: Duration,
     /// Longest duration of a read, from the end of the period that it waits for.
     pub read_timeout: Duration,
+    /// Returns the device's Unix time in milliseconds.
+    pub get_time_ms: fn() -> u64,
 }
 
 impl Default for ClientOptions {
@@ -34,6 +39,7 @@ impl Default for ClientOptions {
             request_lifetime: Duration::from_secs(20),
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(20),
+            get_time_ms: get_unix_ms,
         }
     }
 }
@@ -43,6 +49,9 @@ pub(crate) struct Shared {
     pub health: Health,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
+    pub clock_offset: OffsetCache,
+    /// Held while `clock_offset` is measured.
+    pub clock_measurement: Mutex<()>,
 }
 
 /// A handle to a registry. Clones share connections, verified signatures and operator health.
@@ -65,6 +74,8 @@ impl Client {
             transport,
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
+            clock_offset: OffsetCache::default(),
+            clock_measurement: Mutex::default(),
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -75,6 +86,13 @@ impl Client {
 
     /// Creates a client from the content of a registry file.
     pub fn from_registry(registry: &RegistryFile) -> Result<Self, ConfigurationError> {
+        let mut ids = BTreeSet::new();
+        if let Some(id) = (registry.operators.iter().filter_map(|operator| operator.id))
+            .find(|id| !ids.insert(*id))
+        {
+            // A repeated operator would count twice toward agreement.
+            return Err(ConfigurationError::DuplicateOperator(id));
+        }
         let api_urls = registry.operators.iter().map(|operator| &operator.api_url);
         let client = Self::new(&registry.group_public_key, api_urls)?;
         if let Some(registry_id) = registry.registry_id {

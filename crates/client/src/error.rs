@@ -1,6 +1,8 @@
 //! Errors of the client.
 
-use vidalia_types::{RequestId, api::ErrorResponse, limits::MAX_OPERATORS};
+use vidalia_types::{OperatorId, RequestId, api::ErrorResponse, limits::MAX_OPERATORS};
+
+use crate::ClockOffset;
 
 /// A registry description from which no client can be built.
 #[derive(Debug, thiserror::Error)]
@@ -11,6 +13,8 @@ pub enum ConfigurationError {
     InvalidUrl(String),
     #[error("api_url {0:?} is listed twice")]
     DuplicateUrl(String),
+    #[error("operator {0} is listed twice")]
+    DuplicateOperator(OperatorId),
     #[error("invalid group key: {0}")]
     GroupKey(#[from] vidalia_verify::VerifyError),
     #[error("cannot create the HTTP client: {0}")]
@@ -25,6 +29,26 @@ pub enum ReadError {
     Refused(ErrorResponse),
     #[error("no valid answer; last error: {last_error}")]
     Unavailable { last_error: String },
+    /// A live read waits for the current period of the device, whose clock is fast.
+    #[error("{offset}; set it correctly; last error: {last_error}")]
+    WrongClock {
+        offset: ClockOffset,
+        last_error: String,
+    },
+    /// An answer on which more operators agree than can be faulty contradicts a proof or itself.
+    #[error("the operators' answer is inconsistent: {0}")]
+    Inconsistent(String),
+}
+
+impl ReadError {
+    pub(crate) fn require(
+        is_consistent: bool,
+        describe: impl FnOnce() -> String,
+    ) -> Result<(), Self> {
+        is_consistent
+            .then_some(())
+            .ok_or_else(|| Self::Inconsistent(describe()))
+    }
 }
 
 /// A submission without a verified acknowledgment. A rejection by the ledger is not an error: it

@@ -291,6 +291,9 @@ impl<E: Exchange> Failover<'_, E> {
             .open
             .remove(index.expect("each result has an open call"));
         let retry_after = result.as_ref().ok().and_then(|reply| reply.retry_after);
+        if let Some(date_ms) = result.as_ref().ok().and_then(|reply| reply.date_ms) {
+            (shared.clock_offset).record_operator_time(date_ms, self.client.get_device_ms());
+        }
         let verdict = match result {
             Ok(reply) => self.exchange.handle_reply(operator, reply),
             Err(description) => Verdict::Invalid(description),

@@ -23,8 +23,10 @@
 
 mod agreement;
 mod client;
+mod clock;
 mod error;
 mod failover;
+mod freshness;
 mod health;
 mod hedging;
 mod listings;
@@ -37,10 +39,11 @@ mod title;
 mod transport;
 
 pub use client::{Client, ClientOptions, get_unix_ms};
+pub use clock::ClockOffset;
 pub use error::{ConfigurationError, ReadError, SubmitError};
+pub use freshness::ProofTarget;
 pub use health::Statistics;
-pub use listings::HoldingsPage;
-pub use reads::ProofTarget;
+pub use listings::{HoldingsPage, ListingCursor};
 pub use request_status::RequestLookup;
 pub use signing::SignedRequest;
 pub use submission::SubmitResult;

@@ -1,189 +1,197 @@
-//! Listings. They come from one operator, and are checked against proofs as far as possible.
+//! Listings. Each names a verified checkpoint, so every honest operator that has it gives the same
+//! answer, and each is complete or an error.
 
 use vidalia_types::{
-    AccountId, ReceiptId, ReceiptProof, ReceiptStatus, SiteProof,
-    queries::{ChangeFilter, ChangePage, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage},
+    AccountId, Height, Period, ReceiptId, ReceiptProof, ReceiptStatus, SiteProof,
+    api::ErrorCode,
+    queries::{
+        ChangeFilter, ChangePage, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, get_first_cursor,
+    },
 };
 
-use crate::{
-    Client, ProofTarget, ReadError,
-    failover::Verdict,
-    reads::Read,
-    transport::{Call, parse_json},
-};
+use crate::{Client, ProofTarget, ReadError, transport::WAIT_MS};
 
-/// One page of the receipts that an account holds or has in pledge.
+/// One page of the receipts that an account holds or has in pledge at the end of `period`.
 #[derive(Clone, Debug)]
 pub struct HoldingsPage {
-    /// Each is verified and names the account. Nothing proves that none is missing.
+    pub period: Period,
+    /// Each is verified and names the account. More operators than can be faulty state that none
+    /// is missing.
     pub proofs: Vec<ReceiptProof>,
-    pub next_cursor: Option<u64>,
+    pub next_cursor: Option<ListingCursor>,
+}
+
+/// Where a listing of receipts continues. All its pages have the same `period`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListingCursor {
+    pub period: Period,
+    pub first: ReceiptId,
 }
 
 fn build_page_path(path: &str, query: PageQuery) -> String {
-    let (cursor, limit) = (query.cursor.unwrap_or(0), query.get_limit(usize::MAX));
-    format!("{path}?cursor={cursor}&limit={limit}")
+    let limit = query.get_limit(usize::MAX);
+    match query.cursor {
+        Some(cursor) => format!("{path}?limit={limit}&cursor={cursor}"),
+        None => format!("{path}?limit={limit}"),
+    }
 }
 
 impl Client {
-    /// Returns the first answer that `read` finds consistent with proofs. Each attempt starts with
-    /// another operator, and there are more attempts than faulty operators.
-    pub(crate) async fn read_consistently<T>(
-        &self,
-        read: impl AsyncFn(Client) -> Result<Result<T, String>, ReadError>,
-    ) -> Result<T, ReadError> {
-        let first = (self.first_operator)
-            .unwrap_or_else(|| rand::random_range(0..self.get_operator_count()));
-        let mut last_error = String::new();
-        for operator in first..first + self.get_agreement_count() {
-            match read(self.with_first_operator(operator)).await? {
-                Ok(answer) => return Ok(answer),
-                Err(description) => last_error = description,
-            }
-        }
-        Err(ReadError::Unavailable { last_error })
-    }
-
-    /// Returns the ids of a page and its next cursor. Ids ascend from the cursor of `query`, and a
-    /// page that is not the last is not empty, so paging ends.
+    /// Returns the ids of a page at the end of `period`, and its next cursor. Ids ascend from
+    /// `first`, and a page that is not the last is not empty, so paging ends.
     async fn fetch_receipt_ids(
         &self,
         path: &str,
-        query: PageQuery,
-    ) -> Result<(Vec<ReceiptId>, Option<u64>), ReadError> {
-        self.run_read(
-            Read::new(Call::build_get(build_page_path(path, query))),
-            |_, body| {
-                let page: ReceiptPage = parse_json(body).map_err(Verdict::Invalid)?;
-                let ids = Vec::from_iter(page.receipts.iter().map(|receipt| receipt.id));
-                let is_valid = ids.len() <= query.get_limit(MAX_PAGE_RECEIPTS)
-                    && ids.is_sorted_by(|left, right| left < right)
-                    && ids
-                        .first()
-                        .is_none_or(|first| Some(first.0) >= query.cursor)
-                    && (page.next_cursor.is_none()
-                        || page.next_cursor == ids.last().and_then(|last| last.0.checked_add(1)));
-                is_valid
-                    .then_some((ids, page.next_cursor))
-                    .ok_or(Verdict::Invalid(
-                        "the receipts of a page are out of order".to_owned(),
-                    ))
-            },
-        )
-        .await
+        ListingCursor { period, first }: ListingCursor,
+        limit: usize,
+    ) -> Result<(Vec<ReceiptId>, Option<ListingCursor>), ReadError> {
+        let query = PageQuery {
+            cursor: Some(first.0),
+            limit: Some(limit),
+        };
+        let path = build_page_path(path, query) + &format!("&period={period}&wait_ms={WAIT_MS}");
+        let page: ReceiptPage = self.fetch_agreed_document(&path).await?;
+        let ids = Vec::from_iter(page.receipts.iter().map(|receipt| receipt.id));
+        let next = ids.last().and_then(|last| last.0.checked_add(1));
+        let is_valid = ids.len() <= query.get_limit(MAX_PAGE_RECEIPTS)
+            && ids.is_sorted_by(|left, right| left < right)
+            && ids.first().is_none_or(|id| *id >= first)
+            && (page.next_cursor.is_none() || page.next_cursor == next);
+        ReadError::require(is_valid, || {
+            "the receipts of a page are out of order".to_owned()
+        })?;
+        let next = page.next_cursor.map(ReceiptId);
+        Ok((ids, next.map(|first| ListingCursor { period, first })))
     }
 
-    /// Returns a page of the active receipts that `account` holds or has in pledge, with proofs
-    /// that are newer than the listing. A receipt that has left the account by then is omitted.
+    /// Returns up to `limit` active receipts that `account` holds or has in pledge: from `cursor`,
+    /// or else the first ones at [`ProofTarget::Current`]. Operators refuse a cursor whose period is
+    /// over a minute old with `ErrorCode::PeriodExpired`.
     pub async fn fetch_holdings(
         &self,
         account: AccountId,
-        query: PageQuery,
+        cursor: Option<ListingCursor>,
+        limit: usize,
     ) -> Result<HoldingsPage, ReadError> {
-        self.read_consistently(async |client| {
-            let (ids, next_cursor) = client
-                .fetch_receipt_ids(&format!("/v1/accounts/{account}/receipts"), query)
-                .await?;
-            let mut proofs = match self.fetch_proofs(&ids, ProofTarget::get_current()).await {
-                Err(ReadError::Refused(error)) => return Ok(Err(error.to_string())),
-                result => result?,
-            };
-            proofs.retain(|ReceiptProof { receipt, .. }| {
-                receipt.status == ReceiptStatus::Active
-                    && (receipt.holder == account || receipt.pledgee == Some(account))
-            });
-            Ok(Ok(HoldingsPage {
-                proofs,
-                next_cursor,
-            }))
+        let cursor = match cursor {
+            Some(cursor) => cursor,
+            None => {
+                let proof = self.fetch_account_proof(account, ProofTarget::Current);
+                ListingCursor {
+                    period: proof.await?.checkpoint.period,
+                    first: ReceiptId(0),
+                }
+            }
+        };
+        let (path, period) = (format!("/v1/accounts/{account}/receipts"), cursor.period);
+        let (ids, next_cursor) = self.fetch_receipt_ids(&path, cursor, limit).await?;
+        let proofs = self.fetch_proofs(&ids, ProofTarget::Period(period)).await?;
+        for ReceiptProof { receipt, .. } in &proofs {
+            let is_held = receipt.status == ReceiptStatus::Active
+                && (receipt.holder == account || receipt.pledgee == Some(account));
+            ReadError::require(is_held, || {
+                format!("listed receipt {} is not in account {account}", receipt.id)
+            })?;
+        }
+        Ok(HoldingsPage {
+            period,
+            proofs,
+            next_cursor,
         })
-        .await
     }
 
-    /// Returns as many distinct ids as `site` has receipts. The list is complete if a proof shows
-    /// for each id that it belongs to the site.
+    /// Returns the ids of all receipts that `site` has at the checkpoint of its proof.
     pub async fn fetch_site_receipt_ids(
         &self,
         site: &SiteProof,
     ) -> Result<Vec<ReceiptId>, ReadError> {
-        let (path, expected_count) = (
-            format!("/v1/sites/{}/receipts", site.leaf.id),
-            site.leaf.receipt_count as usize,
-        );
-        self.read_consistently(async |client| {
-            let (mut ids, mut cursor) = (Vec::new(), Some(0));
-            while cursor.is_some() && ids.len() < expected_count {
-                let (page, next_cursor) = client
-                    .fetch_receipt_ids(
-                        &path,
-                        PageQuery {
-                            cursor,
-                            limit: Some(MAX_PAGE_RECEIPTS),
-                        },
-                    )
-                    .await?;
-                cursor = next_cursor;
-                ids.extend(page);
-            }
-            ids.retain(|id| id.0 < site.state.receipts.size);
-            let description = format!(
+        let path = format!("/v1/sites/{}/receipts", site.leaf.id);
+        let (period, first) = (site.checkpoint.period, ReceiptId(0));
+        let (mut ids, mut cursor) = (Vec::new(), Some(ListingCursor { period, first }));
+        let expected_count = site.leaf.receipt_count as usize;
+        while let Some(start) = cursor.filter(|_| ids.len() < expected_count) {
+            let page;
+            (page, cursor) = match self
+                .fetch_receipt_ids(&path, start, MAX_PAGE_RECEIPTS)
+                .await
+            {
+                // A receipt never changes its site, so a later checkpoint only appends ids.
+                Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
+                    let period = self.fetch_latest_checkpoint().await?.period;
+                    let start = ListingCursor { period, ..start };
+                    self.fetch_receipt_ids(&path, start, MAX_PAGE_RECEIPTS)
+                        .await?
+                }
+                result => result?,
+            };
+            ids.extend(page);
+        }
+        ids.retain(|id| id.0 < site.state.receipts.size);
+        ReadError::require(ids.len() == expected_count, || {
+            format!(
                 "expected {expected_count} receipts of the site, got {}",
                 ids.len()
-            );
-            Ok((ids.len() == expected_count)
-                .then_some(ids)
-                .ok_or(description))
-        })
-        .await
+            )
+        })?;
+        Ok(ids)
     }
 
-    /// Returns a page of the change feed from the first operator that answers, and may lie.
-    pub async fn fetch_unverified_changes(
+    /// Returns the height up to which the verified checkpoint `target` includes all changes.
+    pub async fn fetch_height(&self, target: ProofTarget) -> Result<Height, ReadError> {
+        match self.fetch_account_proof(AccountId(0), target).await {
+            // Nothing has changed in a registry that has no account yet.
+            Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => Ok(Height(0)),
+            result => Ok(result?.state.height),
+        }
+    }
+
+    /// Returns a page of the change feed up to `last_height`, which [`Client::fetch_height`] gives.
+    /// Without a cursor the feed starts at the first block.
+    pub async fn fetch_changes(
         &self,
         query: PageQuery,
         filter: ChangeFilter,
+        last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        let account = filter
-            .account
-            .map(|account| format!("&account={account}"))
-            .unwrap_or_default();
-        self.fetch_change_page(build_page_path("/v1/changes", query) + &account, query)
-            .await
+        let mut path = build_page_path("/v1/changes", query);
+        path.extend(filter.account.map(|account| format!("&account={account}")));
+        self.fetch_change_page(&path, query, last_height).await
     }
 
-    /// Returns a page of the changes of receipt `id` from the first operator that answers.
-    pub async fn fetch_unverified_receipt_changes(
+    /// Returns a page of the changes of receipt `id` up to `last_height`.
+    pub async fn fetch_receipt_changes(
         &self,
         id: ReceiptId,
         query: PageQuery,
+        last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        self.fetch_change_page(
-            build_page_path(&format!("/v1/receipts/{id}/history"), query),
-            query,
-        )
-        .await
+        let path = build_page_path(&format!("/v1/receipts/{id}/history"), query);
+        self.fetch_change_page(&path, query, last_height).await
     }
 
     async fn fetch_change_page(
         &self,
-        path: String,
+        path: &str,
         query: PageQuery,
+        last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        self.run_read(Read::new(Call::build_get(path)), |_, body| {
-            let page: ChangePage = parse_json(body).map_err(Verdict::Invalid)?;
-            let first = query.cursor.unwrap_or(0);
-            let cursors = page
+        let path = format!("{path}&last_height={last_height}");
+        let page: ChangePage = self.fetch_agreed_document(&path).await?;
+        let first = query.cursor.unwrap_or(0);
+        let cursors = (page.changes.iter().map(|change| change.cursor)).chain([page.next_cursor]);
+        let is_valid = cursors.clone().is_sorted_by(|left, right| left < right)
+            && cursors.min() >= Some(first)
+            && page
                 .changes
                 .iter()
-                .map(|change| change.cursor)
-                .chain([page.next_cursor]);
-            let is_valid = cursors.clone().is_sorted_by(|left, right| left < right)
-                && cursors.min() >= Some(first)
-                && (page.next_cursor > first || !page.has_more);
-            is_valid.then_some(page).ok_or(Verdict::Invalid(
-                "the changes of a page are out of order".to_owned(),
-            ))
-        })
-        .await
+                .all(|change| change.height <= last_height)
+            && match page.has_more {
+                true => page.next_cursor > first,
+                false => page.next_cursor >= get_first_cursor(last_height.get_next()),
+            };
+        ReadError::require(is_valid, || {
+            format!("a page is not the changes from cursor {first} up to height {last_height}")
+        })?;
+        Ok(page)
     }
 }

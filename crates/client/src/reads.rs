@@ -5,80 +5,29 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use vidalia_types::{
-    Acknowledgment, Checkpoint, Period, Receipt, ReceiptId, ReceiptProof,
+    Checkpoint, Period, Receipt, ReceiptId, ReceiptProof,
     api::{
         ErrorCode, ErrorResponse, MAX_PROOF_RECEIPTS, ProofsResponse, ReceiptsRequest,
         ReceiptsResponse,
     },
-    encode,
+    encode, get_quorum,
 };
 use vidalia_verify::{Expectation, Freshness};
 
 use crate::{
-    Client, ReadError,
+    Client, ProofTarget, ReadError,
     agreement::Tally,
     failover::{Exchange, Schedule, Verdict},
-    get_unix_ms,
+    freshness::PeriodSelector,
     health::{Health, Traffic},
     transport::{Call, Reply, WAIT_MS, parse_binary, parse_json},
 };
 
-/// While periods are signed on time, the latest checkpoint is at most this many periods old.
-const MAX_LATEST_AGE_PERIODS: u64 = 3;
 /// Longest wait for the end of a requested period.
 const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);
 
 /// Number of HTTP calls of one `fetch_proofs` that are in flight together.
 const MAX_CONCURRENT_PAGES: usize = 4;
-
-/// The checkpoint against which a proof is made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum ProofTarget {
-    /// A checkpoint of the last seconds, and no older than any that this client has verified.
-    Latest,
-    /// The checkpoint of this period or a later one.
-    NotBefore(Period),
-    /// The checkpoint of exactly this period, whatever its age.
-    Period(Period),
-}
-
-impl ProofTarget {
-    /// Returns the target that includes every request that has been acknowledged until now.
-    pub fn get_current() -> Self {
-        Self::NotBefore(Period::from_timestamp(get_unix_ms()))
-    }
-
-    /// Returns the target that the first checkpoint with the effect of `acknowledgment` satisfies.
-    pub fn from_acknowledgment(acknowledgment: &Acknowledgment) -> Self {
-        Self::NotBefore(Period::from_timestamp(
-            acknowledgment.block.record.timestamp_ms,
-        ))
-    }
-}
-
-/// The periods that satisfy a `ProofTarget`: `period`, and every later one unless `is_exact`.
-#[derive(Clone, Copy)]
-pub(crate) struct PeriodSelector {
-    pub period: Period,
-    is_exact: bool,
-}
-
-impl PeriodSelector {
-    pub fn build_path(self, path: &str) -> String {
-        let parameter = if self.is_exact {
-            "period"
-        } else {
-            "min_period"
-        };
-        format!("{path}?{parameter}={}&wait_ms={WAIT_MS}", self.period)
-    }
-
-    /// Returns the period against which a proof that states period `actual` must verify.
-    pub fn check_period(self, actual: Period) -> Result<Period, String> {
-        check_min_period(actual, self.period)?;
-        Ok(if self.is_exact { self.period } else { actual })
-    }
-}
 
 /// A call that any operator can answer.
 pub(crate) struct Read {
@@ -86,8 +35,14 @@ pub(crate) struct Read {
     pub traffic: Traffic,
     /// The period that an operator must have signed before it can answer.
     pub period: Option<Period>,
-    /// Number of operators that are called at the start.
-    pub width: usize,
+    /// The answer must include every request that was acknowledged before this time.
+    pub current_at: Option<Instant>,
+    /// Whether the answer has no proof, so that more operators than can be faulty must give it.
+    needs_agreement: bool,
+    /// Whether the answer needs history or an index that only some operators keep.
+    needs_optional_data: bool,
+    /// Whether a later period is signed, so that waiting does not cure `NotSigned`.
+    is_past: bool,
 }
 
 impl Read {
@@ -96,14 +51,35 @@ impl Read {
             call,
             traffic: Traffic::Read,
             period: None,
-            width: 1,
+            current_at: None,
+            needs_agreement: false,
+            needs_optional_data: false,
+            is_past: false,
         }
     }
 
-    fn for_checkpoint(call: Call, period: Period) -> Self {
+    pub fn from_path(path: &str) -> Self {
+        Self::new(Call::build_get(path.to_owned()))
+    }
+
+    pub fn with_agreement(self) -> Self {
+        Self {
+            needs_agreement: true,
+            ..self.with_optional_data()
+        }
+    }
+
+    pub fn with_optional_data(self) -> Self {
+        Self {
+            needs_optional_data: true,
+            ..self
+        }
+    }
+
+    fn for_checkpoint(path: &str) -> Self {
         Self {
             traffic: Traffic::Checkpoint,
-            ..Self::new(call).with_period(period)
+            ..Self::from_path(path)
         }
     }
 
@@ -117,13 +93,19 @@ struct ReadExchange<T, F> {
     read: Read,
     verify_body: F,
     agreement_count: usize,
+    quorum: usize,
     refusals: Tally<ErrorCode>,
+    /// An error that an honest operator gave.
+    refusal: Option<ErrorResponse>,
     result: Option<Result<T, ErrorResponse>>,
 }
 
 impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<T, F> {
     fn build_call(&mut self, _operator: usize) -> Call {
-        self.read.call.clone()
+        let mut call = self.read.call.clone();
+        let age = self.read.current_at.map(|time| time.elapsed());
+        (call.path).extend(age.map(|age| format!("&max_age_ms={}", age.as_millis())));
+        call
     }
 
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
@@ -141,10 +123,20 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
         let description = error.to_string();
         match error.code {
             code if code.is_transient() => Verdict::RetryLater(description),
-            ErrorCode::NotSigned | ErrorCode::Internal => Verdict::Pending(description),
+            ErrorCode::NotSigned if !self.read.is_past => Verdict::Pending(description),
+            ErrorCode::Internal => Verdict::Pending(description),
             code => {
-                if self.refusals.add_answer(operator, code) >= self.agreement_count {
+                let count = self.refusals.add_answer(operator, code);
+                // Enough other operators may still keep the history or the index.
+                let is_local = self.read.needs_optional_data
+                    && matches!(
+                        code,
+                        ErrorCode::PeriodExpired | ErrorCode::Disabled | ErrorCode::NotSigned
+                    );
+                if count >= self.quorum || (count >= self.agreement_count && !is_local) {
                     self.result = Some(Err(error));
+                } else if count >= self.agreement_count {
+                    self.refusal = Some(error);
                 }
                 Verdict::Unconfirmed(description)
             }
@@ -169,11 +161,15 @@ impl Client {
         verify_body: impl FnMut(usize, &[u8]) -> Result<T, Verdict>,
     ) -> Result<T, ReadError> {
         let end_ms = read.period.map_or(0, Period::get_end_ms);
-        let wait = Duration::from_millis(end_ms.saturating_sub(get_unix_ms()));
+        let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
+        let wait = Duration::from_millis(end_ms.saturating_sub(now_ms));
         let ready_at = Instant::now() + wait.min(MAX_PERIOD_WAIT);
         let schedule = Schedule {
             traffic: read.traffic,
-            width: read.width,
+            width: match read.needs_agreement {
+                true => self.get_agreement_count(),
+                false => 1,
+            },
             ready_at,
             deadline: ready_at + self.options.read_timeout,
         };
@@ -181,62 +177,61 @@ impl Client {
             read,
             verify_body,
             agreement_count: self.get_agreement_count(),
+            quorum: get_quorum(self.get_operator_count()),
             refusals: Tally::new(),
+            refusal: None,
             result: None,
         };
         let last_error = self.run_exchange(&mut exchange, schedule).await;
-        let result = exchange.result;
+        let result = exchange.result.or(exchange.refusal.map(Err));
         (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)
-    }
-
-    /// Returns the oldest period that counts as the latest.
-    fn get_min_latest_period(&self) -> Period {
-        let current = Period::from_timestamp(get_unix_ms());
-        let on_time = Period(current.0.saturating_sub(MAX_LATEST_AGE_PERIODS));
-        on_time.max(self.shared.health.get_signed_period())
-    }
-
-    pub(crate) fn resolve_target(&self, target: ProofTarget) -> PeriodSelector {
-        let (period, is_exact) = match target {
-            ProofTarget::Latest => (self.get_min_latest_period(), false),
-            ProofTarget::NotBefore(period) => (period, false),
-            ProofTarget::Period(period) => (period, true),
-        };
-        PeriodSelector { period, is_exact }
-    }
-
-    fn parse_checkpoint(&self, body: &[u8]) -> Result<Checkpoint, Verdict> {
-        let checkpoint: Checkpoint = parse_json(body).map_err(Verdict::Invalid)?;
-        let result = self.shared.verifier.verify_checkpoint(&checkpoint);
-        result.map_err(|error| Verdict::Invalid(error.to_string()))?;
-        self.shared.health.record_signed_period(checkpoint.period);
-        Ok(checkpoint)
     }
 
     /// Returns the verified checkpoint of `period`, as soon as it is signed.
     pub async fn fetch_checkpoint(&self, period: Period) -> Result<Checkpoint, ReadError> {
-        let call = Call::build_get(format!("/v1/checkpoints/{period}?wait_ms={WAIT_MS}"));
-        self.run_read(Read::for_checkpoint(call, period), |_, body| {
-            let checkpoint = self.parse_checkpoint(body)?;
-            if checkpoint.period != period {
-                let description = format!("expected period {period}, got {}", checkpoint.period);
-                return Err(Verdict::Invalid(description));
-            }
-            Ok(checkpoint)
-        })
-        .await
+        let path = format!("/v1/checkpoints/{period}?wait_ms={WAIT_MS}");
+        self.read_checkpoint(Read::for_checkpoint(&path), ProofTarget::Period(period))
+            .await
+    }
+
+    /// Like [`Client::fetch_checkpoint`], for a period before a signed one. It does not wait, and is
+    /// refused with `ErrorCode::NotSigned` once a quorum lacks the checkpoint.
+    pub async fn fetch_past_checkpoint(&self, period: Period) -> Result<Checkpoint, ReadError> {
+        let read = Read {
+            is_past: true,
+            ..Read::for_checkpoint(&format!("/v1/checkpoints/{period}")).with_optional_data()
+        };
+        self.read_checkpoint(read, ProofTarget::Period(period))
+            .await
     }
 
     /// Returns a verified checkpoint that satisfies [`ProofTarget::Latest`].
     pub async fn fetch_latest_checkpoint(&self) -> Result<Checkpoint, ReadError> {
-        let min_period = self.get_min_latest_period();
-        let call = Call::build_get("/v1/checkpoints/latest".to_owned());
-        self.run_read(Read::for_checkpoint(call, min_period), |_, body| {
-            let checkpoint = self.parse_checkpoint(body)?;
-            check_min_period(checkpoint.period, min_period).map_err(Verdict::Pending)?;
-            Ok(checkpoint)
-        })
+        self.read_checkpoint(
+            Read::for_checkpoint("/v1/checkpoints/latest"),
+            ProofTarget::Latest,
+        )
         .await
+    }
+
+    async fn read_checkpoint(
+        &self,
+        read: Read,
+        target: ProofTarget,
+    ) -> Result<Checkpoint, ReadError> {
+        let verify_body = |selector: PeriodSelector, body: &[u8]| {
+            let checkpoint: Checkpoint = parse_json(body).map_err(Verdict::Invalid)?;
+            let result = self.shared.verifier.verify_checkpoint(&checkpoint);
+            result.map_err(|error| Verdict::Invalid(error.to_string()))?;
+            // The latest checkpoint of an honest operator may be late.
+            let period = selector
+                .check_period(checkpoint.period)
+                .map_err(Verdict::Pending)?;
+            let result = Freshness::Period(period).check_period(checkpoint.period);
+            result.map_err(|error| Verdict::Invalid(error.to_string()))?;
+            Ok((checkpoint, period))
+        };
+        self.run_proved_read(target, |_| read, verify_body).await
     }
 
     /// Returns a verified proof of receipt `id`, as soon as the checkpoint `target` is signed.
@@ -275,26 +270,27 @@ impl Client {
         ids: &[ReceiptId],
         target: ProofTarget,
     ) -> Result<Vec<ReceiptProof>, ReadError> {
-        let selector = self.resolve_target(target);
-        let path = selector.build_path("/v1/proofs");
         let receipts = ids.to_vec();
-        let call = Call::build_post(path, encode(&ReceiptsRequest { receipts }));
-        self.run_read(Read::new(call).with_period(selector.period), |_, body| {
+        let build_read = |selector: PeriodSelector| {
+            let body = encode(&ReceiptsRequest { receipts });
+            Read::new(Call::build_post(selector.build_path("/v1/proofs"), body))
+        };
+        self.run_proved_read(target, build_read, |selector, body| {
             let ProofsResponse { proofs } = parse_binary(body).map_err(Verdict::Invalid)?;
-            self.verify_proofs(ids, &proofs, selector)
-                .map_err(Verdict::Invalid)?;
-            Ok(proofs)
+            let period = self.verify_proofs(ids, &proofs, selector);
+            Ok((proofs, period.map_err(Verdict::Invalid)?))
         })
         .await
     }
 
-    /// Checks that `proofs` prove `ids`, which is not empty, against one checkpoint of `selector`.
+    /// Checks that `proofs` prove `ids`, which is not empty, against one checkpoint of `selector`,
+    /// and returns its period.
     pub(crate) fn verify_proofs(
         &self,
         ids: &[ReceiptId],
         proofs: &[ReceiptProof],
         selector: PeriodSelector,
-    ) -> Result<(), String> {
+    ) -> Result<Period, String> {
         if proofs.len() != ids.len() {
             return Err(format!(
                 "expected {} proofs, got {}",
@@ -308,8 +304,7 @@ impl Client {
             let result = (self.shared.verifier).verify_receipt_proof(proof, &expectation);
             result.map_err(|error| error.to_string())?;
         }
-        self.shared.health.record_signed_period(period);
-        Ok(())
+        Ok(period)
     }
 
     /// Returns the latest state of the receipts `ids`, at most `api::MAX_READ_RECEIPTS`, from the
@@ -334,13 +329,4 @@ impl Client {
         })
         .await
     }
-}
-
-fn check_min_period(period: Period, min_period: Period) -> Result<(), String> {
-    if period < min_period {
-        return Err(format!(
-            "expected period {min_period} or later, got {period}"
-        ));
-    }
-    Ok(())
 }

@@ -3,16 +3,12 @@
 use vidalia_types::{
     Acknowledgment, RequestId,
     api::RequestStatus,
+    get_quorum,
     limits::MAX_EXPIRY_MS,
     queries::{PastResult, RequestHistory},
 };
 
-use crate::{
-    Client, ReadError,
-    failover::Verdict,
-    reads::Read,
-    transport::{Call, parse_json},
-};
+use crate::{Client, ReadError, failover::Verdict, reads::Read, transport::parse_json};
 
 /// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
 /// given by more operators than can be faulty.
@@ -34,20 +30,27 @@ impl Client {
         id: &RequestId,
         expires_at_ms: Option<u64>,
     ) -> Result<RequestLookup, ReadError> {
-        match self.fetch_acknowledgment(id).await {
-            Err(ReadError::Refused(_)) => {}
-            result => return result.map(RequestLookup::Acknowledged),
+        if let Ok(acknowledgment) = self.fetch_acknowledgment(id).await {
+            return Ok(RequestLookup::Acknowledged(acknowledgment));
         }
         let select = |history: RequestHistory| classify_history(history, expires_at_ms);
-        self.fetch_agreed_json(&format!("/v1/requests/{id}/history"), select)
+        // Faulty operators and one that has pruned its history must not hide what the others know.
+        let get_required_count = |lookup: &RequestLookup| match lookup {
+            RequestLookup::NotFound => get_quorum(self.get_operator_count()),
+            _ => self.get_agreement_count(),
+        };
+        let path = format!("/v1/requests/{id}/history");
+        match self
+            .fetch_confirmed_json(&path, select, get_required_count)
             .await
+        {
+            Err(ReadError::Refused(_)) => Ok(RequestLookup::NotFound),
+            result => result,
+        }
     }
 
     async fn fetch_acknowledgment(&self, id: &RequestId) -> Result<Box<Acknowledgment>, ReadError> {
-        let read = Read {
-            width: self.get_agreement_count(),
-            ..Read::new(Call::build_get(format!("/v1/requests/{id}")))
-        };
+        let read = Read::from_path(&format!("/v1/requests/{id}")).with_agreement();
         self.run_read(read, |_, body| {
             let RequestStatus::Acknowledged { acknowledgment } =
                 parse_json(body).map_err(Verdict::Invalid)?

@@ -7,7 +7,7 @@ use vidalia_types::{
     limits::FORMAT_VERSION,
 };
 
-use crate::{Client, ProofTarget, ReadError, SubmitError, get_unix_ms};
+use crate::{Client, ProofTarget, ReadError, SubmitError};
 
 /// Number of times that `write_receipt` signs again after a proved version conflict.
 const MAX_CONFLICT_RETRIES: usize = 2;
@@ -40,7 +40,8 @@ impl SignedRequest {
 }
 
 impl Client {
-    /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`.
+    /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`, by
+    /// the operators' clocks.
     pub async fn sign_operations(
         &self,
         key: &SigningKey,
@@ -48,10 +49,13 @@ impl Client {
         operations: Vec<Operation>,
     ) -> Result<SignedRequest, ReadError> {
         let registry_id = self.get_registry_id().await?;
+        // A faulty operator could keep a request that is dated too late and submit it then, so the
+        // clock is checked before signing instead of signing again after a refusal.
+        let now_ms = self.check_clock().await.correct_time(self.get_device_ms());
         let body = RequestBody {
             format_version: FORMAT_VERSION,
             signer,
-            expires_at_ms: get_unix_ms() + self.options.request_lifetime.as_millis() as u64,
+            expires_at_ms: now_ms + self.options.request_lifetime.as_millis() as u64,
             nonce: rand::random(),
             operations,
         };
@@ -70,6 +74,21 @@ impl Client {
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
     ) -> Result<Acknowledgment, SubmitError> {
+        self.write_observed_receipt(key, account, id, build_operation, |_| {})
+            .await
+    }
+
+    /// Like [`Client::write_receipt`], and calls `record_request` before it sends each request.
+    /// With the id and the expiry of the last one, [`Client::find_request`] resolves an interrupted
+    /// write.
+    pub async fn write_observed_receipt(
+        &self,
+        key: &SigningKey,
+        account: AccountId,
+        id: ReceiptId,
+        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        mut record_request: impl FnMut(&SignedRequest),
+    ) -> Result<Acknowledgment, SubmitError> {
         let path = format!("/v1/receipts/{id}");
         let mut version = match self.fetch_unverified_json::<Receipt>(&path).await {
             Ok(receipt) => receipt.version,
@@ -82,6 +101,7 @@ impl Client {
             let operations = vec![build_operation(VersionedReceipt { id, version })];
             let signer = Signer::Account(account);
             let request = self.sign_operations(key, signer, operations).await?;
+            record_request(&request);
             let acknowledgment = self.submit_request(&request).await?;
             let is_conflict = acknowledgment.result.outcome == Outcome::VersionConflict;
             if !is_conflict || retry_count == MAX_CONFLICT_RETRIES {

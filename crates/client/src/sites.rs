@@ -2,16 +2,19 @@
 
 use serde::de::DeserializeOwned;
 use vidalia_types::{
-    AccountId, AccountProof, LeafProof, ReceiptProof, SiteId, SiteProof, api::ProofsResponse,
-    encode, queries::SerialRange,
+    AccountId, AccountProof, LeafProof, ReceiptProof, SiteId, SiteProof,
+    api::{ProofsResponse, ReceiptsRequest},
+    encode,
+    queries::SerialRange,
 };
 use vidalia_verify::{Freshness, GroupKey, VerifyError, verify_account_proof, verify_site_proof};
 
 use crate::{
     Client, ProofTarget, ReadError,
     failover::Verdict,
+    freshness::PeriodSelector,
     reads::Read,
-    transport::{Call, parse_binary, parse_json},
+    transport::{Call, WAIT_MS, parse_binary, parse_json},
 };
 
 impl Client {
@@ -44,9 +47,8 @@ impl Client {
         target: ProofTarget,
         verify: impl Fn(&GroupKey, &LeafProof<T>, Freshness) -> Result<(), VerifyError>,
     ) -> Result<LeafProof<T>, ReadError> {
-        let selector = self.resolve_target(target);
-        let call = Call::build_get(selector.build_path(path));
-        self.run_read(Read::new(call).with_period(selector.period), |_, body| {
+        let build_read = |selector: PeriodSelector| Read::from_path(&selector.build_path(path));
+        self.run_proved_read(target, build_read, |selector, body| {
             let proof: LeafProof<T> = parse_json(body).map_err(Verdict::Invalid)?;
             let period = selector
                 .check_period(proof.checkpoint.period)
@@ -57,7 +59,7 @@ impl Client {
                 Freshness::Period(period),
             )
             .map_err(|error| Verdict::Invalid(error.to_string()))?;
-            Ok(proof)
+            Ok((proof, period))
         })
         .await
     }
@@ -82,20 +84,63 @@ impl Client {
         Ok(None)
     }
 
-    /// Returns, for each serial of `serials`, which is not empty, a verified proof of a receipt with
-    /// the terms that `site` issued under that serial.
+    /// Returns, for each serial of `serials`, which is not empty, a verified proof of the receipt
+    /// that `site` issued under that serial.
+    ///
+    /// The parts of a split have the terms of that receipt too. Unless the proof tells them apart,
+    /// the id is one on which more operators agree than can be faulty.
     pub async fn fetch_issued_proofs(
         &self,
         site: SiteId,
         serials: SerialRange,
         target: ProofTarget,
     ) -> Result<Vec<ReceiptProof>, ReadError> {
-        let selector = self.resolve_target(target);
-        let call = Call::build_post(
-            selector.build_path(&format!("/v1/sites/{site}/proofs")),
-            encode(&serials),
+        let candidates = self.fetch_terms_proofs(site, serials, target).await?;
+        // An issued id is at least its terms index, and the id of a part is greater.
+        if (candidates.iter()).all(|proof| proof.receipt.id.0 == u64::from(proof.terms.index)) {
+            return Ok(candidates);
+        }
+        let (
+            period,
+            SerialRange {
+                first_serial,
+                count,
+            },
+        ) = (candidates[0].checkpoint.period, serials);
+        let path = format!(
+            "/v1/sites/{site}/serials?first_serial={first_serial}&count={count}\
+             &min_period={period}&wait_ms={WAIT_MS}"
         );
-        self.run_read(Read::new(call).with_period(selector.period), |_, body| {
+        let ids = self
+            .fetch_agreed_json(&path, |list: ReceiptsRequest| list.receipts)
+            .await?;
+        if candidates.iter().map(|proof| &proof.receipt.id).eq(&ids) {
+            return Ok(candidates);
+        }
+        let proofs = self.fetch_proofs(&ids, ProofTarget::Period(period)).await?;
+        let get_index = |proof: &ReceiptProof| proof.terms.index;
+        let has_terms = proofs
+            .iter()
+            .map(get_index)
+            .eq(candidates.iter().map(get_index));
+        ReadError::require(has_terms, || {
+            format!("the listed receipts lack the terms of {serials:?} of site {site}")
+        })?;
+        Ok(proofs)
+    }
+
+    /// Returns, for each serial of `serials`, a verified proof of any receipt with its terms.
+    async fn fetch_terms_proofs(
+        &self,
+        site: SiteId,
+        serials: SerialRange,
+        target: ProofTarget,
+    ) -> Result<Vec<ReceiptProof>, ReadError> {
+        let build_read = |selector: PeriodSelector| {
+            let path = selector.build_path(&format!("/v1/sites/{site}/proofs"));
+            Read::new(Call::build_post(path, encode(&serials)))
+        };
+        self.run_proved_read(target, build_read, |selector, body| {
             let ProofsResponse { proofs } = parse_binary(body).map_err(Verdict::Invalid)?;
             let expected = (serials.first_serial..=u64::MAX)
                 .take(serials.count as usize)
@@ -111,9 +156,8 @@ impl Client {
                 )));
             }
             let ids = Vec::from_iter(proofs.iter().map(|proof| proof.receipt.id));
-            self.verify_proofs(&ids, &proofs, selector)
-                .map_err(Verdict::Invalid)?;
-            Ok(proofs)
+            let period = self.verify_proofs(&ids, &proofs, selector);
+            Ok((proofs, period.map_err(Verdict::Invalid)?))
         })
         .await
     }

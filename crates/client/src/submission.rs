@@ -22,7 +22,6 @@ use crate::{
     Client, SignedRequest, SubmitError,
     agreement::Tally,
     failover::{Exchange, Schedule, Verdict},
-    get_unix_ms,
     health::{Health, Traffic},
     transport::{Call, Reply, WAIT_MS, parse_binary},
 };
@@ -55,22 +54,28 @@ struct Submission<'a, F> {
     refusals: HashMap<usize, Tally<ErrorCode>>,
     /// Requests that an operator refused for their signature, which the client found valid.
     checked_signatures: HashSet<usize>,
+    /// Requests whose expiry an honest operator refused, each with its error. None is reported yet.
+    expiry_refusals: Vec<(usize, String)>,
 }
 
 impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
-    fn resolve_request(&mut self, index: usize, result: SubmitResult) {
+    fn close_request(&mut self, index: usize) {
         self.is_resolved[index] = true;
         self.remaining_count -= 1;
+    }
+
+    fn resolve_request(&mut self, index: usize, result: SubmitResult) {
+        self.close_request(index);
         (self.report_result)(index, result);
     }
 
-    fn resolve_as_unknown(&mut self, index: usize, last_error: String) {
+    fn report_unknown(&mut self, index: usize, last_error: String) {
         let error = SubmitError::Unknown {
             request_id: self.requests[index].id,
             expires_at_ms: self.requests[index].expires_at_ms,
             last_error,
         };
-        self.resolve_request(index, Err(error));
+        (self.report_result)(index, Err(error));
     }
 
     fn handle_acknowledgment(&mut self, index: usize, acknowledgment: Acknowledgment) -> Verdict {
@@ -110,7 +115,8 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
                 }
                 if code == ErrorCode::InvalidExpiry {
                     // The request may have been executed before it expired.
-                    self.resolve_as_unknown(index, description);
+                    self.close_request(index);
+                    self.expiry_refusals.push((index, description));
                 } else {
                     self.resolve_request(index, Err(SubmitError::Refused(error)));
                 }
@@ -253,7 +259,8 @@ impl Client {
         report_result: impl FnMut(usize, SubmitResult),
     ) {
         let expiry_ms = requests.iter().map(|request| request.expires_at_ms).max();
-        let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(get_unix_ms());
+        let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
+        let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
         let duration = Duration::from_millis(lifetime_ms) + EXPIRY_GRACE;
         let now = Instant::now();
         self.shared.health.record_submission(now, requests.len());
@@ -272,11 +279,19 @@ impl Client {
             calls: HashMap::new(),
             refusals: HashMap::new(),
             checked_signatures: HashSet::new(),
+            expiry_refusals: Vec::new(),
         };
         let last_error = self.run_exchange(&mut submission, schedule).await;
         for index in 0..requests.len() {
             if !submission.is_resolved[index] {
-                submission.resolve_as_unknown(index, last_error.clone());
+                submission.report_unknown(index, last_error.clone());
+            }
+        }
+        if !submission.expiry_refusals.is_empty() {
+            let offset = Some(self.check_clock().await).filter(|offset| offset.0 != 0);
+            for (index, mut description) in std::mem::take(&mut submission.expiry_refusals) {
+                description.extend(offset.map(|offset| format!("; {offset}")));
+                submission.report_unknown(index, description);
             }
         }
     }

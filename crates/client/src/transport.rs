@@ -1,6 +1,6 @@
 //! HTTP calls to one operator, with bounded duration and response size.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -23,7 +23,7 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// An HTTP request: a binary POST if it has a body, otherwise a GET.
 #[derive(Clone)]
 pub(crate) struct Call {
-    path: String,
+    pub path: String,
     body: Option<Bytes>,
 }
 
@@ -43,6 +43,8 @@ pub(crate) struct Reply {
     /// The body of a successful response, or the operator's error.
     pub content: Result<Vec<u8>, ErrorResponse>,
     pub retry_after: Option<Duration>,
+    /// The `Date` header as a Unix time.
+    pub date_ms: Option<u64>,
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
@@ -122,6 +124,9 @@ impl Transport {
         let retry_after = (response.headers().get(header::RETRY_AFTER))
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .map(Duration::from_secs);
+        let date_ms = (response.headers().get(header::DATE))
+            .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok())
+            .and_then(|date| Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
@@ -138,6 +143,7 @@ impl Transport {
         Ok(Reply {
             content,
             retry_after,
+            date_ms,
         })
     }
 }

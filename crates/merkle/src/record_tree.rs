@@ -205,6 +205,12 @@ impl<R: Record> RecordTree<R> {
         self.restore_records(view, range, |_| {})
     }
 
+    /// Calls `visit` with the index and the previous value of each change in `range` since `view`.
+    pub fn visit_changes(&self, view: &TreeView, range: Range<usize>, visit: impl FnMut(usize, R)) {
+        self.assert_committed();
+        self.undo_log.visit_changes(view, range, visit);
+    }
+
     /// Returns what the proof of record `index` in `view` needs, or `None` if it has no such record.
     pub fn copy_page<'a>(&self, view: &'a TreeView, index: usize) -> Option<Page<'a, R>> {
         if index >= view.size {

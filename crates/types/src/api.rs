@@ -171,6 +171,9 @@ pub struct WaitQuery {
 pub struct ProofQuery {
     pub period: Option<Period>,
     pub min_period: Option<Period>,
+    /// Raises `min_period` so that the proof includes every request that was acknowledged this long
+    /// before the call arrived, by the operator's clock.
+    pub max_age_ms: Option<u64>,
     pub wait_ms: Option<u64>,
 }
 

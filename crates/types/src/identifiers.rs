@@ -81,6 +81,11 @@ impl Period {
         Self(timestamp_ms / PERIOD_MS)
     }
 
+    /// Returns the last period in which a block that is committed by Unix time `now_ms` can lie.
+    pub fn bound_committed_blocks(now_ms: u64) -> Self {
+        Self::from_timestamp(now_ms.saturating_add(crate::limits::MAX_CLOCK_LEAD_MS))
+    }
+
     /// Returns the first Unix time, in milliseconds, after this period.
     pub fn get_end_ms(self) -> u64 {
         self.0.saturating_add(1).saturating_mul(PERIOD_MS)

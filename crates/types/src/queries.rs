@@ -1,19 +1,19 @@
-//! Parameters and answers of the HTTP API's listings and history. Only a [`SerialRange`] has a
-//! proved answer.
+//! Parameters and answers of the HTTP API's listings and history. They have no proofs, but every
+//! honest operator answers a query that names a period or a last height with the same bytes.
 //!
 //! | Route | Request | Response |
 //! |---|---|---|
-//! | `GET /v1/accounts/{id}/receipts` | [`PageQuery`] | [`ReceiptPage`] |
-//! | `GET /v1/sites/{id}/receipts` | [`PageQuery`] | [`ReceiptPage`] |
-//! | `POST /v1/sites/{id}/proofs` | `ProofQuery`, [`SerialRange`] | `ProofsResponse` |
-//! | `GET /v1/receipts/{id}/history` | [`PageQuery`] | [`ChangePage`] |
-//! | `GET /v1/changes` | [`PageQuery`], [`ChangeFilter`] | [`ChangePage`] |
+//! | `GET /v1/accounts/{id}/receipts` | [`PageQuery`], `ProofQuery`, [`DigestQuery`] | [`ReceiptPage`] |
+//! | `GET /v1/sites/{id}/receipts` | the same | [`ReceiptPage`] |
+//! | `GET /v1/sites/{id}/serials` | [`SerialRange`], `ProofQuery` | `ReceiptsRequest` |
+//! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
+//! | `GET /v1/changes` | the same, and [`ChangeFilter`] | [`ChangePage`] |
 //! | `GET /v1/requests/{id}/history` | | [`RequestHistory`] |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Height, Outcome, ReceiptId, RequestId};
+use crate::{AccountId, Hash, Height, Outcome, ReceiptId, RequestId};
 
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Most receipts in a [`ReceiptPage`].
@@ -38,7 +38,28 @@ impl PageQuery {
     }
 }
 
-/// The latest state of receipts, in order of id. A cursor is a receipt id.
+/// Limits a query of changes to the blocks from `from_height`, unless it has a cursor, up to
+/// `last_height`. An operator that lacks one of them refuses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightRange {
+    pub from_height: Option<Height>,
+    pub last_height: Option<Height>,
+}
+
+/// With `digest`, the response is the [`AnswerDigest`] of the answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestQuery {
+    #[serde(default)]
+    pub digest: bool,
+}
+
+/// The SHA-256 hash of a response body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerDigest {
+    pub digest: Hash,
+}
+
+/// The state of receipts, in order of id. A cursor is a receipt id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptPage {
     pub receipts: Vec<crate::Receipt>,

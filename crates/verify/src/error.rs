@@ -1,7 +1,8 @@
 //! The reasons for which verification fails.
 
 use vidalia_types::{
-    AccountId, Period, ReceiptId, ReceiptStatus, RequestId, StateRoot, limits::FORMAT_VERSION,
+    AccountId, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, StateRoot,
+    limits::FORMAT_VERSION,
 };
 
 use crate::{MAX_CHECKPOINT_AGE_MS, MAX_CLOCK_SKEW_MS};
@@ -41,23 +42,43 @@ pub enum VerifyError {
         expected: AccountId,
         actual: AccountId,
     },
-    #[error("expected pledgee {expected}, got {}", .actual.map_or("none".into(), |id| id.to_string()))]
+    #[error("expected pledgee {expected}, got {}", describe_option(.actual))]
     WrongPledgee {
         expected: AccountId,
         actual: Option<AccountId>,
+    },
+    #[error("expected the signing key {expected}, got {actual}")]
+    WrongKey {
+        expected: PublicKey,
+        actual: PublicKey,
+    },
+    #[error(
+        "expected the recovery key {}, got {}; a recovery key can take over the account",
+        describe_option(.expected),
+        describe_option(.actual)
+    )]
+    WrongRecoveryKey {
+        expected: Option<PublicKey>,
+        actual: Option<PublicKey>,
     },
     #[error("expected an active receipt, got status {actual:?}")]
     RetiredReceipt { actual: ReceiptStatus },
     #[error("expected period {expected}, got {actual}")]
     WrongPeriod { expected: Period, actual: Period },
     #[error(
-        "stale checkpoint: period {period} ended {age_ms} ms ago, limit {MAX_CHECKPOINT_AGE_MS} ms"
+        "stale checkpoint: period {period} ended {age_ms} ms ago by this device's clock, \
+         limit {MAX_CHECKPOINT_AGE_MS} ms"
     )]
     StaleCheckpoint { period: Period, age_ms: u64 },
     #[error(
-        "future checkpoint: period {period} ends in {lead_ms} ms, limit {MAX_CLOCK_SKEW_MS} ms"
+        "future checkpoint: period {period} ends in {lead_ms} ms, limit {MAX_CLOCK_SKEW_MS} ms; \
+         this device's clock is at least {lead_ms} ms behind the signers' clocks"
     )]
     FutureCheckpoint { period: Period, lead_ms: u64 },
+}
+
+fn describe_option(value: &Option<impl ToString>) -> String {
+    value.as_ref().map_or("none".into(), ToString::to_string)
 }
 
 impl VerifyError {
@@ -75,6 +96,8 @@ impl VerifyError {
             Self::WrongRequest { .. } => "wrong_request",
             Self::WrongHolder { .. } => "wrong_holder",
             Self::WrongPledgee { .. } => "wrong_pledgee",
+            Self::WrongKey { .. } => "wrong_key",
+            Self::WrongRecoveryKey { .. } => "wrong_recovery_key",
             Self::RetiredReceipt { .. } => "retired_receipt",
             Self::WrongPeriod { .. } => "wrong_period",
             Self::StaleCheckpoint { .. } => "stale_checkpoint",

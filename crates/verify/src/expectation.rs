@@ -1,7 +1,7 @@
 //! What the caller requires of a proof. An authentic proof alone may be for another receipt, or
 //! from before the last transfer.
 
-use vidalia_types::{AccountId, Period, Receipt, ReceiptId, ReceiptStatus};
+use vidalia_types::{Account, AccountId, Period, PublicKey, Receipt, ReceiptId, ReceiptStatus};
 
 use crate::VerifyError;
 
@@ -40,6 +40,24 @@ impl Freshness {
             }
         }
     }
+}
+
+/// Checks that the authentic `account` has exactly `key` and `recovery_key`. The warehouse that
+/// opens an account chooses both, and either controls it.
+pub fn check_account_keys(
+    account: &Account,
+    key: PublicKey,
+    recovery_key: Option<PublicKey>,
+) -> Result<(), VerifyError> {
+    if account.key != key {
+        let (expected, actual) = (key, account.key);
+        return Err(VerifyError::WrongKey { expected, actual });
+    }
+    if account.recovery_key != recovery_key {
+        let (expected, actual) = (recovery_key, account.recovery_key);
+        return Err(VerifyError::WrongRecoveryKey { expected, actual });
+    }
+    Ok(())
 }
 
 /// The claim that a receipt proof must establish.

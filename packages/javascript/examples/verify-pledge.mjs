@@ -2,12 +2,12 @@
 import { readFile } from "node:fs/promises";
 import { argv } from "node:process";
 
-import { Client, formatJson, getPeriod, parseAccountId } from "vidalia-client";
+import { Client, formatJson, parseAccountId } from "vidalia-client";
 
 const [registryFile, receipt, pledgee] = argv.slice(2);
 const client = new Client(await readFile(registryFile));
-const proof = await client.fetchProof(
-  { receipt: BigInt(receipt), pledgee: parseAccountId(pledgee) },
-  { minPeriod: getPeriod(Date.now()) },
-);
+const proof = await client.fetchProof({
+  receipt: BigInt(receipt),
+  pledgee: parseAccountId(pledgee),
+});
 console.log(formatJson(proof));

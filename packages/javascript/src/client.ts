@@ -2,20 +2,25 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 
+import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames } from "./codec.js";
-import { RefusedError, RejectedError, UnknownOutcomeError } from "./errors.js";
+import {
+  RefusedError,
+  RejectedError,
+  UnavailableError,
+  UnknownOutcomeError,
+  checkEqual,
+} from "./errors.js";
 import {
   type Expectation,
   type Freshness,
   type Integer,
   checkExpectation,
-  checkPeriod,
-  getAgeMs,
   getPeriod,
   parseExpectation,
   selectFreshness,
 } from "./expectation.js";
-import { OperatorPool, waitFor } from "./failover.js";
+import { OperatorPool, WAIT_MS } from "./failover.js";
 import {
   ACCOUNT_PROOF,
   ACKNOWLEDGMENT,
@@ -31,37 +36,30 @@ import {
   type SignedState,
   type SiteProof,
 } from "./formats.js";
+import { FreshReader, type ProofOptions } from "./freshness.js";
+import { type RequestLookup, searchHistory } from "./history.js";
 import { getField } from "./json.js";
 import { type Registry, parseRegistry } from "./registry.js";
-import type { AccountKey, Operation, SignedRequest, VersionedReceipt } from "./requests.js";
+import {
+  type AccountKey,
+  type Operation,
+  type SignedRequest,
+  type VersionedReceipt,
+  getExpiryMs,
+} from "./requests.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
-/** Longest time for which an operator holds a call until it can answer. */
-const WAIT_MS = 5_000;
-/** While periods are signed on time, the latest checkpoint is at most this many periods old. */
-const MAX_LATEST_AGE_PERIODS = 3n;
 /** Number of times that `writeReceipt` signs again after a proved version conflict. */
 const MAX_CONFLICT_RETRIES = 2;
 
 export interface ClientOptions extends VerifierOptions {
   /** Longest duration of one read or submission. */
   readonly timeoutMs?: number;
-}
-
-export interface ProofOptions {
-  /** Waits for this period. With the current one, the proof includes every acknowledged request. */
-  readonly minPeriod?: Integer;
-}
-
-function getMaximum(left: bigint, right: bigint): bigint {
-  return left > right ? left : right;
-}
-
-function checkMinPeriod({ period }: Checkpoint, minPeriod: bigint): void {
-  if (period < minPeriod) throw new Error(`expected period ${minPeriod} or later, got ${period}`);
+  /** Is awaited before a request is sent. Store it to resolve a write after an interruption. */
+  readonly recordRequest?: (request: SignedRequest) => void | Promise<void>;
 }
 
 /** A client of one registry. A read is never older than the client's earlier reads and writes. */
@@ -69,39 +67,39 @@ export class Client {
   readonly registry: Registry;
   readonly verifier: Verifier;
   readonly #pool: OperatorPool;
+  readonly #clock: DeviceClock;
+  readonly #reader: FreshReader;
+  readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
-  #knownPeriod = 0n;
 
   /** `registry` is the content of a `registry.json` from a source that the caller trusts. */
   constructor(registry: JsonInput, options: ClientOptions = {}) {
     this.registry = parseRegistry(registry);
     this.verifier = new Verifier(this.registry.group_public_key, options);
     const apiUrls = this.registry.operators.map((operator) => operator.api_url);
-    this.#pool = new OperatorPool(apiUrls, options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.#pool = new OperatorPool(apiUrls, options.timeoutMs ?? DEFAULT_TIMEOUT_MS, (unixMs) =>
+      this.#clock.recordOperatorTime(unixMs),
+    );
+    this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
+    this.#reader = new FreshReader(this.#pool, this.#clock);
+    this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
   }
 
   /** Returns a verified checkpoint: that of `freshness.period`, or else one of the last seconds. */
   async fetchCheckpoint(freshness: Freshness = {}): Promise<Checkpoint> {
-    const minPeriod = await this.#waitForPeriod(freshness);
-    const isExact = freshness.period !== undefined;
-    const checkpoint = await this.#pool.runExchange({
-      path: `/v1/checkpoints/${isExact ? `${minPeriod}?wait_ms=${WAIT_MS}` : "latest"}`,
-      acceptResponse: (response) => {
-        const candidate = CHECKPOINT.parseValue(response, "checkpoint");
-        checkMinPeriod(candidate, minPeriod);
-        const period = isExact ? minPeriod : candidate.period;
-        return this.verifier.verifyCheckpoint(candidate, { period });
-      },
+    const unchecked: unknown = freshness;
+    checkFieldNames(unchecked, ["period"], "freshness");
+    return this.#reader.readCheckpoint(freshness, (response, selectPeriod) => {
+      const candidate = CHECKPOINT.parseValue(response, "checkpoint");
+      return this.verifier.verifyCheckpoint(candidate, { period: selectPeriod(candidate.period) });
     });
-    checkPeriod(checkpoint.period, freshness, this.verifier.getTimeMs());
-    this.#recordPeriod(checkpoint.period);
-    return checkpoint;
   }
 
   /**
-   * Returns a proof that establishes `expectation`, by default against a checkpoint of the last
-   * seconds. Throws a `VerifyError` if an authentic proof shows another holder or pledgee.
+   * Returns a proof that establishes `expectation`. By default it includes every request that was
+   * acknowledged before the call, which takes until the current period is signed. Throws a
+   * `VerifyError` if an authentic proof shows another holder or pledgee.
    */
   async fetchProof(expectation: Expectation, options: ProofOptions = {}): Promise<ReceiptProof> {
     const { receipt } = parseExpectation(expectation);
@@ -111,7 +109,8 @@ export class Client {
       (candidate, period) => this.verifier.verifyReceiptProof(candidate, { receipt, period }),
       { ...options, ...selectFreshness(expectation) },
     );
-    checkExpectation(proof, expectation, this.verifier.getTimeMs());
+    const { period } = proof.checkpoint;
+    checkExpectation(proof, { ...expectation, period }, this.verifier.getTimeMs());
     return proof;
   }
 
@@ -138,30 +137,66 @@ export class Client {
     );
   }
 
-  /** Returns the verified acknowledgment of a recent request. Its outcome may be a rejection. */
+  /**
+   * Returns a current proof that `account` has exactly the public keys `key` and `recoveryKey`.
+   * Call it before using a new account: the warehouse chooses both, and either controls it.
+   */
+  async checkAccountKeys(
+    account: number,
+    key: string,
+    recoveryKey: string | null = null,
+  ): Promise<AccountProof> {
+    const proof = await this.fetchAccountProof(account);
+    checkEqual("wrong_key", "signing key", key, proof.leaf.key);
+    checkEqual("wrong_recovery_key", "recovery key", recoveryKey, proof.leaf.recovery_key);
+    return proof;
+  }
+
+  /** Returns the verified acknowledgment of a request. Its outcome may be a rejection. */
   async fetchAcknowledgment(requestId: string): Promise<Acknowledgment> {
-    const path = `/v1/requests/${HASH.parseValue(requestId, "requestId")}`;
-    return this.#exchangeForAcknowledgment(requestId, path);
+    const { outcome, acknowledgment, result } = await this.findRequest(requestId);
+    if (acknowledgment) return acknowledgment;
+    if (!result)
+      throw new RefusedError("not_found", `the kept history has no request ${requestId}`);
+    throw new UnavailableError(
+      `request ${requestId} has the outcome ${outcome} at height ${result.height}, ` +
+        "but no operator proves it; see findRequest",
+    );
+  }
+
+  /**
+   * Returns the outcome of a request of any age. The outcome can be `expired` only if `request` is
+   * the signed request, or its id together with `expiresAtMs`.
+   */
+  async findRequest(
+    request: SignedRequest | string,
+    expiresAtMs?: Integer,
+  ): Promise<RequestLookup> {
+    if (typeof request !== "string") return this.findRequest(request.id, getExpiryMs(request));
+    const path = `/v1/requests/${HASH.parseValue(request, "requestId")}`;
+    const expiry =
+      expiresAtMs === undefined ? undefined : U64.parseValue(expiresAtMs, "expiresAtMs");
+    try {
+      const acknowledgment = await this.#exchangeForAcknowledgment(request, path);
+      return { outcome: acknowledgment.result.outcome, acknowledgment };
+    } catch {
+      return searchHistory(this.#pool, request, expiry);
+    }
   }
 
   /** Returns the registry file's id, or else one that more operators state than can be faulty. */
   async fetchRegistryId(): Promise<string> {
-    const tally = this.#pool.createTally();
-    this.#registryId ??= await this.#pool.runExchange({
-      path: "/v1/info",
-      acceptResponse(response, apiUrl) {
-        const registryId = HASH.parseValue(getField(response, "registry_id"), "registry_id");
-        if (!tally.addAnswer(apiUrl, registryId)) throw new Error("registry_id is unconfirmed");
-        return registryId;
-      },
-    });
+    this.#registryId ??= await this.#pool.fetchAgreedValue("/v1/info", (info) =>
+      HASH.parseValue(getField(info, "registry_id"), "registry_id"),
+    );
     return this.#registryId;
   }
 
-  /** Signs `operations`, which apply all or nothing, with a random nonce. */
+  /** Signs `operations`, which apply all or nothing, with an expiry by the operators' clocks. */
   async signOperations(key: AccountKey, operations: readonly Operation[]): Promise<SignedRequest> {
-    return key.signRequest(await this.fetchRegistryId(), {
-      expires_at_ms: BigInt(this.verifier.getTimeMs() + REQUEST_LIFETIME_MS),
+    const [registryId, offsetMs] = [await this.fetchRegistryId(), await this.#clock.checkOffset()];
+    return key.signRequest(registryId, {
+      expires_at_ms: BigInt(this.#clock.getTimeMs() + offsetMs + REQUEST_LIFETIME_MS),
       nonce: new DataView(randomBytes(4).buffer).getUint32(0),
       operations,
     });
@@ -172,15 +207,11 @@ export class Client {
    * `RefusedError` if it can never apply, and `UnknownOutcomeError` if it may have.
    */
   async submitRequest(request: SignedRequest): Promise<Acknowledgment> {
-    let acknowledgment;
-    try {
-      const body = { request: request.encoding };
-      acknowledgment = await this.#exchangeForAcknowledgment(request.id, "/v1/requests", body);
-    } catch (error) {
-      // A request with `invalid_expiry` may have been executed before it expired.
-      if (error instanceof RefusedError && error.code !== "invalid_expiry") throw error;
-      throw new UnknownOutcomeError(request, error);
-    }
+    await this.#recordRequest?.(request);
+    const [path, body] = [`/v1/requests?wait_ms=${WAIT_MS}`, { request: request.encoding }];
+    const acknowledgment = await this.#exchangeForAcknowledgment(request.id, path, body).catch(
+      (error: unknown) => this.#resolveFailure(request, error),
+    );
     if (acknowledgment.result.outcome !== "committed") throw new RejectedError(acknowledgment);
     return acknowledgment;
   }
@@ -204,10 +235,11 @@ export class Client {
       try {
         return await this.submitRequest(request);
       } catch (error) {
-        const outcome = error instanceof RejectedError && error.acknowledgment.result.outcome;
-        if (outcome !== "version_conflict" || retryCount === MAX_CONFLICT_RETRIES) throw error;
+        if (!(error instanceof RejectedError) || retryCount === MAX_CONFLICT_RETRIES) throw error;
+        const after = error.acknowledgment;
+        if (after.result.outcome !== "version_conflict") throw error;
+        version = (await this.fetchProof({ receipt: id }, { after })).receipt.version;
       }
-      version = (await this.fetchProof({ receipt: id })).receipt.version;
     }
   }
 
@@ -230,27 +262,29 @@ export class Client {
     options: Freshness & ProofOptions,
   ): Promise<T> {
     const uncheckedOptions: unknown = options;
-    checkFieldNames(uncheckedOptions, ["period", "minPeriod"], "options");
-    const freshness = selectFreshness(options);
-    const minPeriod = await this.#waitForPeriod(freshness, options.minPeriod);
-    const isExact = freshness.period !== undefined;
-    const proof = await this.#pool.runExchange({
-      path: `${path}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}`,
-      acceptResponse: (response) => {
-        const candidate = codec.parseValue(response, "proof");
-        checkMinPeriod(candidate.checkpoint, minPeriod);
-        return verifyProof(candidate, isExact ? minPeriod : candidate.checkpoint.period);
-      },
+    checkFieldNames(uncheckedOptions, ["period", "minPeriod", "after"], "options");
+    return this.#reader.readProof(path, options, (response, selectPeriod) => {
+      const candidate = codec.parseValue(response, "proof");
+      return verifyProof(candidate, selectPeriod(candidate.checkpoint.period));
     });
-    this.#recordPeriod(proof.checkpoint.period);
-    checkPeriod(proof.checkpoint.period, freshness, this.verifier.getTimeMs());
-    return proof;
+  }
+
+  /** Looks up a request whose submission failed with `error`, if it may have executed earlier. */
+  async #resolveFailure(request: SignedRequest, error: unknown): Promise<Acknowledgment> {
+    if (!(error instanceof RefusedError)) throw new UnknownOutcomeError(request, error);
+    if (error.code !== "invalid_expiry") throw error;
+    const lookup = await this.findRequest(request).catch(() => undefined);
+    if (lookup?.acknowledgment) return lookup.acknowledgment;
+    const offsetMs = await this.#clock.checkOffset();
+    if (offsetMs !== 0) error.message += `; ${describeOffset(offsetMs)}`;
+    throw lookup?.outcome === "expired" ? error : new UnknownOutcomeError(request, error);
   }
 
   async #exchangeForAcknowledgment(requestId: string, path: string, body?: object) {
     const acknowledgment = await this.#pool.runExchange({
-      path: `${path}?wait_ms=${WAIT_MS}`,
+      path,
       body,
+      needsAgreement: body === undefined,
       acceptResponse: (response) => {
         if (getField(response, "status") === "pending") throw new Error("the request is pending");
         const field = getField(response, "acknowledgment");
@@ -258,27 +292,7 @@ export class Client {
         return this.verifier.verifyAcknowledgment(candidate, requestId);
       },
     });
-    this.#recordPeriod(getPeriod(acknowledgment.block.record.timestamp_ms));
+    this.#reader.recordPeriod(getPeriod(acknowledgment.block.record.timestamp_ms));
     return acknowledgment;
-  }
-
-  #recordPeriod(period: bigint): void {
-    this.#knownPeriod = getMaximum(this.#knownPeriod, period);
-  }
-
-  /** Returns the oldest acceptable period once it has ended, since no operator answers earlier. */
-  async #waitForPeriod(freshness: Freshness, minPeriod: Integer = 0): Promise<bigint> {
-    const nowMs = this.verifier.getTimeMs();
-    const onTimePeriod = getPeriod(nowMs) - MAX_LATEST_AGE_PERIODS;
-    const period =
-      freshness.period === undefined
-        ? [onTimePeriod, this.#knownPeriod].reduce(
-            getMaximum,
-            U64.parseValue(minPeriod, "minPeriod"),
-          )
-        : U64.parseValue(freshness.period, "period");
-    const remainingMs = -getAgeMs(period, nowMs);
-    if (remainingMs > 0) await waitFor(Math.min(remainingMs, WAIT_MS));
-    return period;
   }
 }

@@ -14,6 +14,8 @@ export type VerifyErrorCode =
   | "wrong_request"
   | "wrong_holder"
   | "wrong_pledgee"
+  | "wrong_key"
+  | "wrong_recovery_key"
   | "retired_receipt"
   | "wrong_period"
   | "stale_checkpoint"
@@ -46,6 +48,14 @@ export class RefusedError extends Error {
 /** No operator returned a valid answer before the timeout. */
 export class UnavailableError extends Error {
   override readonly name = "UnavailableError";
+
+  /** `clockOffsetMs` is the operators' time minus the device's, if a wrong clock is the cause. */
+  constructor(
+    message: string,
+    readonly clockOffsetMs?: number,
+  ) {
+    super(message);
+  }
 }
 
 /** The ledger proved that a request was rejected. It changed nothing and can never apply. */

@@ -62,11 +62,13 @@ export function checkPeriod(period: bigint, freshness: Freshness, nowMs: number)
   }
   const ageMs = getAgeMs(period, nowMs);
   if (ageMs > MAX_CHECKPOINT_AGE_MS) {
-    const message = `period ${period} ended ${ageMs} ms ago, limit ${MAX_CHECKPOINT_AGE_MS} ms`;
+    const message = `period ${period} ended ${ageMs} ms ago by this device's clock, limit ${MAX_CHECKPOINT_AGE_MS} ms`;
     throw new VerifyError("stale_checkpoint", message);
   }
   if (-ageMs > MAX_CLOCK_SKEW_MS) {
-    const message = `period ${period} ends in ${-ageMs} ms, limit ${MAX_CLOCK_SKEW_MS} ms`;
+    const message =
+      `period ${period} ends in ${-ageMs} ms, limit ${MAX_CLOCK_SKEW_MS} ms; ` +
+      `this device's clock is at least ${-ageMs} ms behind the signers' clocks`;
     throw new VerifyError("future_checkpoint", message);
   }
 }

@@ -1,6 +1,6 @@
 /** Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover. */
 
-export { Client, type ClientOptions, type ProofOptions } from "./client.js";
+export { Client, type ClientOptions } from "./client.js";
 export type { JsonInput } from "./codec.js";
 export {
   formatAccountId,
@@ -34,6 +34,8 @@ export type {
   SiteProof,
   Terms,
 } from "./formats.js";
+export type { ProofOptions } from "./freshness.js";
+export type { PastResult, RequestLookup } from "./history.js";
 export { MAX_DOCUMENT_BYTES, formatJson } from "./json.js";
 export { type Registry, parseRegistry } from "./registry.js";
 export {

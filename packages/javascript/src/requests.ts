@@ -1,6 +1,7 @@
 /** Account keys, operations and signed requests. */
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import {
@@ -23,6 +24,8 @@ import { hashParts } from "./merkle.js";
 
 const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
 const KEY_FILE_VERSION = 1;
+/** Bytes of the public key, signature, format version and signer, which precede the expiry. */
+const EXPIRY_OFFSET = 32 + 64 + 1 + 5;
 
 const SEED = defineHex(32);
 const KEY_FILE = defineStruct({ format_version: U8, account: U32, seed: SEED });
@@ -71,6 +74,10 @@ export interface SignedRequest {
   readonly id: string;
   /** The public key, the signature and the body, in hex. */
   readonly encoding: string;
+}
+
+export function getExpiryMs({ encoding }: SignedRequest): bigint {
+  return bytesToNumberLE(hexToBytes(encoding.slice(2 * EXPIRY_OFFSET, 2 * (EXPIRY_OFFSET + 8))));
 }
 
 /** An account and its Ed25519 key. */

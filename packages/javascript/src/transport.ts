@@ -34,13 +34,20 @@ async function readBody(response: Response): Promise<Uint8Array> {
 }
 
 /** Returns the JSON response to a GET, or to a POST of `body`. Redirects are not followed. */
-export async function fetchJson(url: string, signal: AbortSignal, body?: object): Promise<unknown> {
+export async function fetchJson(
+  url: string,
+  signal: AbortSignal,
+  body?: object,
+  recordDate?: (unixMs: number) => void,
+): Promise<unknown> {
   const post = body && {
     method: "POST",
     headers: { "content-type": "application/json" },
     body: JSON.stringify(body),
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
+  const dateMs = Date.parse(response.headers.get("date") ?? "");
+  if (!Number.isNaN(dateMs)) recordDate?.(dateMs);
   const value = parseJson(await readBody(response));
   if (response.ok) return value;
   const [code, message] = [getField(value, "code"), getField(value, "message")];

@@ -1,18 +1,35 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 
-import { Client } from "vidalia-client";
+import { AccountKey, Client } from "vidalia-client";
 
-import { type Behavior, refuseWith, respondWith, startOperators } from "./mock-operators.js";
+import {
+  type Behavior,
+  refuseWith,
+  respondWith,
+  routeByPath,
+  startOperators,
+} from "./mock-operators.js";
 import { VECTORS, getDocument } from "./vectors.js";
 
 const PROOF = getDocument("pledged").text;
 const [REQUEST] = VECTORS.requests;
+/** Within the period of `PROOF`. */
+const NOW_MS = 900_000_000 * 2_000 + 1_499;
 const respondNever: Behavior = () => null;
 
-async function createClient(context: TestContext, behaviors: Behavior[], timeoutMs = 20_000) {
+async function createClient(
+  context: TestContext,
+  behaviors: Behavior[],
+  timeoutMs = 20_000,
+  clockErrorMs = 0,
+) {
   const registry = await startOperators(context, behaviors);
-  return new Client(registry, { timeoutMs, getTimeMs: () => VECTORS.now_ms + 2_000 });
+  return new Client(registry, { timeoutMs, getTimeMs: () => NOW_MS + clockErrorMs });
+}
+
+function reportTime(unixMs: number): Record<string, Behavior> {
+  return { "/v1/status": respondWith(`{"unix_ms":${unixMs}}`) };
 }
 
 function acknowledgeWith(text: string): Behavior {
@@ -60,6 +77,87 @@ test("refuse a proof from before minPeriod", async (context) => {
   const client = await createClient(context, [respondWith(PROOF)], 1_500);
   const proof = client.fetchProof({ receipt: 2 }, { minPeriod: 900_000_001 });
   await assert.rejects(proof, { name: "UnavailableError", message: /900000001 or later/ });
+});
+
+test("refuse a proof from before the current period by default", async (context) => {
+  const client = await createClient(context, [respondWith(PROOF)], 500, 1);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), /900000001 or later/);
+});
+
+test("ask for the operator's current period, and accept it with a slow clock", async (context) => {
+  const proveCurrent: Behavior = (url) => [200, url.includes("max_age_ms=") ? PROOF : "{}"];
+  const operator = routeByPath({ "/v1/receipts/2/proof": proveCurrent, ...reportTime(NOW_MS) });
+  const client = await createClient(context, [operator], 500, -300_000);
+  assert.equal((await client.fetchProof({ receipt: 2 })).checkpoint.period, 900_000_000n);
+});
+
+test("refuse a checkpoint that is in the future of the operators too", async (context) => {
+  const routes = { "/v1/receipts/2/proof": respondWith(PROOF), ...reportTime(NOW_MS - 300_000) };
+  const client = await createClient(context, [routeByPath(routes)], 500, -300_000);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), { code: "future_checkpoint" });
+});
+
+test("name the offset of a fast clock instead of accepting an earlier proof", async (context) => {
+  const routes = { "/v1/receipts/2/proof": respondWith(PROOF), ...reportTime(NOW_MS) };
+  const client = await createClient(context, [routeByPath(routes)], 500, 46_000);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), /clock is 46.0 s ahead of/);
+});
+
+test("date a request by the time on which operators agree", async (context) => {
+  const info = { "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`) };
+  const operators = [3_600_000, 0, 0, 0].map((errorMs) =>
+    routeByPath({ ...info, ...reportTime(NOW_MS + errorMs) }),
+  );
+  for (const clockErrorMs of [-25_000, 0, 45_000]) {
+    const client = await createClient(context, operators, 20_000, clockErrorMs);
+    const { encoding } = await client.signOperations(AccountKey.parseFile(REQUEST.key_file), []);
+    assert.equal(Buffer.from(encoding, "hex").readBigUInt64LE(102), BigInt(NOW_MS + 20_000));
+  }
+});
+
+test("resolve a request that has left the result window", async (context) => {
+  const createWith = (result: string, lastTimestampMs: number) => {
+    const history = `{"result":${result},"first_timestamp_ms":0,"last_timestamp_ms":${lastTimestampMs}}`;
+    const operator = routeByPath({
+      "/v1/requests": refuseWith("invalid_expiry"),
+      [`/v1/requests/${REQUEST.id}/history`]: failOnce(respondWith(history)),
+    });
+    const pruned = routeByPath({
+      "/v1/requests": refuseWith("invalid_expiry"),
+      [`/v1/requests/${REQUEST.id}/history`]: respondWith(
+        `{"result":null,"first_timestamp_ms":${2 * NOW_MS},"last_timestamp_ms":${2 * NOW_MS}}`,
+      ),
+    });
+    return createClient(context, [pruned, pruned, operator, operator]);
+  };
+  const result = `{"outcome":"committed","height":9,"timestamp_ms":1,"first_receipt":null,"first_account":null}`;
+  const executed = await (await createWith(result, 2 * NOW_MS)).findRequest(REQUEST.id);
+  assert.deepEqual([executed.outcome, executed.result?.height], ["committed", 9n]);
+  const client = await createWith("null", 2 * NOW_MS);
+  assert.equal((await client.findRequest(REQUEST)).outcome, "expired");
+  assert.equal((await client.findRequest(REQUEST.id)).outcome, "unknown");
+  await assert.rejects(client.submitRequest(REQUEST), { name: "RefusedError" });
+  assert.equal((await (await createWith("null", 1)).findRequest(REQUEST)).outcome, "unknown");
+});
+
+test("return the acknowledgment when an expired request is submitted again", async (context) => {
+  const operator = routeByPath({
+    "/v1/requests": refuseWith("invalid_expiry"),
+    [`/v1/requests/${REQUEST.id}`]: acknowledgeWith(getDocument("committed").text),
+  });
+  const client = await createClient(context, [operator]);
+  assert.equal((await client.submitRequest(REQUEST)).result.outcome, "committed");
+});
+
+test("refuse an account whose recovery key the owner does not name", async (context) => {
+  const { text } = getDocument("account");
+  const { id, key, recovery_key } = (
+    JSON.parse(text) as { leaf: { id: number; key: string; recovery_key: string } }
+  ).leaf;
+  const client = await createClient(context, [respondWith(text)]);
+  await assert.rejects(client.checkAccountKeys(id, key), { code: "wrong_recovery_key" });
+  await assert.rejects(client.checkAccountKeys(id, recovery_key, key), { code: "wrong_key" });
+  assert.equal((await client.checkAccountKeys(id, key, recovery_key)).leaf.id, id);
 });
 
 test("report a refusal only from more operators than can be faulty", async (context) => {

@@ -20,11 +20,17 @@ export function refuseWith(code: string): Behavior {
   return () => [400, JSON.stringify({ code, message: "refused" })];
 }
 
+/** Selects the behavior by the path of a call; any other path gets `not_found`. */
+export function routeByPath(routes: Record<string, Behavior>): Behavior {
+  return (url) => (routes[url.replace(/\?.*/, "")] ?? refuseWith("not_found"))(url);
+}
+
 /** Starts a server that stops when the test of `context` ends, and returns its URL. */
 export async function startServer(context: TestContext, behavior: Behavior): Promise<string> {
   const server = createServer((request, response) => {
     const reply = behavior(request.url ?? "");
     if (reply === null) return;
+    response.sendDate = false;
     response.writeHead(reply[0], { "access-control-allow-origin": "*" }).end(reply[1]);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

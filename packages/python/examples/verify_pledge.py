@@ -3,11 +3,9 @@
 import sys
 from pathlib import Path
 
-from vidalia import Client, format_json, get_period, get_unix_ms, parse_account_id
+from vidalia import Client, format_json, parse_account_id
 
 registry_file, receipt, pledgee = sys.argv[1:]
 with Client(Path(registry_file).read_bytes()) as client:
-    proof = client.fetch_proof(
-        int(receipt), pledgee=parse_account_id(pledgee), min_period=get_period(get_unix_ms())
-    )
+    proof = client.fetch_proof(int(receipt), pledgee=parse_account_id(pledgee))
 print(format_json(proof))

@@ -1,13 +1,17 @@
+import _thread
 import json
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Event, Thread
+from typing import Any
 
 import pytest
 
 from vectors import TEXTS, VECTORS
 from vidalia import (
+    AccountKey,
     Client,
     RefusedError,
     RejectedError,
@@ -21,9 +25,14 @@ Reply = tuple[int, str] | None
 """A status and a body, or None for no response."""
 Script = list[Reply]
 """An operator's replies in order; the last one repeats."""
+Routes = dict[str, Script]
+"""An operator's script for each path; any other path gets `not_found`."""
 ClientFactory = Callable[..., Client]
 
 PROOF = TEXTS["pledged"]
+NOW_MS = 900_000_000 * 2_000 + 1_499
+"""Within the period of `PROOF`."""
+PROOF_PATH = "/v1/receipts/2/proof"
 REQUEST = SignedRequest(
     *(bytes.fromhex(VECTORS["requests"][0][name]) for name in ["id", "encoding"])
 )
@@ -41,12 +50,26 @@ NOT_READY = build_refusal("not_ready")
 """The first reply of an operator that must answer after the others, whatever the order."""
 
 
-def start_operator(stack: ExitStack, script: Script) -> str:
+def report_time(unix_ms: int) -> Routes:
+    return {"/v1/status": [(200, json.dumps({"unix_ms": unix_ms}))]}
+
+
+def select_script(behavior: Script | Routes, url: str) -> Script:
+    if isinstance(behavior, list):
+        return behavior
+    path, _, query = url.partition("?")
+    if path == PROOF_PATH and "max_age_ms=" not in query:
+        return [build_refusal("malformed_request")]
+    return behavior.get(path, [build_refusal("not_found")])
+
+
+def start_operator(stack: ExitStack, behavior: Script | Routes) -> str:
     shutdown = Event()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.rfile.read(int(self.headers.get("content-length", 0)))
+            script = select_script(behavior, self.path)
             reply = script.pop(0) if len(script) > 1 else script[0]
             if reply is None:
                 shutdown.wait()
@@ -76,10 +99,12 @@ def build_registry(api_urls: list[str]) -> dict[str, object]:
 def create_client() -> Iterator[ClientFactory]:
     with ExitStack() as stack:
 
-        def start_registry(*scripts: Script, timeout_s: float = 20) -> Client:
+        def start_registry(
+            *scripts: Script | Routes, timeout_s: float = 20, clock_error_ms: int = 0
+        ) -> Client:
             registry = build_registry([start_operator(stack, script) for script in scripts])
             client = Client(
-                registry, timeout_s=timeout_s, get_time_ms=lambda: VECTORS["now_ms"] + 2_000
+                registry, timeout_s=timeout_s, get_time_ms=lambda: NOW_MS + clock_error_ms
             )
             return stack.enter_context(client)
 
@@ -119,6 +144,110 @@ def test_skip_authentic_checkpoint_that_is_not_latest(create_client: ClientFacto
 def test_refuse_proof_from_before_min_period(create_client: ClientFactory) -> None:
     with pytest.raises(UnavailableError, match="900000001 or later"):
         create_client([(200, PROOF)], timeout_s=1.5).fetch_proof(2, min_period=900_000_001)
+
+
+def test_refuse_proof_from_before_current_period_by_default(create_client: ClientFactory) -> None:
+    with pytest.raises(UnavailableError, match="900000001 or later"):
+        create_client([(200, PROOF)], timeout_s=0.5, clock_error_ms=1).fetch_proof(2)
+
+
+def test_accept_current_period_of_operator_with_slow_clock(create_client: ClientFactory) -> None:
+    routes = {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS)}
+    client = create_client(routes, clock_error_ms=-300_000)
+    assert client.fetch_proof(2).checkpoint.period == 900_000_000
+
+
+def test_refuse_checkpoint_in_future_of_operators(create_client: ClientFactory) -> None:
+    routes = {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS - 300_000)}
+    with pytest.raises(VerifyError, match="ends in"):
+        create_client(routes, clock_error_ms=-300_000).fetch_proof(2)
+
+
+def test_name_offset_of_fast_clock(create_client: ClientFactory) -> None:
+    routes = {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS)}
+    with pytest.raises(UnavailableError, match=r"clock is 46\.0 s ahead of"):
+        create_client(routes, timeout_s=0.5, clock_error_ms=46_000).fetch_proof(2)
+
+
+@pytest.mark.parametrize("clock_error_ms", [-25_000, 0, 45_000])
+def test_date_request_by_agreed_time(create_client: ClientFactory, clock_error_ms: int) -> None:
+    info = {"/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))]}
+    operators = [{**info, **report_time(NOW_MS + error_ms)} for error_ms in [3_600_000, 0, 0, 0]]
+    client = create_client(*operators, clock_error_ms=clock_error_ms)
+    encoding = client.sign_operations(AccountKey(1, bytes(32)), []).encoding
+    assert int.from_bytes(encoding[102:110], "little") == NOW_MS + 20_000
+
+
+@pytest.mark.parametrize("role", ["holder", "pledgee"])
+def test_refuse_none_as_expected_account(create_client: ClientFactory, role: str) -> None:
+    client = create_client([(200, PROOF)])
+    arguments: dict[str, Any] = {role: None}
+    with pytest.raises(VerifyError, match=role):
+        client.verifier.verify_receipt_proof(PROOF, receipt=2, **arguments)
+    with pytest.raises(VerifyError, match=role):
+        client.fetch_proof(2, **arguments)
+
+
+def test_resolve_request_that_has_left_result_window(create_client: ClientFactory) -> None:
+    def build_routes(result: object, first_ms: int, last_ms: int, *delay: Reply) -> Routes:
+        history = {"result": result, "first_timestamp_ms": first_ms, "last_timestamp_ms": last_ms}
+        return {
+            "/v1/requests": [build_refusal("invalid_expiry")],
+            f"/v1/requests/{REQUEST.id.hex()}/history": [*delay, (200, json.dumps(history))],
+        }
+
+    def create_with(result: object, last_ms: int) -> Client:
+        pruned = build_routes(None, 2 * NOW_MS, 2 * NOW_MS)
+        complete = (build_routes(result, 0, last_ms, NOT_READY) for _ in range(2))
+        return create_client(pruned, pruned, *complete)
+
+    result = {
+        "outcome": "committed",
+        "height": 9,
+        "timestamp_ms": 1,
+        "first_receipt": None,
+        "first_account": None,
+    }
+    executed = create_with(result, 2 * NOW_MS).find_request(REQUEST.id)
+    assert (executed.outcome, executed.result and executed.result.height) == ("committed", 9)
+    client = create_with(None, 2 * NOW_MS)
+    assert client.find_request(REQUEST).outcome == "expired"
+    assert client.find_request(REQUEST.id).outcome == "unknown"
+    with pytest.raises(RefusedError):
+        client.submit_request(REQUEST)
+    assert create_with(None, 1).find_request(REQUEST).outcome == "unknown"
+
+
+def test_acknowledge_expired_request_that_is_submitted_again(create_client: ClientFactory) -> None:
+    routes = {
+        "/v1/requests": [build_refusal("invalid_expiry")],
+        f"/v1/requests/{REQUEST.id.hex()}": [build_acknowledgment(TEXTS["committed"])],
+    }
+    assert create_client(routes).submit_request(REQUEST).result.outcome == "committed"
+
+
+def test_name_request_in_keyboard_interrupt(create_client: ClientFactory) -> None:
+    script: Script = [None, None]
+
+    def interrupt_after_first_call() -> None:
+        while len(script) > 1:
+            time.sleep(0.01)
+        _thread.interrupt_main()
+
+    Thread(target=interrupt_after_first_call, daemon=True).start()
+    with pytest.raises(KeyboardInterrupt, match=REQUEST.id.hex()):
+        create_client(script).submit_request(REQUEST)
+
+
+def test_refuse_account_with_unnamed_recovery_key(create_client: ClientFactory) -> None:
+    leaf = json.loads(TEXTS["account"])["leaf"]
+    key, recovery_key = bytes.fromhex(leaf["key"]), bytes.fromhex(leaf["recovery_key"])
+    client = create_client([(200, TEXTS["account"])])
+    with pytest.raises(VerifyError, match="expected recovery key None"):
+        client.check_account_keys(leaf["id"], key)
+    with pytest.raises(VerifyError, match="expected signing key"):
+        client.check_account_keys(leaf["id"], recovery_key, key)
+    assert client.check_account_keys(leaf["id"], key, recovery_key).leaf.id == leaf["id"]
 
 
 def test_report_refusal_only_from_more_operators_than_can_be_faulty(

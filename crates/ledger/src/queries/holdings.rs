@@ -36,7 +36,7 @@ pub(crate) enum Holdings {
 }
 
 /// Iterates over the distinct accounts whose sets contain `record`.
-fn iterate_accounts(record: &ReceiptRecord) -> impl Iterator<Item = AccountId> + use<> {
+pub(super) fn iterate_accounts(record: &ReceiptRecord) -> impl Iterator<Item = AccountId> + use<> {
     let receipt = record.to_receipt(ReceiptId(0));
     let pledgee = receipt.pledgee.filter(|pledgee| *pledgee != receipt.holder);
     let is_active = receipt.status == ReceiptStatus::Active;

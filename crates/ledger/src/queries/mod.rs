@@ -1,5 +1,7 @@
-//! Paged, unproved listings of the latest state. Their indexes are not under the state root.
+//! Paged, unproved listings of the latest state and of recent checkpoints.
+//! Their indexes are not under the state root.
 
+mod checkpoints;
 mod holdings;
 mod site_index;
 mod sorted_ids;

@@ -21,15 +21,18 @@ fn collect_pages<T>(
     items
 }
 
+fn select_holdings(receipts: &[Receipt], account: AccountId) -> impl Iterator<Item = &Receipt> {
+    (receipts.iter())
+        .filter(|receipt| receipt.status == ReceiptStatus::Active)
+        .filter(move |receipt| receipt.holder == account || receipt.pledgee == Some(account))
+}
+
 fn check_holdings(reader: &LedgerReader, receipts: &[Receipt], account: AccountId, limit: usize) {
     let actual = collect_pages(
         |first| reader.list_holdings(account, first, limit).unwrap(),
         |receipt| receipt.id,
     );
-    let expected = (receipts
-        .iter()
-        .filter(|receipt| receipt.status == ReceiptStatus::Active))
-    .filter(|receipt| receipt.holder == account || receipt.pledgee == Some(account));
+    let expected = select_holdings(receipts, account);
     assert!(actual.iter().eq(expected), "account {account}");
 }
 
@@ -74,6 +77,53 @@ fn list_what_the_model_holds_before_and_after_a_restart() {
                 .for_each(|site| check_site(reader, tables, site));
         }
     }
+}
+
+#[test]
+fn list_state_of_checkpoint_after_later_blocks() {
+    let (mut harness, mut workload) = start_workload(2);
+    let get_id = |receipt: &Receipt| receipt.id;
+    for _ in 0..8 {
+        let checkpoint = harness.end_period();
+        let (reader, tables) = (harness.reader.clone(), workload.model.tables.clone());
+        for _ in 0..4 {
+            workload.run_block(&mut harness, 200, |_, _| {});
+        }
+        assert_ne!(tables.receipts, workload.model.tables.receipts);
+        for id in tables.accounts.iter().map(|account| account.id) {
+            let list = |first| reader.list_holdings_at(&checkpoint, id, first, 7).unwrap();
+            let expected = select_holdings(&tables.receipts, id);
+            assert!(
+                collect_pages(list, get_id).iter().eq(expected),
+                "account {id}"
+            );
+        }
+        for id in tables.sites.iter().map(|site| site.id) {
+            let list = |first| {
+                reader
+                    .list_site_receipts_at(&checkpoint, id, first, 9)
+                    .unwrap()
+            };
+            let expected = tables.receipts.iter().filter(|receipt| receipt.site == id);
+            assert!(collect_pages(list, get_id).iter().eq(expected), "site {id}");
+        }
+    }
+}
+
+#[test]
+fn list_checkpoint_past_more_new_holdings_than_one_page() {
+    let mut harness = Harness::from_genesis(build_test_genesis(300_000, 2, 0));
+    harness.execute_block(&[]);
+    let (checkpoint, account, first) = (harness.end_period(), AccountId(1), ReceiptId(0));
+    let expected = harness.reader.list_holdings(account, first, usize::MAX);
+    for round in 0..6 {
+        let operations = (0..250).map(|index| build_transfer(2 * (250 * round + index), 0, 1));
+        let result = harness.submit_operations(0, operations.collect());
+        assert_eq!(result.outcome, Outcome::Committed);
+    }
+    harness.expect_outcome(1, build_transfer(1_501, 0, 0), Outcome::Committed);
+    let actual = (harness.reader).list_holdings_at(&checkpoint, account, first, usize::MAX);
+    assert_eq!(actual.unwrap(), expected.unwrap());
 }
 
 #[test]

@@ -73,8 +73,9 @@ paths:
       summary: A proof of a receipt and its terms
       parameters: &proof_parameters
         - &id {name: id, in: path, required: true, schema: *integer}
-        - &period {name: period, in: query, description: One of the last 32 periods, schema: *integer}
+        - &period {name: period, in: query, description: "One of the last 32 periods; excludes min_period and max_age_ms", schema: *integer}
         - &min_period {name: min_period, in: query, description: Least period of the newest checkpoint, schema: *integer}
+        - &max_age {name: max_age_ms, in: query, description: The checkpoint includes every request acknowledged this long before the call, schema: *integer}
         - *wait
       responses:
         "200": {description: A proof file, content: {application/json: {schema: &proof {$ref: "#/components/schemas/ReceiptProof"}}}}
@@ -83,7 +84,7 @@ paths:
     post:
       operationId: getReceiptProofs
       summary: Proofs of up to 256 receipts against one checkpoint
-      parameters: [*period, *min_period, *wait]
+      parameters: [*period, *min_period, *max_age, *wait]
       requestBody: &receipts_body
         required: true
         content:
@@ -169,6 +170,11 @@ paths:
         - *id
         - &cursor {name: cursor, in: query, description: The next_cursor of the previous page, schema: *integer}
         - &limit {name: limit, in: query, description: "Default 100; at most 1,000 receipts or 5,000 changes", schema: *integer}
+        - &digest_flag {name: digest, in: query, description: 'Return only {"digest": HEX}, the SHA-256 hash of the body', schema: {type: boolean}}
+        - *period
+        - *min_period
+        - *max_age
+        - *wait
       responses: &receipt_page_responses
         "200":
           description: Receipts in order of id; next_cursor is null after the last
@@ -182,11 +188,33 @@ paths:
       summary: All receipts of a site, unproved
       parameters: *page_parameters
       responses: *receipt_page_responses
+  /v1/sites/{id}/serials:
+    get:
+      operationId: listIssuedReceipts
+      summary: The ids of the receipts that a site issued with up to 256 consecutive serials, unproved
+      parameters:
+        - *id
+        - {name: first_serial, in: query, required: true, schema: *integer}
+        - {name: count, in: query, required: true, schema: *integer}
+        - *min_period
+        - *wait
+      responses:
+        "200":
+          description: One id for each serial, in order
+          content:
+            application/json: {schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: *integer}}}}
+        default: *error
   /v1/receipts/{id}/history:
     get:
       operationId: listReceiptChanges
       summary: The changes of a receipt, unproved
-      parameters: *page_parameters
+      parameters:
+        - *id
+        - *cursor
+        - *limit
+        - &from_height {name: from_height, in: query, description: The first block if there is no cursor, schema: *integer}
+        - &last_height {name: last_height, in: query, description: The last block, schema: *integer}
+        - *digest_flag
       responses: &change_page_responses
         "200":
           description: Changes in order of execution. A page may be empty although has_more is true.
@@ -207,6 +235,9 @@ paths:
       parameters:
         - *cursor
         - *limit
+        - *from_height
+        - *last_height
+        - *digest_flag
         - {name: account, in: query, description: "Only changes that name this account, and every enforcement", schema: *integer}
       responses: *change_page_responses
   /v1/requests/{id}/history:

@@ -1,46 +1,103 @@
 //! Listings of receipts, and queries of the history.
+//!
+//! The answer to a query that names a period or a last height has the same bytes at every operator
+//! that gives one, so that a client can require several of them to agree on its digest. Any other
+//! answer includes every request that was acknowledged before the call.
 
-use axum::{Router, extract::State, response::Response, routing::get};
-use vidalia_history::read_changes;
+use axum::{
+    Router,
+    extract::State,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use serde::Serialize;
+use vidalia_history::{HistoryResult, read_changes};
 use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::ReadError;
 use vidalia_types::{
-    AccountId, Receipt, ReceiptId, RequestId, SiteId,
-    api::ErrorCode,
-    queries::{ChangeFilter, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage},
+    AccountId, Checkpoint, Height, Receipt, ReceiptId, RequestId, SiteId,
+    api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest},
+    hash_parts,
+    queries::{
+        AnswerDigest, ChangeFilter, ChangePage, DigestQuery, HeightRange, MAX_PAGE_RECEIPTS,
+        PageQuery, ReceiptPage, SerialRange, get_cursor_height, get_first_cursor,
+    },
 };
 
-use super::{Api, RECORDS_PER_PROOF, reads::build_unproved_response};
-use crate::http::{ApiError, ApiResult, Path, Query};
+use super::{
+    Api, RECORDS_PER_PROOF, build_unready_error,
+    reads::{build_unproved_response, find_issued_receipts},
+};
+use crate::http::{ApiError, ApiResult, Format, NO_STORE, Path, Query, check_count, select_period};
+
+/// A listing at a checkpoint scans the changes since, which costs about as much as this many proofs.
+const CHANGE_SCAN_COST: usize = 16;
 
 pub fn build_query_routes() -> Router<Api> {
     Router::new()
         .route("/v1/accounts/{id}/receipts", get(list_holdings))
         .route("/v1/sites/{id}/receipts", get(list_site_receipts))
+        .route("/v1/sites/{id}/serials", get(list_issued_receipts))
         .route("/v1/receipts/{id}/history", get(get_receipt_history))
         .route("/v1/requests/{id}/history", get(get_request_history))
         .route("/v1/changes", get(list_changes))
 }
 
-/// Answers with the page that `list` returns for a first id and a limit.
-async fn read_page(
+/// The parameters of a listing of receipts.
+type ListingQuery = (Query<PageQuery>, Query<ProofQuery>, Query<DigestQuery>);
+/// The parameters of a listing of changes.
+type ChangesQuery = (Query<PageQuery>, Query<HeightRange>, Query<DigestQuery>);
+
+fn build_answer(value: &impl Serialize, query: DigestQuery) -> Response {
+    let body = serde_json::to_vec(value).expect("every answer has a JSON form");
+    if query.digest {
+        let digest = hash_parts(&[&body]);
+        return build_unproved_response(AnswerDigest { digest });
+    }
+    (NO_STORE, Format::Json.get_header(), body).into_response()
+}
+
+/// Answers with the page that `list` returns for a checkpoint or the latest state, a first id and a
+/// limit.
+async fn read_receipt_page(
     api: &Api,
-    query: PageQuery,
-    list: impl FnOnce(&LedgerReader, ReceiptId, usize) -> LedgerResult<Vec<Receipt>> + Send + 'static,
+    (Query(page), Query(selector), Query(digest)): ListingQuery,
+    list: impl FnOnce(
+        &LedgerReader,
+        Option<&Checkpoint>,
+        ReceiptId,
+        usize,
+    ) -> LedgerResult<Vec<Receipt>>
+    + Send
+    + 'static,
 ) -> ApiResult<Response> {
-    let limit = query.get_limit(MAX_PAGE_RECEIPTS);
-    api.run_read(limit.div_ceil(RECORDS_PER_PROOF), move |api| {
-        let receipts = list(
-            &api.get_ledger()?,
-            ReceiptId(query.cursor.unwrap_or(0)),
-            limit,
-        )
-        .map_err(ReadError::from)?;
+    let (first, limit) = (
+        ReceiptId(page.cursor.unwrap_or(0)),
+        page.get_limit(MAX_PAGE_RECEIPTS),
+    );
+    let period =
+        if selector.period.or(selector.min_period).is_some() || selector.max_age_ms.is_some() {
+            Some(select_period(api, selector).await?)
+        } else {
+            api.wait_for_recent_block(0).await?;
+            None
+        };
+    let cost = limit.div_ceil(RECORDS_PER_PROOF) + period.map_or(0, |_| CHANGE_SCAN_COST);
+    api.run_read(cost, move |api| {
+        let receipts = match period {
+            Some(_) => (api.core.frontend).read_proof(period, |ledger, checkpoint| {
+                list(ledger, Some(checkpoint), first, limit)
+            })?,
+            None => list(&api.get_ledger()?, None, first, limit).map_err(ReadError::from)?,
+        };
         let next_cursor = receipts.get(limit - 1).map(|last| last.id.get_next().0);
-        Ok(build_unproved_response(ReceiptPage {
-            receipts,
-            next_cursor,
-        }))
+        Ok(build_answer(
+            &ReceiptPage {
+                receipts,
+                next_cursor,
+            },
+            digest,
+        ))
     })
     .await
 }
@@ -48,45 +105,104 @@ async fn read_page(
 async fn list_holdings(
     State(api): State<Api>,
     Path(id): Path<AccountId>,
-    Query(query): Query<PageQuery>,
+    query: ListingQuery,
 ) -> ApiResult<Response> {
     api.holdings.wait_until_ready().await?;
-    read_page(&api, query, move |ledger, first, limit| {
-        ledger.list_holdings(id, first, limit)
-    })
+    read_receipt_page(
+        &api,
+        query,
+        move |ledger, checkpoint, first, limit| match checkpoint {
+            Some(checkpoint) => ledger.list_holdings_at(checkpoint, id, first, limit),
+            None => ledger.list_holdings(id, first, limit),
+        },
+    )
     .await
 }
 
 async fn list_site_receipts(
     State(api): State<Api>,
     Path(id): Path<SiteId>,
-    Query(query): Query<PageQuery>,
+    query: ListingQuery,
 ) -> ApiResult<Response> {
-    read_page(&api, query, move |ledger, first, limit| {
-        ledger.list_site_receipts(id, first, limit)
+    read_receipt_page(
+        &api,
+        query,
+        move |ledger, checkpoint, first, limit| match checkpoint {
+            Some(checkpoint) => ledger.list_site_receipts_at(checkpoint, id, first, limit),
+            None => ledger.list_site_receipts(id, first, limit),
+        },
+    )
+    .await
+}
+
+async fn list_issued_receipts(
+    State(api): State<Api>,
+    Path(site): Path<SiteId>,
+    Query(serials): Query<SerialRange>,
+    Query(selector): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    let count = serials.count as usize;
+    check_count("serials", count, MAX_PROOF_RECEIPTS)?;
+    select_period(&api, selector).await?;
+    api.run_read(count.div_ceil(RECORDS_PER_PROOF), move |api| {
+        let ledger = api
+            .core
+            .frontend
+            .get_ledger()
+            .ok_or_else(build_unready_error)?;
+        let receipts = find_issued_receipts(&ledger, site, serials)?;
+        Ok(build_unproved_response(ReceiptsRequest { receipts }))
     })
     .await
+}
+
+/// Answers with the page that `read` returns for a cursor, a limit and a last height.
+async fn read_change_page(
+    api: &Api,
+    (Query(mut query), Query(range), Query(digest)): ChangesQuery,
+    read: impl FnOnce(PageQuery, Option<Height>) -> HistoryResult<ChangePage> + Clone + Send + 'static,
+) -> ApiResult<Response> {
+    if range.last_height.is_none() {
+        api.wait_for_recent_block(0).await?;
+    }
+    api.core
+        .frontend
+        .get_ledger()
+        .ok_or_else(build_unready_error)?;
+    query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
+    let read_answer = move || {
+        let mut page = read(query, range.last_height)?;
+        if range.last_height.is_some() {
+            // Where an operator's own history starts must not affect the digest.
+            page.first_height = get_cursor_height(query.cursor.unwrap_or(0)).max(Height(1));
+        }
+        Ok(build_answer(&page, digest))
+    };
+    api.history.run_query(read_answer).await
 }
 
 async fn get_receipt_history(
     State(api): State<Api>,
     Path(id): Path<ReceiptId>,
-    Query(query): Query<PageQuery>,
+    query: ChangesQuery,
 ) -> ApiResult<Response> {
     let index = api.history.get_index()?;
-    let receipt = api
-        .run_read(0, move |api| Ok(api.get_ledger()?.get_receipt(id)))
-        .await?;
-    receipt.ok_or_else(|| {
-        ApiError::new(ErrorCode::NotFound, format!("receipt {id} does not exist"))
-    })?;
-    api.history
-        .run_query(move || {
-            index
-                .read_receipt_changes(id, query, None)
-                .map(build_unproved_response)
+    let has_receipt = || {
+        api.run_read(0, move |api| {
+            Ok(api.get_ledger()?.get_receipt(id).is_some())
         })
-        .await
+    };
+    if !has_receipt().await? {
+        api.wait_for_recent_block(0).await?;
+        if !has_receipt().await? {
+            return Err(ApiError::new(
+                ErrorCode::NotFound,
+                format!("receipt {id} does not exist"),
+            ));
+        }
+    }
+    let read = move |query, last_height| index.read_receipt_changes(id, query, last_height);
+    read_change_page(&api, query, read).await
 }
 
 async fn get_request_history(
@@ -94,7 +210,11 @@ async fn get_request_history(
     Path(id): Path<RequestId>,
 ) -> ApiResult<Response> {
     let index = api.history.get_index()?;
-    api.get_ledger()?;
+    // The answer states the searched times, so it is also valid while nothing commits.
+    api.core
+        .frontend
+        .get_ledger()
+        .ok_or_else(build_unready_error)?;
     api.history
         .run_query(move || index.find_request(&id).map(build_unproved_response))
         .await
@@ -102,22 +222,15 @@ async fn get_request_history(
 
 async fn list_changes(
     State(api): State<Api>,
-    Query(query): Query<PageQuery>,
     Query(filter): Query<ChangeFilter>,
+    query: ChangesQuery,
 ) -> ApiResult<Response> {
-    api.get_ledger()?;
-    if let Some(account) = filter.account
-        && let Ok(index) = api.history.get_index()
-    {
-        let read = move || {
-            index
-                .read_account_changes(account, query, None)
-                .map(build_unproved_response)
-        };
-        return api.history.run_query(read).await;
-    }
+    let indexed =
+        (filter.account).and_then(|account| Some((account, api.history.get_index().ok()?)));
     let log = api.core.frontend.get_log();
-    api.history
-        .run_query(move || read_changes(&log, query, filter, None).map(build_unproved_response))
-        .await
+    read_change_page(&api, query, move |query, last_height| match indexed {
+        Some((account, index)) => index.read_account_changes(account, query, last_height),
+        None => read_changes(&log, query, filter, last_height),
+    })
+    .await
 }

@@ -62,6 +62,10 @@ impl ProofSource for Api {
         state
     }
 
+    fn get_time_ms(&self) -> u64 {
+        self.core.clock.get_now().unix_ms
+    }
+
     async fn read_checkpoint(&self, period: Period) -> ApiResult<Checkpoint> {
         if let Some(checkpoint) = self.core.frontend.get_recent_checkpoint(period) {
             return Ok(checkpoint);
@@ -118,7 +122,7 @@ fn encode_proof(
     })
 }
 
-fn find_issued_receipts(
+pub fn find_issued_receipts(
     ledger: &LedgerReader,
     site: SiteId,
     serials: SerialRange,

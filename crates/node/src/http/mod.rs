@@ -61,7 +61,7 @@ fn add_cors_headers(mut response: Response) -> Response {
     );
     headers.insert(
         header::ACCESS_CONTROL_EXPOSE_HEADERS,
-        HeaderValue::from_static("retry-after"),
+        HeaderValue::from_static("date, retry-after"),
     );
     response
 }

@@ -54,6 +54,9 @@ pub trait ProofSource: Clone + Send + Sync + 'static {
     /// Returns the current state. Afterwards the feed holds the checkpoint on which it is based.
     fn get_serving_state(&self) -> ServingState;
 
+    /// Returns the Unix time in milliseconds.
+    fn get_time_ms(&self) -> u64;
+
     /// Returns the checkpoint of `period`, which is before the newest one.
     fn read_checkpoint(&self, period: Period)
     -> impl Future<Output = ApiResult<Checkpoint>> + Send;
@@ -165,15 +168,18 @@ async fn serve_proof(
 }
 
 /// Waits for the checkpoint that `query` selects, and returns its period.
-async fn select_period(source: &impl ProofSource, query: ProofQuery) -> ApiResult<Period> {
-    if query.period.is_some() && query.min_period.is_some() {
+pub async fn select_period(source: &impl ProofSource, query: ProofQuery) -> ApiResult<Period> {
+    if query.period.is_some() && (query.min_period.is_some() || query.max_age_ms.is_some()) {
         return Err(ApiError::from_malformed(
-            "period and min_period exclude each other",
+            "period excludes min_period and max_age_ms",
         ));
     }
     let timeout = limit_wait(query.wait_ms);
     let Some(period) = query.period else {
-        let min_period = query.min_period.unwrap_or_default();
+        let current = (query.max_age_ms).map(|age_ms| {
+            Period::bound_committed_blocks(source.get_time_ms().saturating_sub(age_ms))
+        });
+        let min_period = query.min_period.max(current).unwrap_or_default();
         return wait_for_current_period(source, min_period, Instant::now() + timeout).await;
     };
     let latest = source.get_feed().wait_for_period(period, timeout).await?;

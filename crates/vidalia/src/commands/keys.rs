@@ -11,6 +11,7 @@ use vidalia_cli::{
 use vidalia_client::ProofTarget;
 use vidalia_crypto::SigningKey;
 use vidalia_types::{AccountId, Operation, PublicKey};
+use vidalia_verify::check_account_keys;
 
 use super::{
     registry::{RegistryArguments, Session, SignerArguments},
@@ -42,6 +43,12 @@ pub struct BindArguments {
     /// The account that has this key, or has it as its recovery key
     #[arg(long, value_name = "ACCOUNT")]
     account: AccountId,
+    /// Your recovery key, as a public key or a key file [default: the account must have none]
+    #[arg(long, value_name = "HEX|FILE")]
+    recovery_key: Option<PathBuf>,
+    /// If --key is the recovery key: your signing key, as a public key or a key file
+    #[arg(long, value_name = "HEX|FILE", conflicts_with = "recovery_key")]
+    signing_key: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -106,22 +113,34 @@ fn print_key(path: &Path, output: Output) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
+/// Returns the public key that `argument` is in hex, or else that of the key file at that path.
+fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
+    match argument.to_str().and_then(|text| text.parse().ok()) {
+        Some(public_key) => Ok(public_key),
+        None => Ok(load_key(argument)?.1.get_public_key()),
+    }
+}
+
 pub async fn bind_key(arguments: BindArguments, output: Output) -> CommandResult {
     let (_, key) = load_key(&arguments.key)?;
+    let read_option =
+        |argument: &Option<PathBuf>| argument.as_deref().map(read_public_key).transpose();
+    let (signing_key, recovery_key) = match read_option(&arguments.signing_key)? {
+        Some(signing_key) => (signing_key, Some(key.get_public_key())),
+        None => (key.get_public_key(), read_option(&arguments.recovery_key)?),
+    };
     let client = arguments.registry.create_client()?;
     let account = client
         .fetch_account_proof(arguments.account, ProofTarget::get_current())
         .await?
         .leaf;
-    ensure!(
-        [Some(account.key), account.recovery_key].contains(&Some(key.get_public_key())),
+    check_account_keys(&account, signing_key, recovery_key).map_err(|error| {
         RejectedError(format!(
-            "account {} has the key {}, not {}",
-            account.id,
-            account.key,
-            key.get_public_key()
+            "account {}: {error}. Use the account only if all its keys are yours; name the other \
+             one with --recovery-key or --signing-key",
+            account.id
         ))
-    );
+    })?;
     save_key(&arguments.key, Some(account.id), &key)?;
     print_key(&arguments.key, output)
 }

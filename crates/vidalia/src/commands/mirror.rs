@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{Router, body::Bytes};
+use axum::{Router, body::Bytes, routing::any};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::sync::Semaphore;
 use vidalia_cli::{
@@ -32,8 +32,9 @@ use super::registry::RegistryArguments;
 const CACHED_CHECKPOINT_COUNT: usize = 100_000;
 const CACHED_PROOF_BYTES: u64 = 128 << 20;
 const TYPICAL_PROOF_BYTES: u64 = 5_000;
-/// Reads from the operators in progress; a further cache miss is refused.
-const MAX_UPSTREAM_READS: usize = 512;
+/// Reads from the operators in progress; a further cache miss of that kind is refused.
+const MAX_PROOF_READS: usize = 512;
+const MAX_CHECKPOINT_READS: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
@@ -66,7 +67,8 @@ struct Mirror {
     feed: CheckpointFeed,
     checkpoints: Arc<Cache<Period, Checkpoint>>,
     proofs: Arc<Cache<ProofKey, Bytes, LengthWeighter>>,
-    upstream_reads: Arc<Semaphore>,
+    proof_reads: Arc<Semaphore>,
+    checkpoint_reads: Arc<Semaphore>,
 }
 
 impl Mirror {
@@ -95,7 +97,7 @@ impl Mirror {
     }
 
     async fn read_cached_proof(&self, key: ProofKey) -> ApiResult<Bytes> {
-        let read = self.read_upstream(self.fetch_proof(&key));
+        let read = Self::read_upstream(&self.proof_reads, self.fetch_proof(&key));
         self.proofs.get_or_insert_async(&key, read).await
     }
 
@@ -121,10 +123,10 @@ impl Mirror {
     }
 
     async fn read_upstream<T>(
-        &self,
+        permits: &Semaphore,
         read: impl Future<Output = Result<T, ReadError>>,
     ) -> ApiResult<T> {
-        let permit = self.upstream_reads.try_acquire();
+        let permit = permits.try_acquire();
         let _permit = permit
             .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many reads are in progress"))?;
         read.await.map_err(|error| match error {
@@ -144,8 +146,15 @@ impl ProofSource for Mirror {
         ServingState::from_latest_period(latest_period, get_unix_ms())
     }
 
+    fn get_time_ms(&self) -> u64 {
+        get_unix_ms()
+    }
+
     async fn read_checkpoint(&self, period: Period) -> ApiResult<Checkpoint> {
-        let read = self.read_upstream(self.client.fetch_checkpoint(period));
+        let read = Self::read_upstream(
+            &self.checkpoint_reads,
+            self.client.fetch_past_checkpoint(period),
+        );
         self.checkpoints.get_or_insert_async(&period, read).await
     }
 
@@ -178,7 +187,8 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
             CACHED_PROOF_BYTES,
             LengthWeighter,
         )),
-        upstream_reads: Arc::new(Semaphore::new(MAX_UPSTREAM_READS)),
+        proof_reads: Arc::new(Semaphore::new(MAX_PROOF_READS)),
+        checkpoint_reads: Arc::new(Semaphore::new(MAX_CHECKPOINT_READS)),
     };
     let config = ApiConfig {
         listen_address: arguments.listen_address,
@@ -194,7 +204,16 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
         );
         tracing::info!(address = %listener.local_addr()?, "the mirror is listening");
         tokio::spawn(mirror.clone().follow_checkpoints());
-        let router: Router = build_proof_routes().with_state(mirror);
+        // `not_found` would read as an operator's statement that a record or request does not exist.
+        let refuse_call = async || {
+            ApiError::new(
+                ErrorCode::Disabled,
+                "a mirror serves only checkpoints and proofs",
+            )
+        };
+        let router: Router = build_proof_routes()
+            .route("/v1/{*path}", any(refuse_call))
+            .with_state(mirror);
         serve_http(listener, finish_router(router), config, shutdown).await;
         Ok(ExitStatus::Success)
     })

@@ -8,6 +8,7 @@ mod doctor;
 mod files;
 mod founding;
 mod governance;
+mod interruption;
 mod keys;
 mod mirror;
 mod node;

@@ -9,6 +9,7 @@ use vidalia_crypto::SigningKey;
 use vidalia_node::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
+use super::interruption::run_interruptible_write;
 use crate::key_file::KeyFile;
 
 #[derive(Debug, clap::Args)]
@@ -69,10 +70,12 @@ impl Session {
     }
 
     pub async fn submit_operations(&self, operations: Vec<Operation>) -> Result<Acknowledgment> {
-        Ok(self
-            .client
-            .submit_request(&self.sign_operations(operations).await?)
-            .await?)
+        let request = self.sign_operations(operations).await?;
+        run_interruptible_write(async |record_request| {
+            record_request(&request);
+            self.client.submit_request(&request).await
+        })
+        .await
     }
 
     /// Returns a proof that `key` is the key of `account`.

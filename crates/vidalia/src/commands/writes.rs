@@ -9,7 +9,10 @@ use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
 };
 
-use super::registry::{Session, SignerArguments};
+use super::{
+    interruption::run_interruptible_write,
+    registry::{Session, SignerArguments},
+};
 
 #[derive(Debug, clap::Args)]
 pub struct WriteArguments {
@@ -61,9 +64,18 @@ async fn write_receipt(
         account,
         key,
     } = arguments.signer.open_session()?;
-    let acknowledgment = client
-        .write_receipt(&key, account, arguments.receipt, build_operation)
-        .await?;
+    let acknowledgment = run_interruptible_write(async |record_request| {
+        client
+            .write_observed_receipt(
+                &key,
+                account,
+                arguments.receipt,
+                build_operation,
+                record_request,
+            )
+            .await
+    })
+    .await?;
     Ok(report_acknowledgment(&acknowledgment, output))
 }
 

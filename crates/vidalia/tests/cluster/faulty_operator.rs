@@ -21,13 +21,14 @@ use vidalia_node::files::write_json;
 use vidalia_types::{
     AccountId, OperatorId, Outcome, ReceiptId, SiteId,
     api::{BINARY_CONTENT_TYPE, BatchResponse, RegistryFile, RequestStatus},
-    decode, encode,
+    decode, encode, hash_parts,
     queries::SerialRange,
 };
 
 use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client};
 
-const SUBMISSION_PATH: &str = "/v1/requests/batch";
+pub const SUBMISSION_PATH: &str = "/v1/requests/batch";
+const DIGEST_PARAMETER: &str = "&digest=true";
 
 async fn send_binary(method: Method, url: String, body: Vec<u8>) -> Vec<u8> {
     let request = create_http_client()
@@ -45,30 +46,43 @@ async fn send_binary(method: Method, url: String, body: Vec<u8>) -> Vec<u8> {
 }
 
 /// Returns the registry with a proxy in place of operator 0. It passes the path and body of each
-/// call to `edit_request`, and each JSON answer to `edit_response`.
-async fn start_proxy(
+/// call to `edit_request`, and each JSON answer to `edit_response`, before it computes a digest.
+pub async fn start_proxy(
     cluster: &TestCluster,
     edit_request: impl Fn(&str, &mut Vec<u8>) + Clone + Send + Sync + 'static,
     edit_response: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
 ) -> RegistryFile {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut registry = cluster.registry.clone();
-    let api_url = std::mem::replace(
-        &mut registry.operators[0].api_url,
-        format!("http://{}", listener.local_addr().unwrap()),
-    );
+    let api_url = cluster.get_url(OperatorId(0), "");
     let forward_call = async move |method: Method, uri: Uri, body: Bytes| {
         let mut body = body.to_vec();
         edit_request(uri.path(), &mut body);
-        let response = send_binary(method, format!("{api_url}{uri}"), body).await;
+        let url = format!("{api_url}{uri}");
+        let response = send_binary(method, url.replace(DIGEST_PARAMETER, ""), body).await;
         let Ok(mut json) = serde_json::from_slice(&response) else {
             return response;
         };
         edit_response(&mut json);
+        if url.contains(DIGEST_PARAMETER) {
+            json = json!({"digest": hash_parts(&[json.to_string().as_bytes()])});
+        }
         json.to_string().into_bytes()
     };
-    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_call)).into_future());
+    replace_operator(cluster, Router::new().fallback(forward_call)).await
+}
+
+/// Returns the registry with a server of `router` in place of operator 0.
+async fn replace_operator(cluster: &TestCluster, router: Router) -> RegistryFile {
+    let mut registry = cluster.registry.clone();
+    registry.operators[0].api_url = start_server(router).await;
     registry
+}
+
+/// Returns the URL of a new server of `router`.
+async fn start_server(router: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -136,6 +150,108 @@ async fn ask_another_operator_after_omission() {
             .eq([7, 8, 9].map(AccountId))
     );
     assert!(omission_count.load(Relaxed) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_no_listing_from_one_operator() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(7, "pledge --receipt 7 --to 9", 0);
+    let clear_lists = |json: &mut Value| {
+        for name in ["receipts", "changes"] {
+            if let Some(items) = json.get_mut(name).and_then(Value::as_array_mut) {
+                items.clear();
+            }
+        }
+    };
+    let mut registry = start_proxy(&cluster, |_, _| {}, clear_lists).await;
+    write_json(&workspace.get_path("mixed.json"), &registry).unwrap();
+    for operator in &mut registry.operators[1..] {
+        operator.api_url = start_server(Router::new()).await;
+    }
+    write_json(&workspace.get_path("alone.json"), &registry).unwrap();
+
+    for (command, field, expected_count) in [
+        ("holdings --account 9", "receipts", 5),
+        ("changes", "changes", 1),
+        ("changes --account 9", "changes", 1),
+    ] {
+        let json = workspace.check_command(&format!("{command} --registry mixed.json"), 0);
+        assert_eq!(json[field].as_array().unwrap().len(), expected_count);
+        let command = format!("{command} --registry alone.json --timeout-seconds 4");
+        workspace.check_failure(&command, 3, "no valid answer");
+    }
+}
+
+/// The registry file names only the Byzantine operator, so that agreement does not hide a check.
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_title_that_contradicts_proofs() {
+    let cluster = TestCluster::start().await;
+    let (workspace, id) = (&cluster.workspace, RECEIPT_COUNT);
+    let issue = "issue --receipt-number A-1 --holder 7 --commodity corn --grade 2 --quantity 9t";
+    workspace.check_write(0, issue, 0);
+    workspace.check_write(7, &format!("transfer --receipt {id} --to 8"), 0);
+    workspace.check_write(7, "transfer --receipt 7 --to 8", 0);
+    type Forgery = fn(&mut Vec<Value>);
+    let forgeries: [(u64, Forgery, &str); 7] = [
+        (
+            id,
+            |changes| (changes[0]["holder"], changes[1]["signer"]) = (json!(6), json!(6)),
+            "issued_to",
+        ),
+        (id, |changes| changes[0]["signer"] = json!(6), "warehouse"),
+        (id, |changes| changes[1]["signer"] = json!(6), "signer 6"),
+        (7, |changes| changes[0]["signer"] = json!(6), "signer 6"),
+        (id, |changes| drop(changes.remove(0)), "no issue"),
+        (id, Vec::clear, "no issue"),
+        (
+            id,
+            |changes| changes[1]["timestamp_ms"] = json!(1u64 << 50),
+            "after the checkpoint",
+        ),
+    ];
+    for (receipt, forge, expected_text) in forgeries {
+        let edit_response = move |json: &mut Value| {
+            if let Some(changes) = json.get_mut("changes").and_then(Value::as_array_mut) {
+                forge(changes);
+            }
+        };
+        let mut registry = start_proxy(&cluster, |_, _| {}, edit_response).await;
+        registry.operators.truncate(1);
+        write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
+        let command = format!("title --registry proxy.json --receipt {receipt}");
+        workspace.check_failure(&command, 3, expected_text);
+    }
+}
+
+/// A part of a split has the terms, and so the serial, of the issued receipt.
+#[tokio::test(flavor = "multi_thread")]
+async fn find_issued_receipt_although_one_operator_proves_its_part() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(5, "split --receipt 5 --parts 1t", 0);
+    let issue = "issue --receipt-number A-1 --holder 7 --commodity corn --grade 2 --quantity 9t";
+    workspace.check_write(0, issue, 0);
+    let (issued, part) = (RECEIPT_COUNT + 2, RECEIPT_COUNT + 3);
+    workspace.check_write(7, &format!("split --receipt {issued} --parts 1t"), 0);
+
+    let api_url = cluster.get_url(OperatorId(0), "");
+    let prove_part = async move |uri: Uri| {
+        let url = format!("{api_url}/v1/proofs?{}", uri.query().unwrap_or_default());
+        send_binary(Method::POST, url, encode(&vec![ReceiptId(part)])).await
+    };
+    let list_part = async move || json!({"receipts": [part]}).to_string();
+    let router = Router::new()
+        .route("/v1/sites/0/serials", axum::routing::get(list_part))
+        .fallback(prove_part);
+    let client = Client::from_registry(&replace_operator(&cluster, router).await).unwrap();
+    let serials = SerialRange {
+        first_serial: RECEIPT_COUNT,
+        count: 1,
+    };
+    let client = client.with_first_operator(0);
+    let proofs = client.fetch_issued_proofs(SiteId(0), serials, ProofTarget::get_current());
+    assert_eq!(proofs.await.unwrap()[0].receipt.id, ReceiptId(issued));
 }
 
 /// The second request of a killed import has rows 254 to 507 and the serials that follow the first.

@@ -1,6 +1,47 @@
 //! The life of an account: key generation, opening, rotation and recovery.
 
-use crate::harness::{ACCOUNT_COUNT, TestCluster};
+use crate::harness::{ACCOUNT_COUNT, TestCluster, Workspace};
+
+/// Creates the key file `name`, and returns its public key.
+fn generate_key(workspace: &Workspace, name: &str) -> String {
+    let json = workspace.check_command(&format!("keygen --output {name}"), 0);
+    json["public_key"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn refuse_to_bind_account_with_unnamed_second_key() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let [own, second, warehouse] =
+        ["own", "second", "warehouse"].map(|name| generate_key(workspace, name));
+    for (key, recovery_key, options, expected_error) in [
+        (&own, Some(&warehouse), "", Some(warehouse.as_str())),
+        (
+            &own,
+            Some(&warehouse),
+            "--recovery-key second",
+            Some(&warehouse),
+        ),
+        (&own, None, "--recovery-key second", Some("got none")),
+        (&warehouse, Some(&own), "", Some(&warehouse)),
+        (&own, None, "", None),
+        (&own, Some(&second), "--recovery-key second", None),
+        (&second, Some(&own), "--signing-key second", None),
+    ] {
+        let mut open = format!("open-account --public-key {key}");
+        open.extend(recovery_key.map(|key| format!(" --recovery-key {key}")));
+        let account = workspace.check_write(0, &open, 0)["account"].clone();
+        let bind = format!(
+            "bind-key --registry net/registry.json --key own --account {account} {options}"
+        );
+        match expected_error {
+            Some(text) => workspace.check_failure(&bind, 1, text),
+            None => drop(workspace.check_command(&bind, 0)),
+        }
+        let bound_account = &workspace.check_command("show-key --key own", 0)["account"];
+        assert_eq!(*bound_account == account, expected_error.is_none());
+    }
+}
 
 #[tokio::test]
 async fn open_account_then_rotate_and_recover_its_key() {
@@ -12,12 +53,8 @@ async fn open_account_then_rotate_and_recover_its_key() {
             expected_status,
         )
     };
-    let [first, second, _, recovery] = ["first", "second", "third", "recovery"].map(|name| {
-        workspace.check_command(&format!("keygen --output {name}"), 0)["public_key"]
-            .as_str()
-            .unwrap()
-            .to_owned()
-    });
+    let [first, second, _, recovery] =
+        ["first", "second", "third", "recovery"].map(|name| generate_key(workspace, name));
     workspace.check_failure("keygen --output first", 2, "exists");
     let open = format!("open-account --public-key {first} --recovery-key {recovery}");
     assert_eq!(
@@ -42,7 +79,10 @@ async fn open_account_then_rotate_and_recover_its_key() {
             .contains("bind-key")
     );
     check_command("bind-key --key first --account 3", 1);
-    check_command(&format!("bind-key --key first --account {account}"), 0);
+    check_command(
+        &format!("bind-key --key first --account {account} --recovery-key {recovery}"),
+        0,
+    );
 
     // The account's own key cannot replace its recovery key.
     let rotate = "rotate-key --key first --new-key second";

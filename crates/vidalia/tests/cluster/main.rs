@@ -4,6 +4,7 @@ mod administration;
 mod admission;
 mod bad_input;
 mod consortium;
+mod device;
 mod devnet;
 mod erasure;
 mod faulty_operator;

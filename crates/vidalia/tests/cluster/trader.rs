@@ -4,11 +4,11 @@ use std::fs;
 
 use serde_json::{Value, json};
 use vidalia_client::{ReadError, RequestLookup, get_unix_ms};
-use vidalia_types::{
-    AccountId, OperatorId, ReceiptId, RequestId, api::ErrorCode, queries::PageQuery,
-};
+use vidalia_types::{AccountId, OperatorId, ReceiptId, RequestId, api::ErrorCode};
 
-use crate::harness::{RECEIPT_COUNT, TestCluster, Workspace, wait_until};
+use crate::harness::{
+    RECEIPT_COUNT, TestCluster, Workspace, send_request, wait_for_success, wait_until,
+};
 
 #[track_caller]
 fn check_query(workspace: &Workspace, arguments: &str, expected_status: i32) -> Value {
@@ -148,6 +148,23 @@ async fn transfer_file_once_and_page_through_holdings() {
     check_query(workspace, "holdings --account 999", 1);
 }
 
+#[tokio::test]
+async fn page_holdings_at_one_checkpoint_across_split() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let first_page = check_query(workspace, "holdings --account 9 --limit 2", 0);
+    assert_eq!(select_field(&first_page["receipts"], "id"), json!([9, 59]));
+    workspace.check_write(9, "bundle split:9:1t transfer:109:8", 0);
+    workspace.check_write(10, "transfer --receipt 110 --to 9", 0);
+    let command = format!(
+        "holdings --account 9 --cursor {}",
+        first_page["next_cursor"]
+    );
+    let rest = check_query(workspace, &command, 0);
+    assert_eq!(select_field(&rest["receipts"], "id"), json!([109, 159]));
+    assert_eq!(rest["period"], first_page["period"]);
+}
+
 /// Waits for the result window of 60 s.
 #[tokio::test]
 async fn find_request_before_and_after_result_window() {
@@ -188,19 +205,37 @@ async fn find_request_before_and_after_result_window() {
 }
 
 #[tokio::test]
+async fn refuse_unproved_answers_and_periods_before_genesis_at_mirror() {
+    let cluster = TestCluster::start().await;
+    let address = format!("127.0.0.1:{}", cluster.workspace.ports.base_port + 12);
+    let command = format!("mirror --registry net/registry.json --listen-address {address}");
+    let _mirror = cluster.workspace.spawn_command(&command);
+    wait_for_success(&format!("http://{address}/readyz")).await;
+    for (path, expected_code) in [
+        ("checkpoints/5", "not_signed"),
+        ("accounts/1/receipts", "disabled"),
+        (&format!("requests/{}", RequestId::default()), "disabled"),
+    ] {
+        let url = format!("http://{address}/v1/{path}");
+        let reply = send_request(reqwest::Method::GET, &url, "").await.unwrap();
+        assert_eq!(reply.json["code"], expected_code, "{path}");
+    }
+}
+
+#[tokio::test]
 async fn refuse_queries_whose_index_is_disabled() {
     let cluster = TestCluster::start_with(|cluster| {
         for operator in (0..4).map(OperatorId) {
             let mut config = cluster.get_layout().load_config(operator).unwrap();
             (config.queries.holdings, config.queries.history_index_mib) =
-                (operator == OperatorId(3), 0);
+                (operator >= OperatorId(2), 0);
             config
                 .save_file(&cluster.get_layout().get_config_file(operator))
                 .unwrap();
         }
     })
     .await;
-    let client = cluster.create_client().with_first_operator(3);
+    let client = cluster.create_client().with_first_operator(0);
     let result = client.fetch_chain_of_title(ReceiptId(1)).await;
     assert!(matches!(result, Err(ReadError::Refused(error)) if error.code == ErrorCode::Disabled));
     assert_eq!(
@@ -210,14 +245,7 @@ async fn refuse_queries_whose_index_is_disabled() {
             .status,
         501
     );
-    assert_eq!(
-        client
-            .fetch_holdings(AccountId(1), PageQuery::default())
-            .await
-            .unwrap()
-            .proofs
-            .len(),
-        4
-    );
+    let page = client.fetch_holdings(AccountId(1), None, 100).await;
+    assert_eq!(page.unwrap().proofs.len(), 4);
     check_query(&cluster.workspace, "changes", 0);
 }

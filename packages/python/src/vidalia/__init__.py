@@ -24,6 +24,7 @@ from vidalia.formats import (
     SiteProof,
     Terms,
 )
+from vidalia.history import PastResult, RequestLookup
 from vidalia.json_text import format_json
 from vidalia.operations import (
     Cancel,
@@ -53,12 +54,14 @@ __all__ = [
     "Issue",
     "OpenAccount",
     "Operation",
+    "PastResult",
     "Pledge",
     "Receipt",
     "ReceiptProof",
     "RefusedError",
     "RejectedError",
     "Release",
+    "RequestLookup",
     "RotateKey",
     "SignedRequest",
     "SiteProof",

@@ -1,15 +1,16 @@
 """Verified reads and writes through any operator."""
 
 import secrets
-import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
-from threading import Lock
-from typing import Self, TypeVar
+from typing import Self
 
-from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, JsonInput, parse_struct, raise_malformed
-from vidalia.errors import RefusedError, UnavailableError
-from vidalia.expectation import Expectation, check_period, get_age_ms, get_period, get_unix_ms
+from vidalia.clock import DeviceClock, describe_offset
+from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, JsonInput, parse_struct, require_object
+from vidalia.errors import RefusedError, UnavailableError, check_equal
+from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
 from vidalia.failover import Exchange, OperatorPool
 from vidalia.formats import (
     AccountProof,
@@ -17,9 +18,10 @@ from vidalia.formats import (
     Checkpoint,
     Receipt,
     ReceiptProof,
-    SignedState,
     SiteProof,
 )
+from vidalia.freshness import FreshReader
+from vidalia.history import RequestLookup, search_history
 from vidalia.json_text import get_field
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.registry import parse_registry
@@ -29,23 +31,8 @@ from vidalia.verifier import Verifier
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
-_MAX_LATEST_AGE_PERIODS = 3
-"""While periods are signed on time, the latest checkpoint is at most this many periods old."""
 _MAX_CONFLICT_RETRIES = 2
 """Number of times that `write_receipt` signs again after a proved version conflict."""
-
-_Proof = TypeVar("_Proof", bound=SignedState)
-
-
-def _require_object(value: object) -> Mapping[str, object]:
-    return value if isinstance(value, dict) else raise_malformed("response", "an object")
-
-
-def _read_period(checkpoint: object, min_period: int) -> int:
-    period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
-    if period < min_period:
-        raise OperatorError(None, f"expected period {min_period} or later, got {period}")
-    return period
 
 
 class Client:
@@ -57,14 +44,20 @@ class Client:
         *,
         timeout_s: float = 20,
         get_time_ms: Callable[[], int] = get_unix_ms,
+        record_request: Callable[[SignedRequest], object] = lambda _: None,
     ) -> None:
-        """`registry` is the content of a `registry.json` from a source that the caller trusts."""
+        """`registry` is the content of a `registry.json` from a source that the caller trusts.
+
+        `record_request` gets each request before it is sent. Store it to resolve a write after an
+        interruption.
+        """
         self.registry = parse_registry(registry)
         self.verifier = Verifier(self.registry.group_public_key, get_time_ms=get_time_ms)
-        self._pool = OperatorPool(self.registry.api_urls, timeout_s)
+        self._pool = OperatorPool(self.registry.api_urls, timeout_s, self._record_date)
+        self._clock = DeviceClock(self._pool, get_time_ms)
+        self._reader = FreshReader(self._pool, self._clock)
         self._registry_id = self.registry.registry_id
-        self._known_period = 0
-        self._known_period_lock = Lock()
+        self._record_request = record_request
 
     def __enter__(self) -> Self:
         return self
@@ -74,79 +67,113 @@ class Client:
 
     def fetch_checkpoint(self, period: int | None = None) -> Checkpoint:
         """Returns a verified checkpoint: that of `period`, or else one of the last seconds."""
-        min_period = self._wait_for_period(period)
-
-        def accept_response(response: object, _: str) -> Checkpoint:
-            expected = _read_period(response, min_period) if period is None else period
-            return self.verifier.verify_checkpoint(_require_object(response), period=expected)
-
-        name = "latest" if period is None else f"{period}?wait_ms={WAIT_MS}"
-        checkpoint = self._pool.run_exchange(Exchange(f"/v1/checkpoints/{name}", accept_response))
-        check_period(checkpoint.period, period, self.verifier.get_time_ms())
-        self._record_period(checkpoint.period)
-        return checkpoint
+        return self._reader.read_checkpoint(self.verifier.verify_checkpoint, period)
 
     def fetch_proof(
         self,
         receipt: int,
         *,
-        holder: int | None = None,
-        pledgee: int | None = None,
+        holder: int | Omitted = OMITTED,
+        pledgee: int | Omitted = OMITTED,
         period: int | None = None,
         min_period: int = 0,
+        after: Acknowledgment | None = None,
     ) -> ReceiptProof:
-        """Returns a verified proof against `period`, or else a checkpoint of the last seconds.
+        """Returns a verified proof against `period`, or else against `min_period` or a later one.
 
-        With the current period as `min_period`, the proof includes every acknowledged request.
+        The proof then includes every request that was acknowledged before the call, which takes
+        until the current period is signed. With `after`, it waits only for that request's effect.
         Raises a `VerifyError` if an authentic proof shows another `holder` or `pledgee`.
         """
         expectation = Expectation(receipt, holder, pledgee, period)
         verify_proof = partial(self.verifier.verify_receipt_proof, receipt=receipt)
         path = f"/v1/receipts/{receipt}/proof"
-        proof = self._exchange_for_proof(path, verify_proof, period, min_period)
+        proof = self._reader.read_proof(path, verify_proof, period, min_period, after)
+        expectation = replace(expectation, period=proof.checkpoint.period)
         expectation.check_proof(proof, self.verifier.get_time_ms())
         return proof
 
     def fetch_site_proof(
-        self, site: int, *, period: int | None = None, min_period: int = 0
+        self,
+        site: int,
+        *,
+        period: int | None = None,
+        min_period: int = 0,
+        after: Acknowledgment | None = None,
     ) -> SiteProof:
         """Like `fetch_proof`, for the limits and outstanding totals of `site`."""
         path = f"/v1/sites/{U32_CODEC.parse_value(site, 'site')}/proof"
         verify_proof = partial(self.verifier.verify_site_proof, site=site)
-        return self._exchange_for_proof(path, verify_proof, period, min_period)
+        return self._reader.read_proof(path, verify_proof, period, min_period, after)
 
     def fetch_account_proof(
-        self, account: int, *, period: int | None = None, min_period: int = 0
+        self,
+        account: int,
+        *,
+        period: int | None = None,
+        min_period: int = 0,
+        after: Acknowledgment | None = None,
     ) -> AccountProof:
         """Like `fetch_proof`, for the keys of `account`."""
         path = f"/v1/accounts/{U32_CODEC.parse_value(account, 'account')}/proof"
         verify_proof = partial(self.verifier.verify_account_proof, account=account)
-        return self._exchange_for_proof(path, verify_proof, period, min_period)
+        return self._reader.read_proof(path, verify_proof, period, min_period, after)
+
+    def check_account_keys(
+        self, account: int, key: bytes, recovery_key: bytes | None = None
+    ) -> AccountProof:
+        """Returns a current proof that `account` has exactly these public keys.
+
+        Call it before using a new account: the warehouse chooses both, and either controls it.
+        """
+        proof = self.fetch_account_proof(account)
+        check_equal("wrong_key", "signing key", key, proof.leaf.key)
+        check_equal("wrong_recovery_key", "recovery key", recovery_key, proof.leaf.recovery_key)
+        return proof
 
     def fetch_acknowledgment(self, request_id: bytes) -> Acknowledgment:
-        """Returns the verified acknowledgment of a recent request, which may be a rejection."""
-        return self._exchange_for_acknowledgment(request_id, f"/v1/requests/{request_id.hex()}")
+        """Returns the verified acknowledgment of a request, which may be a rejection."""
+        lookup = self.find_request(request_id)
+        if lookup.acknowledgment:
+            return lookup.acknowledgment
+        if lookup.result is None:
+            raise RefusedError("not_found", f"the kept history has no request {request_id.hex()}")
+        raise UnavailableError(
+            f"request {request_id.hex()} has the outcome {lookup.outcome} at height "
+            f"{lookup.result.height}, but no operator proves it; see find_request"
+        )
+
+    def find_request(
+        self, request: SignedRequest | bytes, expires_at_ms: int | None = None
+    ) -> RequestLookup:
+        """Returns the outcome of a request of any age.
+
+        It can be `expired` only if `request` is the signed request, or its id with `expires_at_ms`.
+        """
+        if isinstance(request, SignedRequest):
+            return self.find_request(request.id, request.expires_at_ms)
+        path = f"/v1/requests/{HASH_CODEC.parse_value(request.hex(), 'request_id').hex()}"
+        with suppress(RefusedError, UnavailableError):
+            acknowledgment = self._exchange_for_acknowledgment(request, path)
+            return RequestLookup(acknowledgment.result.outcome, acknowledgment)
+        return search_history(self._pool, request, expires_at_ms)
 
     def fetch_registry_id(self) -> bytes:
         """Returns the registry file's id, or else one that more operators state than can lie."""
-        tally = self._pool.create_tally()
-
-        def accept_response(response: object, api_url: str) -> bytes:
-            registry_id = HASH_CODEC.parse_value(get_field(response, "registry_id"), "registry_id")
-            if not tally.add_answer(api_url, registry_id):
-                raise OperatorError(None, "registry_id is unconfirmed")
-            return registry_id
-
         if self._registry_id is None:
-            self._registry_id = self._pool.run_exchange(Exchange("/v1/info", accept_response))
+            self._registry_id = self._pool.fetch_agreed_value(
+                "/v1/info",
+                lambda info: HASH_CODEC.parse_value(get_field(info, "registry_id"), "registry_id"),
+            )
         return self._registry_id
 
     def sign_operations(self, key: AccountKey, operations: Sequence[Operation]) -> SignedRequest:
-        """Signs `operations`, which apply all or nothing, with a random nonce."""
+        """Signs `operations`, which apply all or nothing, with an expiry by the operators' time."""
+        registry_id, offset_ms = self.fetch_registry_id(), self._clock.check_offset()
         return key.sign_request(
-            self.fetch_registry_id(),
+            registry_id,
             operations,
-            expires_at_ms=self.verifier.get_time_ms() + _REQUEST_LIFETIME_MS,
+            expires_at_ms=self._clock.get_time_ms() + offset_ms + _REQUEST_LIFETIME_MS,
             nonce=secrets.randbits(32),
         )
 
@@ -156,14 +183,18 @@ class Client:
         Raises `RejectedError` or `RefusedError` if it can never apply, and `UnknownOutcomeError`
         if it may have.
         """
-        body = {"request": request.encoding.hex()}
+        self._record_request(request)
+        path, body = f"/v1/requests?wait_ms={WAIT_MS}", {"request": request.encoding.hex()}
         try:
-            acknowledgment = self._exchange_for_acknowledgment(request.id, "/v1/requests", body)
+            acknowledgment = self._exchange_for_acknowledgment(request.id, path, body)
         except (RefusedError, UnavailableError) as error:
-            # A request with `invalid_expiry` may have been executed before it expired.
-            if isinstance(error, RefusedError) and error.code != "invalid_expiry":
-                raise
-            raise UnknownOutcomeError(request, error) from error
+            acknowledgment = self._resolve_failure(request, error)
+        except KeyboardInterrupt as interrupt:
+            interrupt.add_note(
+                f"the outcome of request {request.id.hex()}, which expires at Unix time "
+                f"{request.expires_at_ms} ms, is unknown"
+            )
+            raise
         if acknowledgment.result.outcome != "committed":
             raise RejectedError(acknowledgment)
         return acknowledgment
@@ -192,7 +223,7 @@ class Client:
             except RejectedError as error:
                 if error.acknowledgment.result.outcome != "version_conflict":
                     raise
-            version = self.fetch_proof(receipt).receipt.version
+                version = self.fetch_proof(receipt, after=error.acknowledgment).receipt.version
         return submit_version(version)
 
     def transfer_receipt(self, key: AccountKey, receipt: int, to: int) -> Acknowledgment:
@@ -204,21 +235,22 @@ class Client:
     def release_receipt(self, key: AccountKey, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
 
-    def _exchange_for_proof(
-        self, path: str, verify_proof: Callable[..., _Proof], period: int | None, min_period: int
-    ) -> _Proof:
-        min_period = self._wait_for_period(period, min_period)
-
-        def accept_response(response: object, _: str) -> _Proof:
-            actual = _read_period(get_field(response, "checkpoint"), min_period)
-            expected = actual if period is None else period
-            return verify_proof(_require_object(response), period=expected)
-
-        query = f"{'min_period' if period is None else 'period'}={min_period}&wait_ms={WAIT_MS}"
-        proof = self._pool.run_exchange(Exchange(f"{path}?{query}", accept_response))
-        self._record_period(proof.checkpoint.period)
-        check_period(proof.checkpoint.period, period, self.verifier.get_time_ms())
-        return proof
+    def _resolve_failure(
+        self, request: SignedRequest, error: RefusedError | UnavailableError
+    ) -> Acknowledgment:
+        """Looks up a request whose submission failed with `error`, if it may have executed."""
+        if isinstance(error, UnavailableError):
+            raise UnknownOutcomeError(request, error) from error
+        if error.code != "invalid_expiry":
+            raise error
+        lookup = RequestLookup("unknown")
+        with suppress(UnavailableError):
+            lookup = self.find_request(request)
+        if lookup.acknowledgment:
+            return lookup.acknowledgment
+        if offset_ms := self._clock.check_offset():
+            error.args = (f"{error}; {describe_offset(offset_ms)}",)
+        raise error if lookup.outcome == "expired" else UnknownOutcomeError(request, error)
 
     def _exchange_for_acknowledgment(
         self, request_id: bytes, path: str, body: object = None
@@ -226,25 +258,13 @@ class Client:
         def accept_response(response: object, _: str) -> Acknowledgment:
             if get_field(response, "status") == "pending":
                 raise OperatorError(None, "the request is pending")
-            document = _require_object(get_field(response, "acknowledgment"))
+            document = require_object(get_field(response, "acknowledgment"))
             return self.verifier.verify_acknowledgment(document, request_id)
 
-        exchange = Exchange(f"{path}?wait_ms={WAIT_MS}", accept_response, body)
+        exchange = Exchange(path, accept_response, body, needs_agreement=body is None)
         acknowledgment = self._pool.run_exchange(exchange)
-        self._record_period(get_period(acknowledgment.block.record.timestamp_ms))
+        self._reader.record_period(get_period(acknowledgment.block.record.timestamp_ms))
         return acknowledgment
 
-    def _record_period(self, period: int) -> None:
-        with self._known_period_lock:
-            self._known_period = max(self._known_period, period)
-
-    def _wait_for_period(self, period: int | None, min_period: int = 0) -> int:
-        """Returns the oldest acceptable period once it has ended; no operator answers earlier."""
-        now_ms = self.verifier.get_time_ms()
-        if period is None:
-            period = max(
-                min_period, self._known_period, get_period(now_ms) - _MAX_LATEST_AGE_PERIODS
-            )
-        remaining_ms = -get_age_ms(U64_CODEC.parse_value(period, "period"), now_ms)
-        time.sleep(min(max(remaining_ms, 0), WAIT_MS) / 1_000)
-        return period
+    def _record_date(self, unix_ms: int) -> None:
+        self._clock.record_operator_time(unix_ms)

@@ -28,6 +28,11 @@ def raise_malformed(path: str, expected: str) -> NoReturn:
     raise VerifyError("malformed", f"{path}: expected {expected}")
 
 
+def require_object(value: object) -> Mapping[str, object]:
+    """Returns `value` if it is an object. A string from an operator must not be parsed again."""
+    return value if isinstance(value, dict) else raise_malformed("response", "an object")
+
+
 def _encode_length(length: int) -> bytes:
     return length.to_bytes(4, "little")
 

@@ -14,6 +14,8 @@ VerifyErrorCode = Literal[
     "wrong_request",
     "wrong_holder",
     "wrong_pledgee",
+    "wrong_key",
+    "wrong_recovery_key",
     "retired_receipt",
     "wrong_period",
     "stale_checkpoint",
@@ -43,6 +45,11 @@ class RefusedError(VidaliaError):
 
 class UnavailableError(VidaliaError):
     """No operator returned a valid answer before the timeout."""
+
+    def __init__(self, message: str, clock_offset_ms: int | None = None) -> None:
+        super().__init__(message)
+        self.clock_offset_ms = clock_offset_ms
+        """The operators' time minus the device's, if a wrong clock is the cause."""
 
 
 def check_equal(code: VerifyErrorCode, field: str, expected: object, actual: object) -> None:

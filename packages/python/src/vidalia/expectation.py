@@ -5,6 +5,7 @@ An authentic proof alone may be for another receipt, or from before the last tra
 
 import time
 from dataclasses import dataclass
+from enum import Enum
 
 from vidalia.codec import U32_CODEC, U64_CODEC
 from vidalia.errors import VerifyError, check_equal
@@ -15,6 +16,15 @@ MAX_CHECKPOINT_AGE_MS = 30_000
 """Longest time since the end of its period for which a checkpoint is current."""
 MAX_CLOCK_SKEW_MS = 2_000
 """Longest time by which the end of a current checkpoint's period may be ahead of the clock."""
+
+
+class Omitted(Enum):
+    """The default of `holder` and `pledgee`. None is an error: it may come from a failed lookup."""
+
+    OMITTED = "omitted"
+
+
+OMITTED = Omitted.OMITTED
 
 
 def get_unix_ms() -> int:
@@ -36,10 +46,16 @@ def check_period(period: int, expected_period: int | None, now_ms: int) -> None:
     if expected_period is not None:
         check_equal("wrong_period", "period", expected_period, period)
     elif age_ms > MAX_CHECKPOINT_AGE_MS:
-        message = f"period {period} ended {age_ms} ms ago, limit {MAX_CHECKPOINT_AGE_MS} ms"
+        message = (
+            f"period {period} ended {age_ms} ms ago by this device's clock, "
+            f"limit {MAX_CHECKPOINT_AGE_MS} ms"
+        )
         raise VerifyError("stale_checkpoint", message)
     elif -age_ms > MAX_CLOCK_SKEW_MS:
-        message = f"period {period} ends in {-age_ms} ms, limit {MAX_CLOCK_SKEW_MS} ms"
+        message = (
+            f"period {period} ends in {-age_ms} ms, limit {MAX_CLOCK_SKEW_MS} ms; "
+            f"this device's clock is at least {-age_ms} ms behind the signers' clocks"
+        )
         raise VerifyError("future_checkpoint", message)
 
 
@@ -48,14 +64,14 @@ class Expectation:
     """The claim that a proof must establish. Naming an account also requires an active receipt."""
 
     receipt: int
-    holder: int | None
-    pledgee: int | None
+    holder: int | Omitted
+    pledgee: int | Omitted
     period: int | None
 
     def __post_init__(self) -> None:
         U64_CODEC.parse_value(self.receipt, "receipt")
         for name, account in [("holder", self.holder), ("pledgee", self.pledgee)]:
-            if account is not None:
+            if account is not OMITTED:
                 U32_CODEC.parse_value(account, name)
 
     def check_proof(self, proof: ReceiptProof, now_ms: int) -> None:
@@ -63,9 +79,9 @@ class Expectation:
         actual = proof.receipt
         check_equal("wrong_receipt", "receipt", self.receipt, actual.id)
         check_period(proof.checkpoint.period, self.period, now_ms)
-        if self.holder is not None or self.pledgee is not None:
+        if self.holder is not OMITTED or self.pledgee is not OMITTED:
             check_equal("retired_receipt", "status", "active", actual.status)
-        if self.holder is not None:
+        if self.holder is not OMITTED:
             check_equal("wrong_holder", "holder", self.holder, actual.holder)
-        if self.pledgee is not None:
+        if self.pledgee is not OMITTED:
             check_equal("wrong_pledgee", "pledgee", self.pledgee, actual.pledgee)

@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 import httpx
 
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
-from vidalia.transport import OperatorError, create_http_client, fetch_json
+from vidalia.transport import WAIT_MS, OperatorError, create_http_client, fetch_json
 
 T = TypeVar("T")
 
@@ -30,32 +30,47 @@ _PERMANENT_CODES = {
 """Error codes that an honest operator repeats on a retry."""
 
 
-class Tally:
+class UnconfirmedError(VidaliaError):
+    """An unproved answer that too few operators have given so far."""
+
+
+class _Tally:
     """Counts distinct operators per unproved answer."""
 
-    def __init__(self, operator_count: int) -> None:
-        self._fault_limit = (operator_count - 1) // 3
+    def __init__(self) -> None:
         self._answers: dict[str, object] = {}
 
-    def add_answer(self, api_url: str, answer: object) -> bool:
-        """Records `answer`. Returns whether more operators gave it than can be faulty."""
+    def add_answer(self, api_url: str, answer: object) -> int:
+        """Records `answer`. Returns the number of operators that gave it."""
         self._answers[api_url] = answer
-        return list(self._answers.values()).count(answer) > self._fault_limit
+        return list(self._answers.values()).count(answer)
 
 
 @dataclass(frozen=True)
 class Exchange(Generic[T]):
-    path: str
+    path: str | Callable[[], str]
     accept_response: Callable[[object, str], T]
     """Returns the result that a response from an API URL establishes, or raises."""
     body: object = None
     """Makes the call a POST."""
+    needs_agreement: bool = False
+    """Whether more operators than can be faulty must answer."""
+    ready_in_s: float = 0
+    """Time until an answer can exist. The timeout starts then."""
+    timeout_s: float | None = None
 
 
 class _Calls:
     """The calls of one exchange: one daemon thread for each operator in use."""
 
-    def __init__(self, http: httpx.Client, api_urls: Sequence[str], exchange: Exchange[T]) -> None:
+    def __init__(
+        self,
+        http: httpx.Client,
+        api_urls: Sequence[str],
+        exchange: Exchange[T],
+        record_date: Callable[[int], None],
+    ) -> None:
+        self._record_date = record_date
         self._http, self._api_urls = http, api_urls
         self._path, self._body = exchange.path, exchange.body
         self.used_count = 0
@@ -70,8 +85,9 @@ class _Calls:
     def _call_operator(self, api_url: str) -> None:
         while not self.cancellation.is_set():
             try:
+                url = api_url + (self._path if isinstance(self._path, str) else self._path())
                 response = fetch_json(
-                    self._http, api_url + self._path, self._body, self.cancellation
+                    self._http, url, self._body, self.cancellation, self._record_date
                 )
             except Exception as error:  # Any failure is this operator's, and is reported as such.
                 response = (
@@ -84,20 +100,41 @@ class _Calls:
 class OperatorPool:
     """The operators of a registry, in random order at first and then by their last success."""
 
-    def __init__(self, api_urls: Sequence[str], timeout_s: float) -> None:
+    def __init__(
+        self, api_urls: Sequence[str], timeout_s: float, record_date: Callable[[int], None]
+    ) -> None:
         self._api_urls = random.sample(api_urls, len(api_urls))
-        self._timeout_s = timeout_s
+        self.timeout_s, self._record_date = timeout_s, record_date
+        fault_limit = (len(api_urls) - 1) // 3
+        self.agreement_count = fault_limit + 1
+        """The least number of operators that includes an honest one."""
+        self.quorum = len(api_urls) - fault_limit
         self._http = create_http_client()
 
     def close_connections(self) -> None:
         self._http.close()
 
-    def create_tally(self) -> Tally:
-        return Tally(len(self._api_urls))
+    def fetch_agreed_value(
+        self,
+        path: str,
+        select: Callable[[object], T],
+        get_required_count: Callable[[T], int] | None = None,
+    ) -> T:
+        """Returns `select` of the response to `path` once enough operators agree on it."""
+        tally = _Tally()
+
+        def accept_response(response: object, api_url: str) -> T:
+            value = select(response)
+            expected = get_required_count(value) if get_required_count else self.agreement_count
+            if (actual := tally.add_answer(api_url, value)) < expected:
+                raise UnconfirmedError(f"{actual} operators agree, expected {expected}")
+            return value
+
+        return self.run_exchange(Exchange(path, accept_response, needs_agreement=True))
 
     def run_exchange(self, exchange: Exchange[T]) -> T:
         """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
-        calls = _Calls(self._http, self._api_urls, exchange)
+        calls = _Calls(self._http, self._api_urls, exchange, self._record_date)
         try:
             api_url, result = self._wait_for_result(calls, exchange)
         finally:
@@ -106,14 +143,16 @@ class OperatorPool:
         return result
 
     def _wait_for_result(self, calls: _Calls, exchange: Exchange[T]) -> tuple[str, T]:
-        refusals = self.create_tally()
+        refusals = _Tally()
         failed_urls: set[str] = set()
         last_error = "no response"
-        hedge_at = time.monotonic()
-        deadline = hedge_at + self._timeout_s
+        timeout_s = exchange.timeout_s or self.timeout_s
+        ready_at = time.monotonic() + min(max(exchange.ready_in_s, 0), WAIT_MS / 1_000)
+        hedge_at, deadline = ready_at + _HEDGE_DELAY_S, ready_at + timeout_s
+        calls.add_operators(self.agreement_count if exchange.needs_agreement else 1)
         while (now := time.monotonic()) < deadline:
             if now >= hedge_at:
-                calls.add_operators(max(1, calls.used_count))
+                calls.add_operators(calls.used_count)
                 hedge_at = now + _HEDGE_DELAY_S
             try:
                 api_url, response = calls.responses.get(timeout=min(hedge_at, deadline) - now)
@@ -124,10 +163,13 @@ class OperatorPool:
                     return api_url, exchange.accept_response(response, api_url)
                 except VidaliaError as error:
                     response = error
-            elif response.code in _PERMANENT_CODES and refusals.add_answer(api_url, response.code):
+            elif (
+                response.code in _PERMANENT_CODES
+                and refusals.add_answer(api_url, response.code) >= self.agreement_count
+            ):
                 raise RefusedError(response.code, str(response))
             last_error = f"{api_url}: {response}"
             if api_url not in failed_urls:
                 failed_urls.add(api_url)
                 calls.add_operators(1)
-        raise UnavailableError(f"no valid answer in {self._timeout_s} s; last error: {last_error}")
+        raise UnavailableError(f"no valid answer in {timeout_s} s; last error: {last_error}")

@@ -15,6 +15,8 @@ from vidalia.operations import Operation, encode_operation
 _REQUEST_NAMESPACE = b"vidalia/req/v1"
 _KEY_FILE_VERSION = 1
 _ACCOUNT_SIGNER_VARIANT = 0
+_EXPIRY_OFFSET = 32 + 64 + 1 + 5
+"""Bytes of the public key, signature, format version and signer, which precede the expiry."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -42,6 +44,10 @@ class SignedRequest:
 
     id: bytes
     encoding: bytes
+
+    @property
+    def expires_at_ms(self) -> int:
+        return int.from_bytes(self.encoding[_EXPIRY_OFFSET : _EXPIRY_OFFSET + 8], "little")
 
 
 class AccountKey:

@@ -1,5 +1,8 @@
 """One HTTP call to one operator."""
 
+from collections.abc import Callable
+from contextlib import suppress
+from email.utils import parsedate_to_datetime
 from threading import Event
 
 import httpx
@@ -30,10 +33,19 @@ def create_http_client() -> httpx.Client:
     )
 
 
-def fetch_json(http: httpx.Client, url: str, body: object, cancellation: Event) -> object:
+def fetch_json(
+    http: httpx.Client,
+    url: str,
+    body: object,
+    cancellation: Event,
+    record_date: Callable[[int], None],
+) -> object:
     """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`."""
     content = bytearray()
     with http.stream("GET" if body is None else "POST", url, json=body) as response:
+        with suppress(ValueError, OverflowError):
+            date = parsedate_to_datetime(response.headers.get("date", ""))
+            record_date(int(1_000 * date.timestamp()))
         for chunk in response.iter_raw():
             content += chunk
             if len(content) > MAX_DOCUMENT_BYTES or cancellation.is_set():

@@ -5,7 +5,7 @@ from hashlib import sha256
 
 from vidalia.codec import U32_CODEC, JsonInput, encode_struct, parse_struct
 from vidalia.errors import VerifyError, check_equal
-from vidalia.expectation import Expectation, check_period, get_unix_ms
+from vidalia.expectation import OMITTED, Expectation, Omitted, check_period, get_unix_ms
 from vidalia.formats import (
     FORMAT_VERSION,
     AccountProof,
@@ -61,13 +61,13 @@ class Verifier:
         document: JsonInput,
         *,
         receipt: int,
-        holder: int | None = None,
-        pledgee: int | None = None,
+        holder: int | Omitted = OMITTED,
+        pledgee: int | Omitted = OMITTED,
         period: int | None = None,
     ) -> ReceiptProof:
         """Verifies an authentic proof of `receipt` that is current, unless `period` names it.
 
-        Naming `holder` or `pledgee` requires that account and an active receipt.
+        Naming `holder` or `pledgee` requires that account and an active receipt. None is an error.
         """
         expectation = Expectation(receipt, holder, pledgee, period)
         proof = parse_struct(ReceiptProof, document, "proof")

@@ -6,7 +6,7 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name},
 };
-use vidalia_client::{RequestLookup, TitleOrigin};
+use vidalia_client::{ProofTarget, RequestLookup, TitleOrigin};
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
@@ -32,7 +32,7 @@ pub struct TitleArguments {
 pub struct ChangesArguments {
     #[command(flatten)]
     registry: RegistryArguments,
-    /// Continue at the cursor that the previous call printed [default: the oldest change]
+    /// Continue at the cursor that the previous call printed [default: the first block]
     #[arg(long)]
     cursor: Option<u64>,
     /// Start at this block
@@ -98,7 +98,6 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
     let origin = match chain.origin {
         TitleOrigin::Issue => "since its issue",
         TitleOrigin::Genesis => "since genesis",
-        TitleOrigin::Pruned => "INCOMPLETE because older history is pruned",
     };
     let lines: String = chain
         .changes
@@ -107,7 +106,7 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
         .collect();
     let json = json!({"changes": chain.changes, "origin": chain.origin, "receipt": chain.proof.receipt, "period": chain.proof.checkpoint.period});
     let text = format_args!(
-        "changes as one operator lists them, {origin}:\n{lines}proved now:\n{}",
+        "changes as more operators list them than can be faulty, {origin}:\n{lines}proved now:\n{}",
         describe_proof(&chain.proof)
     );
     output.print_result(&json, text);
@@ -125,15 +124,12 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
     let cursor = arguments
         .cursor
         .or(arguments.from_height.map(get_first_cursor));
-    let mut page = client
-        .fetch_unverified_changes(
-            PageQuery {
-                cursor,
-                limit: Some(limit),
-            },
-            filter,
-        )
-        .await?;
+    let last_height = client.fetch_height(ProofTarget::Current).await?;
+    let query = PageQuery {
+        cursor,
+        limit: Some(limit),
+    };
+    let mut page = client.fetch_changes(query, filter, last_height).await?;
     for _ in 1..MAX_PAGE_COUNT {
         if !page.has_more || page.changes.len() >= limit {
             break;
@@ -142,7 +138,7 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
             cursor: Some(page.next_cursor),
             limit: Some(limit - page.changes.len()),
         };
-        let mut next_page = client.fetch_unverified_changes(query, filter).await?;
+        let mut next_page = client.fetch_changes(query, filter, last_height).await?;
         page.changes.append(&mut next_page.changes);
         (page.next_cursor, page.has_more) = (next_page.next_cursor, next_page.has_more);
     }

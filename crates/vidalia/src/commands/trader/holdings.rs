@@ -3,15 +3,23 @@
 use serde_json::{Value, json};
 use vidalia_book::parse_terms;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
+    failure::{CommandResult, ExitStatus, UnavailableError, UsageError},
     output::Output,
 };
+use vidalia_client::{ListingCursor, ReadError, get_unix_ms};
 use vidalia_types::{
-    AccountId, ReceiptProof, format_quantity,
-    queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS, PageQuery},
+    AccountId, Period, ReceiptId, ReceiptProof,
+    api::ErrorCode,
+    format_quantity,
+    queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS},
 };
 
 use crate::commands::registry::RegistryArguments;
+
+/// A printed cursor has a receipt id in its low bits. Above them is 1 plus its period modulo
+/// `PERIOD_MODULUS` (48 days), so that it fits the 53 bits that every JSON parser reads exactly.
+const ID_BITS: u32 = 32;
+const PERIOD_MODULUS: u64 = (1 << 21) - 1;
 
 #[derive(Debug, clap::Args)]
 pub struct HoldingsArguments {
@@ -20,12 +28,29 @@ pub struct HoldingsArguments {
     /// The holder or pledgee
     #[arg(long, value_name = "ACCOUNT")]
     account: AccountId,
-    /// Continue at the cursor that the previous page printed
+    /// Continue at the cursor that the previous page printed, within a minute of the first page
     #[arg(long)]
     cursor: Option<u64>,
     /// Most receipts on the page
     #[arg(long, value_name = "N", default_value_t = DEFAULT_PAGE_LENGTH as u16, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE_RECEIPTS as i64))]
     limit: u16,
+}
+
+fn encode_cursor(cursor: ListingCursor) -> u64 {
+    (1 + cursor.period.0 % PERIOD_MODULUS) << ID_BITS | cursor.first.0
+}
+
+/// Returns the cursor that `value` encodes, with the period that is nearest to `current`.
+fn decode_cursor(value: u64, current: Period) -> Result<ListingCursor, UsageError> {
+    let remainder = ((value >> ID_BITS).checked_sub(1))
+        .filter(|remainder| *remainder < PERIOD_MODULUS)
+        .ok_or_else(|| UsageError(format!("--cursor {value} is not one that a page printed")))?;
+    let earliest = current.0.saturating_sub(PERIOD_MODULUS / 2);
+    let distance = (remainder + PERIOD_MODULUS - earliest % PERIOD_MODULUS) % PERIOD_MODULUS;
+    Ok(ListingCursor {
+        period: Period(earliest + distance),
+        first: ReceiptId(value % (1 << ID_BITS)),
+    })
 }
 
 fn format_row([id, commodity, quantity, holder, pledgee, number]: [&str; 6]) -> String {
@@ -53,15 +78,22 @@ fn describe_receipt(ReceiptProof { receipt, terms, .. }: &ReceiptProof) -> (Valu
 }
 
 pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> CommandResult {
-    let query = PageQuery {
-        cursor: arguments.cursor,
-        limit: Some(arguments.limit.into()),
+    let current = Period::from_timestamp(get_unix_ms());
+    let cursor = (arguments.cursor.filter(|value| *value != 0))
+        .map(|value| decode_cursor(value, current))
+        .transpose()?;
+    let client = arguments.registry.create_client()?;
+    let page = match client
+        .fetch_holdings(arguments.account, cursor, arguments.limit.into())
+        .await
+    {
+        Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
+            let advice = "all pages must be of one checkpoint, so start again without --cursor";
+            return Err(UnavailableError(format!("{error}; {advice}")).into());
+        }
+        result => result?,
     };
-    let page = arguments
-        .registry
-        .create_client()?
-        .fetch_holdings(arguments.account, query)
-        .await?;
+    let next_cursor = page.next_cursor.map(encode_cursor);
     let (receipts, mut lines): (Vec<_>, Vec<_>) = page.proofs.iter().map(describe_receipt).unzip();
     lines.insert(
         0,
@@ -74,14 +106,35 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
             "number",
         ]),
     );
-    lines.extend(
-        page.next_cursor
-            .map(|cursor| format!("next page: --cursor {cursor}")),
-    );
-    let period = page.proofs.first().map(|proof| proof.checkpoint.period);
+    lines.extend(next_cursor.map(|cursor| format!("next page: --cursor {cursor}")));
     output.print_result(
-        &json!({"receipts": receipts, "period": period, "next_cursor": page.next_cursor}),
+        &json!({"receipts": receipts, "period": page.period, "next_cursor": next_cursor}),
         lines.join("\n"),
     );
     Ok(ExitStatus::Success)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_cursor_across_wrap_of_period_and_with_wrong_clock() {
+        for period in [430 * PERIOD_MODULUS - 1, 430 * PERIOD_MODULUS] {
+            let cursor = ListingCursor {
+                period: Period(period),
+                first: ReceiptId(u32::MAX.into()),
+            };
+            let value = encode_cursor(cursor);
+            assert!(value < 1 << 53);
+            for current in [period - 50_000, period + 1, period + 50_000] {
+                assert_eq!(decode_cursor(value, Period(current)).unwrap(), cursor);
+            }
+        }
+        assert!(
+            [109, u64::MAX]
+                .iter()
+                .all(|value| decode_cursor(*value, Period(0)).is_err())
+        );
+    }
 }

@@ -1,0 +1,229 @@
+//! The period that a read requires, and what a wrong clock does to it.
+
+use std::{collections::BTreeMap, future::pending, time::Duration};
+
+use tokio::time::{Instant, sleep, timeout};
+use vidalia_types::{
+    Acknowledgment, Period,
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+};
+use vidalia_verify::MAX_CLOCK_SKEW_MS;
+
+use crate::{
+    Client, ClockOffset, ReadError,
+    clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
+    failover::Verdict,
+    reads::Read,
+    transport::{WAIT_MS, parse_json},
+};
+
+/// While periods are signed on time, the latest checkpoint is at most this many periods old.
+const MAX_LATEST_AGE_PERIODS: u64 = 3;
+/// With a correct clock and periods that are signed on time, a live read ends within this time.
+const MAX_LIVE_READ_DURATION: Duration = Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
+const STATUS_PATH: &str = "/v1/status";
+
+/// The checkpoint against which a proof is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum ProofTarget {
+    /// A checkpoint that includes every request that was acknowledged before the read began, unless
+    /// the device's clock is slow and the operator is faulty too. It is that of the later of their
+    /// current periods, so each read waits for the end of a period.
+    #[default]
+    Current,
+    /// A checkpoint of the last seconds, and no older than any that this client has verified.
+    Latest,
+    /// The checkpoint of this period or a later one.
+    NotBefore(Period),
+    /// The checkpoint of exactly this period, whatever its age.
+    Period(Period),
+}
+
+impl ProofTarget {
+    /// Returns [`ProofTarget::Current`].
+    pub fn get_current() -> Self {
+        Self::Current
+    }
+
+    /// Returns the target that the first checkpoint with the effect of `acknowledgment` satisfies.
+    pub fn from_acknowledgment(acknowledgment: &Acknowledgment) -> Self {
+        Self::NotBefore(Period::from_timestamp(
+            acknowledgment.block.record.timestamp_ms,
+        ))
+    }
+}
+
+/// The periods that satisfy `target`: `period`, and every later one unless `target` is exact.
+#[derive(Clone, Copy)]
+pub(crate) struct PeriodSelector {
+    pub period: Period,
+    target: ProofTarget,
+}
+
+impl PeriodSelector {
+    pub fn build_path(self, path: &str) -> String {
+        let parameter = match self.target {
+            ProofTarget::Period(_) => "period",
+            _ => "min_period",
+        };
+        format!("{path}?{parameter}={}&wait_ms={WAIT_MS}", self.period)
+    }
+
+    /// Returns the period against which a proof that states period `actual` must verify.
+    pub fn check_period(self, actual: Period) -> Result<Period, String> {
+        match self.target {
+            _ if actual < self.period => Err(format!(
+                "expected period {} or later, got {actual}",
+                self.period
+            )),
+            ProofTarget::Period(period) => Ok(period),
+            _ => Ok(actual),
+        }
+    }
+}
+
+impl Client {
+    pub(crate) fn get_device_ms(&self) -> u64 {
+        (self.options.get_time_ms)()
+    }
+
+    /// Returns the last measured error of the device's clock, or zero if none was found.
+    pub fn get_clock_offset(&self) -> ClockOffset {
+        self.shared.clock_offset.get_last_offset()
+    }
+
+    /// Returns the error of the device's clock, which is measured unless a recent response has
+    /// confirmed it. If too few operators answer, it is the last measured one.
+    pub async fn check_clock(&self) -> ClockOffset {
+        let cache = &self.shared.clock_offset;
+        if cache.get_confirmed_offset(self.get_device_ms()).is_none() {
+            match self.shared.clock_measurement.try_lock() {
+                Ok(_guard) => {
+                    if let Some(offset) = self.measure_clock_offset().await {
+                        cache.set_offset(offset, self.get_device_ms());
+                    }
+                }
+                // Concurrent calls share one measurement.
+                Err(_) => drop(self.shared.clock_measurement.lock().await),
+            }
+        }
+        cache.get_last_offset()
+    }
+
+    async fn measure_clock_offset(&self) -> Option<ClockOffset> {
+        let take_sample = |body: &[u8]| {
+            let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+            Ok(ClockOffset::from_times(time.unix_ms, self.get_device_ms()))
+        };
+        let first = self.run_read(Read::from_path(STATUS_PATH), |_, body| take_sample(body));
+        let first = timeout(MEASUREMENT_TIMEOUT, first).await.ok()?.ok()?;
+        if ClockOffset(0).is_confirmed_by(first) {
+            return Some(ClockOffset(0));
+        }
+        let mut samples = BTreeMap::new();
+        let agreed = self.run_read(
+            Read::from_path(STATUS_PATH).with_agreement(),
+            |operator, body| {
+                samples.insert(operator, take_sample(body)?);
+                find_agreed_offset(
+                    samples.values().copied().collect(),
+                    self.get_agreement_count(),
+                )
+                .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
+            },
+        );
+        let agreed = timeout(MEASUREMENT_TIMEOUT, agreed).await.ok()?.ok()?;
+        Some(match ClockOffset(0).is_confirmed_by(agreed) {
+            true => ClockOffset(0),
+            false => agreed,
+        })
+    }
+
+    fn resolve_target(&self, target: ProofTarget) -> PeriodSelector {
+        let now_ms = self.get_device_ms();
+        let now_ms = now_ms.max(self.get_clock_offset().correct_time(now_ms));
+        let known_period = self.shared.health.get_signed_period();
+        let period = match target {
+            ProofTarget::Current => Period::bound_committed_blocks(now_ms).max(known_period),
+            ProofTarget::Latest => {
+                let current = Period::from_timestamp(now_ms);
+                Period(current.0.saturating_sub(MAX_LATEST_AGE_PERIODS)).max(known_period)
+            }
+            ProofTarget::NotBefore(period) | ProofTarget::Period(period) => period,
+        };
+        PeriodSelector { period, target }
+    }
+
+    /// Runs the read that `build_read` returns for `target`. `verify_body` returns a value and the
+    /// period of the checkpoint under which it has verified that value.
+    pub(crate) async fn run_proved_read<T>(
+        &self,
+        target: ProofTarget,
+        build_read: impl FnOnce(PeriodSelector) -> Read,
+        verify_body: impl Fn(PeriodSelector, &[u8]) -> Result<(T, Period), Verdict>,
+    ) -> Result<T, ReadError> {
+        let is_live = matches!(target, ProofTarget::Current | ProofTarget::Latest);
+        if is_live && self.get_clock_offset() != ClockOffset(0) {
+            // The clock may have been set since the measurement.
+            self.check_clock().await;
+        }
+        let selector = self.resolve_target(target);
+        let mut read = build_read(selector).with_period(selector.period);
+        read.current_at = (target == ProofTarget::Current).then(Instant::now);
+        let read = self.run_read(read, |_, body| verify_body(selector, body));
+        let (value, period) = match is_live {
+            true => self.diagnose_clock(read).await?,
+            false => read.await?,
+        };
+        if self.is_future_period(period, self.get_clock_offset()) {
+            if matches!(target, ProofTarget::Period(_)) {
+                return Ok(value);
+            }
+            if self.is_future_period(period, self.check_clock().await) {
+                let lead_ms = period.get_end_ms().saturating_sub(self.get_device_ms());
+                let error = vidalia_verify::VerifyError::FutureCheckpoint { period, lead_ms };
+                let last_error = error.to_string();
+                return Err(ReadError::Unavailable { last_error });
+            }
+        }
+        self.shared.health.record_signed_period(period);
+        Ok(value)
+    }
+
+    fn is_future_period(&self, period: Period, offset: ClockOffset) -> bool {
+        let now_ms = offset
+            .max(ClockOffset(0))
+            .correct_time(self.get_device_ms());
+        period.get_end_ms() > now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+    }
+
+    /// Runs `read`, which waits for a period of the device's clock. If that clock is fast, the error
+    /// names its offset, and comes as soon as the wait is known to exceed the timeout.
+    async fn diagnose_clock<T>(
+        &self,
+        read: impl Future<Output = Result<T, ReadError>>,
+    ) -> Result<T, ReadError> {
+        let detect_excessive_wait = async {
+            sleep(MAX_LIVE_READ_DURATION).await;
+            let lead_ms = self.check_clock().await.0.saturating_neg();
+            if lead_ms <= self.options.read_timeout.as_millis() as i64 {
+                pending::<()>().await;
+            }
+            "the current period of this device does not end within the timeout".to_owned()
+        };
+        let last_error = tokio::select! {
+            result = read => match result {
+                Err(ReadError::Unavailable { last_error }) => last_error,
+                result => return result,
+            },
+            description = detect_excessive_wait => description,
+        };
+        if self.options.read_timeout <= MAX_LIVE_READ_DURATION {
+            self.check_clock().await;
+        }
+        Err(match self.get_clock_offset() {
+            offset if offset.0 < 0 => ReadError::WrongClock { offset, last_error },
+            _ => ReadError::Unavailable { last_error },
+        })
+    }
+}

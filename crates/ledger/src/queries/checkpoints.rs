@@ -1,0 +1,103 @@
+//! Listings of the state at a recent checkpoint, from the latest indexes and the changes since.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use vidalia_merkle::TreeView;
+use vidalia_types::{AccountId, Checkpoint, Receipt, ReceiptId, SiteId};
+
+use super::{MAX_LISTING_LENGTH, holdings::iterate_accounts};
+use crate::{LedgerError, LedgerReader, LedgerResult, error::require, records::ReceiptRecord};
+
+/// A listing scans the changes since its checkpoint, which can be millions. It releases the lock
+/// after each of this many ranges of ids.
+const SCAN_RANGE_COUNT: usize = 64;
+
+impl LedgerReader {
+    /// Like `list_holdings`, for the state of `checkpoint`.
+    pub fn list_holdings_at(
+        &self,
+        checkpoint: &Checkpoint,
+        account: AccountId,
+        first: ReceiptId,
+        limit: usize,
+    ) -> LedgerResult<Vec<Receipt>> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        require(
+            u64::from(account.0) < view.summary.accounts.size,
+            LedgerError::UnknownAccount(account),
+        )?;
+        self.prepare_holdings();
+        let size = view.summary.receipts.size as usize;
+        let range_length = size.div_ceil(SCAN_RANGE_COUNT).max(1);
+        let starts = (first.0.min(size as u64) as usize..size).step_by(range_length);
+        Ok(starts
+            .map(|start| start..size.min(start + range_length))
+            .flat_map(|range| self.find_candidates(&view.receipts, account, range))
+            .map(|index| (index, self.copy_record(&view.receipts, index)))
+            .filter(|(_, record)| is_in_account(record, account))
+            .map(|(index, record)| record.to_receipt(ReceiptId(index as u64)))
+            .take(limit.min(MAX_LISTING_LENGTH))
+            .collect())
+    }
+
+    /// Iterates in ascending order over the receipts in `range` that have been in `account` at any
+    /// time since `view`.
+    fn find_candidates(
+        &self,
+        view: &TreeView,
+        account: AccountId,
+        mut range: Range<usize>,
+    ) -> impl Iterator<Item = usize> {
+        let copy_next_ids = move || {
+            if range.is_empty() {
+                return None;
+            }
+            let tables = self.shared.tables.read();
+            let first = ReceiptId(range.start as u64);
+            let latest = tables.holdings.list_ids(account, first, MAX_LISTING_LENGTH);
+            let end = (latest.get(MAX_LISTING_LENGTH - 1))
+                .map_or(range.end, |last| range.end.min(*last as usize + 1));
+            let latest = latest.into_iter().map(|id| id as usize);
+            let mut indexes = BTreeSet::from_iter(latest.take_while(|index| *index < end));
+            (tables.receipts).visit_changes(view, range.start..end, |index, previous| {
+                if is_in_account(&previous, account) {
+                    indexes.insert(index);
+                }
+            });
+            range.start = end;
+            Some(indexes)
+        };
+        std::iter::from_fn(copy_next_ids).flatten()
+    }
+
+    fn copy_record(&self, view: &TreeView, index: usize) -> ReceiptRecord {
+        (self.shared.tables.read().receipts).copy_records(view, index..index + 1)[0]
+    }
+
+    /// Like `list_site_receipts`, for the state of `checkpoint`.
+    pub fn list_site_receipts_at(
+        &self,
+        checkpoint: &Checkpoint,
+        site: SiteId,
+        first: ReceiptId,
+        limit: usize,
+    ) -> LedgerResult<Vec<Receipt>> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        require(
+            u64::from(site.0) < view.summary.sites.size,
+            LedgerError::UnknownSite(site),
+        )?;
+        let latest = self.list_site_receipts(site, first, limit)?;
+        Ok((latest.into_iter().map(|receipt| receipt.id))
+            .take_while(|id| id.0 < view.summary.receipts.size)
+            .map(|id| {
+                self.copy_record(&view.receipts, id.0 as usize)
+                    .to_receipt(id)
+            })
+            .collect())
+    }
+}
+
+fn is_in_account(record: &ReceiptRecord, account: AccountId) -> bool {
+    iterate_accounts(record).any(|other| other == account)
+}

@@ -1,0 +1,112 @@
+//! A client's own faults: a wrong clock and an interrupted write.
+
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use vidalia_client::{Client, ClientOptions, ProofTarget, ReadError, get_unix_ms};
+use vidalia_crypto::derive_test_account_key;
+use vidalia_node::files::write_json;
+use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
+
+use crate::{
+    faulty_operator::{SUBMISSION_PATH, start_proxy},
+    harness::{EXECUTABLE, TIMEOUT, TestCluster, wait_until},
+};
+
+fn get_wrong_time<const ERROR_MS: i64>() -> u64 {
+    get_unix_ms().saturating_add_signed(ERROR_MS)
+}
+
+fn create_client(cluster: &TestCluster, get_time_ms: fn() -> u64) -> Client {
+    cluster.create_client().with_options(ClientOptions {
+        get_time_ms,
+        ..ClientOptions::default()
+    })
+}
+
+async fn transfer_receipt(client: &Client, id: ReceiptId, holder: AccountId, to: AccountId) {
+    let key = derive_test_account_key(holder);
+    let write = client.write_receipt(&key, holder, id, |receipt| Operation::Transfer {
+        receipt,
+        to,
+    });
+    assert_eq!(write.await.unwrap().result.outcome, Outcome::Committed);
+}
+
+#[tokio::test]
+async fn write_and_prove_with_slow_clock() {
+    let (cluster, id) = (TestCluster::start().await, ReceiptId(1));
+    let clocks = [
+        get_wrong_time::<-300_000>,
+        get_wrong_time::<-25_000>,
+        get_wrong_time::<-1_000>,
+    ];
+    for (clock, holder) in clocks.into_iter().zip((1..).map(AccountId)) {
+        transfer_receipt(
+            &create_client(&cluster, clock),
+            id,
+            holder,
+            holder.get_next(),
+        )
+        .await;
+        let bank = create_client(&cluster, clock);
+        let proof = bank.fetch_proof(id, ProofTarget::Current).await.unwrap();
+        assert_eq!(proof.receipt.holder, holder.get_next());
+    }
+}
+
+#[tokio::test]
+async fn write_with_fast_clock_and_name_its_offset_in_reads() {
+    let cluster = TestCluster::start().await;
+    let client = create_client(&cluster, get_wrong_time::<45_000>);
+    transfer_receipt(&client, ReceiptId(1), AccountId(1), AccountId(2)).await;
+    let bank = create_client(&cluster, get_wrong_time::<45_000>);
+    let result = bank.fetch_proof(ReceiptId(1), ProofTarget::Current).await;
+    let Err(ReadError::WrongClock { offset, .. }) = result else {
+        panic!("expected WrongClock, got {result:?}");
+    };
+    assert!((-48_000..=-45_000).contains(&offset.0), "{offset}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn print_request_of_interrupted_write() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let withhold_requests = move |path: &str, body: &mut Vec<u8>| {
+        if path == SUBMISSION_PATH {
+            sender.send(std::mem::take(body)).ok();
+        }
+    };
+    let mut registry = start_proxy(&cluster, withhold_requests, |_| {}).await;
+    registry.operators.truncate(1);
+    write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
+    workspace.check_command("devnet-key --directory net --account 1 --output key", 0);
+    let arguments =
+        "transfer --registry proxy.json --key key --receipt 1 --to 2 --json --timeout-seconds 5";
+    let child = std::process::Command::new(EXECUTABLE)
+        .args(arguments.split(' '))
+        .current_dir(workspace.get_path(""))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    tokio::time::timeout(TIMEOUT, receiver.recv())
+        .await
+        .unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    let json: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(json["error"].as_str().unwrap().ends_with("interrupted"));
+
+    let id = serde_json::from_value(json["request_id"].clone()).unwrap();
+    let client = cluster.create_client();
+    wait_until("the request has expired", async || {
+        let lookup = client
+            .find_request(&id, json["expires_at_ms"].as_u64())
+            .await;
+        (lookup == Ok(vidalia_client::RequestLookup::Expired)).then_some(())
+    })
+    .await;
+}

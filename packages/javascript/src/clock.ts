@@ -1,0 +1,88 @@
+/**
+ * The error of the device's clock, as the operators report it; see `docs/protocol/clients.md`.
+ * It never lowers the period that a live read requires.
+ */
+
+import { U64 } from "./codec.js";
+import { type OperatorPool, UnconfirmedError } from "./failover.js";
+import { getField } from "./json.js";
+
+/** A reported time confirms a clock within these bounds. An HTTP date is rounded down to 1 s. */
+const MAX_CONFIRMING_LAG_MS = 2_000;
+const MAX_CONFIRMING_LEAD_MS = 500;
+/** Largest difference between the offsets of operators that agree. */
+const MAX_SPREAD_MS = 1_000;
+/** Time after which an offset must be confirmed again. A larger step of the clock also ends it. */
+const OFFSET_LIFETIME_MS = 10_000;
+const STATUS_READ = { path: "/v1/status", timeoutMs: 3_000 };
+
+function isConfirmedBy(offsetMs: number, sampleMs: number): boolean {
+  const leadMs = sampleMs - offsetMs;
+  return -MAX_CONFIRMING_LAG_MS <= leadMs && leadMs <= MAX_CONFIRMING_LEAD_MS;
+}
+
+export function describeOffset(offsetMs: number): string {
+  const seconds = (Math.abs(offsetMs) / 1_000).toFixed(1);
+  const direction = offsetMs > 0 ? "behind" : "ahead of";
+  return `this device's clock is ${seconds} s ${direction} the operators' clocks`;
+}
+
+export class DeviceClock {
+  /** The operators' time minus the device's time, as last measured. */
+  offsetMs = 0;
+  #confirmedAtMs = -Infinity;
+  #measurement: Promise<void> | undefined;
+  readonly #pool: OperatorPool;
+
+  constructor(
+    pool: OperatorPool,
+    readonly getTimeMs: () => number,
+  ) {
+    this.#pool = pool;
+  }
+
+  /** One operator can confirm the offset or cause a measurement, but not change it. */
+  recordOperatorTime(operatorMs: number): void {
+    const nowMs = this.getTimeMs();
+    this.#confirmedAtMs = isConfirmedBy(this.offsetMs, operatorMs - nowMs) ? nowMs : -Infinity;
+  }
+
+  /** Returns `offsetMs`, which is measured first unless a recent response has confirmed it. */
+  async checkOffset(): Promise<number> {
+    if (Math.abs(this.getTimeMs() - this.#confirmedAtMs) > OFFSET_LIFETIME_MS) {
+      this.#measurement ??= this.#updateOffset().finally(() => (this.#measurement = undefined));
+      await this.#measurement;
+    }
+    return this.offsetMs;
+  }
+
+  async #updateOffset(): Promise<void> {
+    try {
+      const acceptResponse = (response: unknown) => this.#takeSample(response);
+      let offsetMs = await this.#pool.runExchange({ ...STATUS_READ, acceptResponse });
+      if (!isConfirmedBy(0, offsetMs)) offsetMs = await this.#fetchAgreedOffset();
+      this.offsetMs = isConfirmedBy(0, offsetMs) ? 0 : offsetMs;
+      this.#confirmedAtMs = this.getTimeMs();
+    } catch {
+      // Too few operators answered, so the last offset stays.
+    }
+  }
+
+  #takeSample(status: unknown): number {
+    return Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms")) - this.getTimeMs();
+  }
+
+  #fetchAgreedOffset(): Promise<number> {
+    const samples = new Map<string, number>();
+    const acceptResponse = (response: unknown, apiUrl: string) => {
+      const offsets = [...samples.set(apiUrl, this.#takeSample(response)).values()];
+      const isAgreed = (largest: number) =>
+        offsets.filter((other) => largest - MAX_SPREAD_MS <= other && other <= largest).length >=
+        this.#pool.agreementCount;
+      const agreed = offsets.find(isAgreed);
+      if (agreed === undefined) throw new UnconfirmedError("the time is unconfirmed");
+      return agreed;
+    };
+    return this.#pool.runExchange({ ...STATUS_READ, needsAgreement: true, acceptResponse });
+  }
+}

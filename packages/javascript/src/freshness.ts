@@ -1,0 +1,152 @@
+/** The period that a read requires, and what a wrong clock does to it. */
+
+import { type DeviceClock, describeOffset } from "./clock.js";
+import { U64 } from "./codec.js";
+import { UnavailableError } from "./errors.js";
+import {
+  type Freshness,
+  type Integer,
+  MAX_CLOCK_SKEW_MS,
+  checkPeriod,
+  getAgeMs,
+  getPeriod,
+} from "./expectation.js";
+import { type Exchange, type OperatorPool, WAIT_MS } from "./failover.js";
+import type { Acknowledgment } from "./formats.js";
+
+/** A committed block's timestamp is at most this far ahead of a correct clock. */
+const MAX_CLOCK_LEAD_MS = 500;
+/** While periods are signed on time, the latest checkpoint is at most this many periods old. */
+const MAX_LATEST_AGE_PERIODS = 3n;
+/** With a correct clock and periods that are signed on time, a live read ends within this time. */
+const MAX_LIVE_READ_MS = 5_000;
+
+export interface ProofOptions {
+  /** Also waits for this period. */
+  readonly minPeriod?: Integer;
+  /** Waits only for the effect of this request, instead of every acknowledged one. */
+  readonly after?: Acknowledgment;
+}
+
+/** Verifies a response under the period that `selectPeriod` returns for the one that it states. */
+export type VerifyResponse<T> = (response: unknown, selectPeriod: (stated: bigint) => bigint) => T;
+
+interface Read<T> extends Pick<Exchange<T>, "path"> {
+  readonly minPeriod: bigint;
+  readonly isExact: boolean;
+  readonly verifyResponse: VerifyResponse<T>;
+}
+
+function getMaximum(...values: bigint[]): bigint {
+  return values.reduce((left, right) => (left > right ? left : right));
+}
+
+/** Reads checkpoints and proofs that are never older than what it has seen before. */
+export class FreshReader {
+  readonly #pool: OperatorPool;
+  readonly #clock: DeviceClock;
+  #knownPeriod = 0n;
+
+  constructor(pool: OperatorPool, clock: DeviceClock) {
+    this.#pool = pool;
+    this.#clock = clock;
+  }
+
+  recordPeriod(period: bigint): void {
+    this.#knownPeriod = getMaximum(this.#knownPeriod, period);
+  }
+
+  async readCheckpoint<T>({ period }: Freshness, verifyResponse: VerifyResponse<T>): Promise<T> {
+    const isExact = period !== undefined;
+    const minPeriod = isExact
+      ? U64.parseValue(period, "period")
+      : getMaximum(
+          getPeriod(await this.#getLaterTimeMs()) - MAX_LATEST_AGE_PERIODS,
+          this.#knownPeriod,
+        );
+    const path = `/v1/checkpoints/${isExact ? `${minPeriod}?wait_ms=${WAIT_MS}` : "latest"}`;
+    return this.#runRead({ path, minPeriod, isExact, verifyResponse });
+  }
+
+  async readProof<T>(
+    route: string,
+    { period, after, ...options }: Freshness & ProofOptions,
+    verifyResponse: VerifyResponse<T>,
+  ): Promise<T> {
+    const [isExact, startedAtMs] = [period !== undefined, performance.now()];
+    const minPeriod =
+      period === undefined
+        ? getMaximum(
+            getPeriod(
+              after?.block.record.timestamp_ms ??
+                (await this.#getLaterTimeMs()) + MAX_CLOCK_LEAD_MS,
+            ),
+            U64.parseValue(options.minPeriod ?? 0, "minPeriod"),
+            this.#knownPeriod,
+          )
+        : U64.parseValue(period, "period");
+    const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}`;
+    const buildPath = () =>
+      `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
+    const path = isExact || after ? fixedPath : buildPath;
+    return this.#runRead({ path, minPeriod, isExact, verifyResponse });
+  }
+
+  /** Returns the device's time, or the operators' if it is known to be later. */
+  async #getLaterTimeMs(): Promise<number> {
+    // The clock may have been set since the measurement.
+    const offsetMs = this.#clock.offsetMs === 0 ? 0 : await this.#clock.checkOffset();
+    return this.#clock.getTimeMs() + Math.max(offsetMs, 0);
+  }
+
+  async #runRead<T>({ path, minPeriod, isExact, verifyResponse }: Read<T>): Promise<T> {
+    const clock = this.#clock;
+    const exchange = {
+      path,
+      readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
+      acceptResponse(response: unknown) {
+        let period = minPeriod;
+        const value = verifyResponse(response, (stated) => {
+          if (stated < minPeriod)
+            throw new Error(`expected period ${minPeriod} or later, got ${stated}`);
+          return (period = isExact ? minPeriod : stated);
+        });
+        return { value, period };
+      },
+    };
+    const { value, period } = await (isExact
+      ? this.#pool.runExchange(exchange)
+      : this.#runLiveExchange(exchange));
+    const isFuture = -getAgeMs(period, clock.getTimeMs()) > MAX_CLOCK_SKEW_MS;
+    if (!isExact) {
+      const offsetMs = isFuture ? Math.max(await clock.checkOffset(), 0) : 0;
+      checkPeriod(period, {}, clock.getTimeMs() + offsetMs);
+    }
+    if (!isExact || !isFuture) this.recordPeriod(period);
+    return value;
+  }
+
+  /** If the clock is fast, names its offset as soon as the wait is known to exceed the timeout. */
+  async #runLiveExchange<T>(exchange: Exchange<T>): Promise<T> {
+    const { timeoutMs } = this.#pool;
+    const controller = new AbortController();
+    const abortExcessiveWait = async () => {
+      if (-(await this.#clock.checkOffset()) > timeoutMs) controller.abort();
+    };
+    const timer = setTimeout(() => void abortExcessiveWait(), MAX_LIVE_READ_MS);
+    try {
+      return await this.#pool.runExchange({ ...exchange, signal: controller.signal });
+    } catch (error) {
+      if (!(error instanceof UnavailableError)) throw error;
+      if (timeoutMs <= MAX_LIVE_READ_MS) await this.#clock.checkOffset();
+      const { offsetMs } = this.#clock;
+      if (offsetMs >= 0) throw error;
+      throw new UnavailableError(
+        `${describeOffset(offsetMs)}; set it correctly; ${error.message}`,
+        offsetMs,
+      );
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}

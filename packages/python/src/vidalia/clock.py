@@ -1,0 +1,86 @@
+"""The error of the device's clock, as the operators report it; see `docs/protocol/clients.md`.
+
+It never lowers the period that a live read requires.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from threading import Lock
+
+from vidalia.codec import U64_CODEC
+from vidalia.errors import RefusedError, UnavailableError
+from vidalia.failover import Exchange, OperatorPool, UnconfirmedError
+from vidalia.json_text import get_field
+
+_CONFIRMING_LEAD_MS = range(-2_000, 501)
+"""A reported time confirms a clock that it leads by this. An HTTP date is rounded down to 1 s."""
+_MAX_SPREAD_MS = 1_000
+"""Largest difference between the offsets of operators that agree."""
+_OFFSET_LIFETIME_MS = 10_000
+"""Time after which an offset must be confirmed again. A larger step of the clock also ends it."""
+_STATUS_PATH = "/v1/status"
+_STATUS_TIMEOUT_S = 3
+
+
+def describe_offset(offset_ms: int) -> str:
+    direction = "behind" if offset_ms > 0 else "ahead of"
+    seconds = abs(offset_ms) / 1_000
+    return f"this device's clock is {seconds:.1f} s {direction} the operators' clocks"
+
+
+class DeviceClock:
+    def __init__(self, pool: OperatorPool, get_time_ms: Callable[[], int]) -> None:
+        self.get_time_ms = get_time_ms
+        self.offset_ms = 0
+        """The operators' time minus the device's time, as last measured."""
+        self._pool = pool
+        self._confirmed_at_ms = -math.inf
+        self._measurement_lock = Lock()
+        self._measurement_count = 0
+
+    def record_operator_time(self, operator_ms: int) -> None:
+        """One operator can confirm the offset or cause a measurement, but not change it."""
+        now_ms = self.get_time_ms()
+        is_confirmed = operator_ms - now_ms - self.offset_ms in _CONFIRMING_LEAD_MS
+        self._confirmed_at_ms = now_ms if is_confirmed else -math.inf
+
+    def check_offset(self) -> int:
+        """Returns `offset_ms`, which is measured unless a recent response has confirmed it."""
+        previous_count = self._measurement_count
+        if abs(self.get_time_ms() - self._confirmed_at_ms) > _OFFSET_LIFETIME_MS:
+            with self._measurement_lock:
+                # Concurrent calls share one measurement. If it fails, the last offset stays.
+                if self._measurement_count == previous_count:
+                    with suppress(RefusedError, UnavailableError):
+                        self._update_offset()
+                    self._measurement_count += 1
+        return self.offset_ms
+
+    def _update_offset(self) -> None:
+        exchange = Exchange(_STATUS_PATH, self._take_sample, timeout_s=_STATUS_TIMEOUT_S)
+        offset_ms = self._pool.run_exchange(exchange)
+        if offset_ms not in _CONFIRMING_LEAD_MS:
+            offset_ms = self._fetch_agreed_offset()
+        self.offset_ms = 0 if offset_ms in _CONFIRMING_LEAD_MS else offset_ms
+        self._confirmed_at_ms = self.get_time_ms()
+
+    def _take_sample(self, status: object, _api_url: str) -> int:
+        return U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms") - self.get_time_ms()
+
+    def _fetch_agreed_offset(self) -> int:
+        samples: dict[str, int] = {}
+
+        def accept_response(status: object, api_url: str) -> int:
+            samples[api_url] = self._take_sample(status, api_url)
+            for largest in samples.values():
+                count = sum(0 <= largest - other <= _MAX_SPREAD_MS for other in samples.values())
+                if count >= self._pool.agreement_count:
+                    return largest
+            raise UnconfirmedError("the time is unconfirmed")
+
+        return self._pool.run_exchange(
+            Exchange(
+                _STATUS_PATH, accept_response, needs_agreement=True, timeout_s=_STATUS_TIMEOUT_S
+            )
+        )

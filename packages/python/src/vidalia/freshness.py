@@ -1,0 +1,135 @@
+"""The period that a read requires, and what a wrong clock does to it."""
+
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from threading import Lock
+from typing import TypeVar
+
+from vidalia.clock import DeviceClock, describe_offset
+from vidalia.codec import U64_CODEC, require_object
+from vidalia.errors import UnavailableError
+from vidalia.expectation import MAX_CLOCK_SKEW_MS, check_period, get_age_ms, get_period
+from vidalia.failover import Exchange, OperatorPool
+from vidalia.formats import Acknowledgment
+from vidalia.json_text import get_field
+from vidalia.transport import WAIT_MS, OperatorError
+
+T = TypeVar("T")
+
+_MAX_CLOCK_LEAD_MS = 500
+"""A committed block's timestamp is at most this far ahead of a correct clock."""
+_MAX_LATEST_AGE_PERIODS = 3
+"""While periods are signed on time, the latest checkpoint is at most this many periods old."""
+_MAX_LIVE_READ_S = 5
+"""With a correct clock and periods that are signed on time, a live read ends within this time."""
+
+
+class FreshReader:
+    """Reads checkpoints and proofs that are never older than what it has seen before.
+
+    Each `verify_document` takes a document and the keyword `period`.
+    """
+
+    def __init__(self, pool: OperatorPool, clock: DeviceClock) -> None:
+        self._pool, self._clock = pool, clock
+        self._known_period = 0
+        self._known_period_lock = Lock()
+
+    def record_period(self, period: int) -> None:
+        with self._known_period_lock:
+            self._known_period = max(self._known_period, period)
+
+    def read_checkpoint(self, verify_document: Callable[..., T], period: int | None) -> T:
+        if period is not None:
+            path = f"/v1/checkpoints/{period}?wait_ms={WAIT_MS}"
+            return self._read_exact(path, verify_document, period)
+        on_time_period = get_period(self._get_later_time_ms()) - _MAX_LATEST_AGE_PERIODS
+        min_period = max(on_time_period, self._known_period)
+        return self._read_live("/v1/checkpoints/latest", verify_document, min_period)
+
+    def read_proof(
+        self,
+        route: str,
+        verify_document: Callable[..., T],
+        period: int | None,
+        min_period: int,
+        after: Acknowledgment | None,
+    ) -> T:
+        if period is not None:
+            path = f"{route}?period={period}&wait_ms={WAIT_MS}"
+            return self._read_exact(path, verify_document, period)
+        started_at = time.monotonic()
+        if after is None:
+            timestamp_ms = self._get_later_time_ms() + _MAX_CLOCK_LEAD_MS
+        else:
+            timestamp_ms = after.block.record.timestamp_ms
+        min_period = U64_CODEC.parse_value(min_period, "min_period")
+        min_period = max(min_period, get_period(timestamp_ms), self._known_period)
+        path = f"{route}?min_period={min_period}&wait_ms={WAIT_MS}"
+
+        def build_path() -> str:
+            return f"{path}&max_age_ms={int(1_000 * (time.monotonic() - started_at))}"
+
+        return self._read_live(build_path if after is None else path, verify_document, min_period)
+
+    def _get_later_time_ms(self) -> int:
+        """Returns the device's time, or the operators' if it is known to be later."""
+        # The clock may have been set since the measurement.
+        offset_ms = self._clock.offset_ms and self._clock.check_offset()
+        return self._clock.get_time_ms() + max(offset_ms, 0)
+
+    def _is_future(self, period: int) -> bool:
+        return -get_age_ms(period, self._clock.get_time_ms()) > MAX_CLOCK_SKEW_MS
+
+    def _get_remaining_s(self, period: int) -> float:
+        return -get_age_ms(period, self._clock.get_time_ms() + self._clock.offset_ms) / 1_000
+
+    def _read_exact(self, path: str, verify_document: Callable[..., T], period: int) -> T:
+        exchange = Exchange(
+            path,
+            lambda response, _: verify_document(require_object(response), period=period),
+            ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
+        )
+        value = self._pool.run_exchange(exchange)
+        if not self._is_future(period):
+            self.record_period(period)
+        return value
+
+    def _read_live(
+        self, path: str | Callable[[], str], verify_document: Callable[..., T], min_period: int
+    ) -> T:
+        def accept_response(response: object, _: str) -> tuple[T, int]:
+            checkpoint = get_field(response, "checkpoint") or response
+            period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
+            if period < min_period:
+                raise OperatorError(None, f"expected period {min_period} or later, got {period}")
+            return verify_document(require_object(response), period=period), period
+
+        exchange = Exchange(path, accept_response, ready_in_s=self._get_remaining_s(min_period))
+        value, period = self._run_live_exchange(exchange)
+        offset_ms = max(self._clock.check_offset(), 0) if self._is_future(period) else 0
+        check_period(period, None, self._clock.get_time_ms() + offset_ms)
+        self.record_period(period)
+        return value
+
+    def _run_live_exchange(self, exchange: Exchange[T]) -> T:
+        """If the clock is fast, names its offset once the wait is known to exceed the timeout."""
+        timeout_s = self._pool.timeout_s
+        try:
+            try:
+                return self._pool.run_exchange(
+                    replace(exchange, timeout_s=min(timeout_s, _MAX_LIVE_READ_S))
+                )
+            except UnavailableError:
+                lead_s = -self._clock.check_offset() / 1_000
+                if timeout_s <= max(lead_s, _MAX_LIVE_READ_S):
+                    raise
+            remaining_s = timeout_s - _MAX_LIVE_READ_S
+            return self._pool.run_exchange(replace(exchange, ready_in_s=0, timeout_s=remaining_s))
+        except UnavailableError as error:
+            offset_ms = self._clock.offset_ms
+            if offset_ms >= 0:
+                raise
+            message = f"{describe_offset(offset_ms)}; set it correctly; {error}"
+            raise UnavailableError(message, offset_ms) from None
