@@ -1,10 +1,10 @@
-/** What the page says about a proof or a failure. */
+/** What the page says about the content of a proof, or about a failure. */
 
 import {
-  MAX_CHECKPOINT_AGE_MS,
   PERIOD_MS,
   type ReceiptProof,
   RefusedError,
+  type SiteProof,
   type Terms,
   UnavailableError,
   VerifyError,
@@ -15,7 +15,7 @@ import {
 } from "vidalia-client";
 
 export interface Verdict {
-  readonly tone: "valid" | "warning" | "invalid" | "pending";
+  readonly tone: "valid" | "warning" | "invalid" | "neutral" | "pending";
   readonly title: string;
   readonly message: string;
   readonly detail?: string;
@@ -31,11 +31,8 @@ const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
   invalid_signature: "The proof was not signed by this registry.",
   wrong_receipt: "The proof is for another receipt.",
   wrong_holder: "The receipt has another holder.",
-  wrong_pledgee: "The receipt is not pledged to that account.",
   retired_receipt: "The receipt was cancelled or split, and is no claim to grain.",
   wrong_period: "The proof is for another period.",
-  stale_checkpoint:
-    "The proof is too old to show the current holder. Fetch a new one, or enter its period for an audit.",
   future_checkpoint: "The proof is dated in the future. Check this device’s clock.",
 };
 const REFUSAL_MESSAGES: Partial<Record<string, string>> = {
@@ -58,31 +55,12 @@ export function describeFailure(error: unknown): Verdict {
   return { tone: "invalid", title: "✗ No proof", message: message ?? "", detail };
 }
 
-/** Describes a verified proof. An audit named its period, so it is no statement about now. */
-export function describeProof(proof: ReceiptProof, ageMs: number, isAudit: boolean): Verdict {
-  const { id, status, pledgee } = proof.receipt;
-  const warn = (title: string, message: string): Verdict => ({ tone: "warning", title, message });
-  if (status !== "active") {
-    return warn(
-      `Receipt ${id} was ${status}`,
-      "The proof is authentic, but the receipt is no longer a claim to grain.",
-    );
-  }
-  if (isAudit) {
-    return warn(
-      `Receipt ${id} at a past time`,
-      "The proof is authentic for its period. The receipt may have changed since.",
-    );
-  }
-  if (ageMs > MAX_CHECKPOINT_AGE_MS) {
-    return warn("No longer current", `Receipt ${id} may have changed. Fetch a new proof.`);
-  }
-  const message = `It is active and ${pledgee === null ? "not pledged" : "pledged"}.`;
-  return { tone: "valid", title: `✓ Receipt ${id} is verified`, message };
-}
-
 export function getPeriodEnd(period: bigint): Date {
   return new Date((Number(period) + 1) * PERIOD_MS);
+}
+
+export function formatTime(time: Date): string {
+  return time.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
 }
 
 export function formatAge(ageMs: number): string {
@@ -93,14 +71,25 @@ export function formatAge(ageMs: number): string {
   return hours < 48 ? `${hours} h` : `${Math.floor(hours / 24)} days`;
 }
 
-export function listFacts({ receipt, checkpoint }: ReceiptProof): Row[] {
+export function listFacts({ receipt, terms, checkpoint }: ReceiptProof, site?: SiteProof): Row[] {
+  const fields = new Map(listTerms(terms));
+  const [quantity, unit] = [fields.get("quantity"), fields.get("unit")];
+  const standing = site?.leaf.limits.is_active ? "in good standing" : "suspended";
   return [
+    [
+      "Warehouse",
+      site
+        ? `${site.leaf.name} (site ${receipt.site}), ${standing}`
+        : `Site ${receipt.site}; name and standing not verified`,
+    ],
+    ["Receipt number", getReceiptNumber(terms) ?? "None"],
+    ["Registry id", String(receipt.id)],
     [receipt.status === "active" ? "Holder" : "Last holder", formatAccountId(receipt.holder)],
     ["Pledgee", receipt.pledgee === null ? "None" : formatAccountId(receipt.pledgee)],
     ["Grain", getCommodityName(receipt.commodity)],
     ["Quantity", formatQuantity(receipt)],
-    ["Site", String(receipt.site)],
-    ["As of", getPeriodEnd(checkpoint.period).toLocaleString()],
+    ["Quantity at issue", quantity && unit ? `${quantity} ${unit}` : "Not stated"],
+    ["As of", formatTime(getPeriodEnd(checkpoint.period))],
     ["Period", String(checkpoint.period)],
   ];
 }
@@ -122,4 +111,9 @@ export function listTerms(terms: Terms): Row[] {
     // A warehouse can write any bytes.
   }
   return [["text", text]];
+}
+
+/** Returns the number that the warehouse gave the receipt. */
+export function getReceiptNumber(terms: Terms): string | undefined {
+  return new Map(listTerms(terms)).get("receipt number");
 }

@@ -18,6 +18,8 @@ function startPage(registry: JsonInput): Client {
     element.hidden = false;
   });
   setText("group-key", client.registry.group_public_key);
+  const fingerprint = client.registry.group_public_key.slice(0, 32).replace(/.{4}\B/g, "$& ");
+  setText("fingerprint", `Key ${fingerprint}…`);
   new VerificationForm(client).watchEvents();
   startMonitor(client);
   return client;

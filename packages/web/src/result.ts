@@ -1,16 +1,23 @@
 /** The result card. */
 
-import { type ReceiptProof, formatJson, getAgeMs } from "vidalia-client";
+import {
+  MAX_CHECKPOINT_AGE_MS,
+  type ReceiptProof,
+  type SiteProof,
+  formatJson,
+  getAgeMs,
+} from "vidalia-client";
 
 import {
   type Row,
   type Verdict,
-  describeProof,
   formatAge,
+  formatTime,
   listFacts,
   listTerms,
 } from "./descriptions.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { type Question, describeProof } from "./verdict.js";
 
 const AGE_INTERVAL_MS = 500;
 let ageTimer: number | undefined;
@@ -44,18 +51,23 @@ export function showVerdict(verdict: Verdict): void {
 }
 
 /** Shows a verified proof, and withdraws the verdict when the proof stops being current. */
-export function showProof(proof: ReceiptProof, isAudit: boolean): void {
+export function showProof(
+  proof: ReceiptProof,
+  site: SiteProof | undefined,
+  question: Question,
+): void {
   const age = createElement("dd");
   const updateAge = () => {
     const ageMs = getAgeMs(proof.checkpoint.period, Date.now());
     age.textContent = formatAge(ageMs);
-    renderVerdict(describeProof(proof, ageMs, isAudit));
+    renderVerdict(describeProof(proof, site, question, ageMs));
+    getElement("check-now").hidden = !question.isPast && ageMs <= MAX_CHECKPOINT_AGE_MS;
   };
   clearInterval(ageTimer);
   ageTimer = window.setInterval(updateAge, AGE_INTERVAL_MS);
   updateAge();
   getElement("facts").replaceChildren(
-    ...createRows(listFacts(proof)),
+    ...createRows([...listFacts(proof, site), ["Verified at", formatTime(new Date())]]),
     createElement("dt", "Age"),
     age,
   );

@@ -56,7 +56,7 @@ async function verifyFile(page: Page, text: string, fields: Record<string, strin
 
 test("fetch a proof, show its content and withdraw the verdict after 30 s", async (context) => {
   const { page } = await openPage(context);
-  await fillForm(page, { receipt: "2", holder: "acc-42-69" });
+  await fillForm(page, { receipt: "2", holder: "acc-42-69", pledgee: "7" });
   await page.locator("#verify").click();
   const { tone, Holder, Pledgee, Grain, Quantity, Age } = await readResult(page);
   assert.deepEqual(
@@ -86,10 +86,9 @@ test("report an unknown receipt, checkpoints and health", async (context) => {
 test("explain why a proof file fails", async (context) => {
   const { page } = await openPage(context);
   const failures: [string, Record<string, string>, RegExp][] = [
-    [PROOF, { receipt: "" }, /Enter the id/],
+    [PROOF, { receipt: "" }, /Enter the registry id/],
     [PROOF, { receipt: "2", pledgee: "ACC-7-78" }, /check digits/],
     [PROOF, { receipt: "3" }, /another receipt/],
-    [PROOF, { receipt: "2", pledgee: "8" }, /not pledged to that account/],
     [PROOF.replace('"holder":42', '"holder":43'), { receipt: "2" }, /altered or forged/],
     ["<b>text</b>", { receipt: "2" }, /not a well-formed/],
   ];
@@ -105,7 +104,9 @@ test("never present a retired receipt or an audit as current", async (context) =
   const cancelled = await verifyFile(page, getDocument("cancelled").text, { receipt: "4" });
   assert.deepEqual([cancelled.tone, cancelled["Last holder"]], ["warning", "ACC-42-69"]);
   await page.clock.setFixedTime(VECTORS.now_ms + 3 * 86_400_000);
-  assert.match((await verifyFile(page, PROOF, { receipt: "2" })).verdict ?? "", /too old/);
+  const old = await verifyFile(page, `\ufeff${PROOF}`, { receipt: "2", pledgee: "7" });
+  assert.match(old.verdict ?? "", /^Authentic as of/);
+  assert.deepEqual([old.tone, await page.locator("#check-now").isVisible()], ["warning", true]);
   const audit = await verifyFile(page, PROOF, { receipt: "2", period: "900000000" });
   assert.deepEqual([audit.tone, audit.Age], ["warning", "3 days"]);
 });
@@ -141,5 +142,42 @@ test("ask for a registry file and remember it", async (context) => {
   await selectFile(page, "registry-file", JSON.stringify(registry));
   await page.locator("#form").waitFor();
   await page.reload();
-  assert.equal((await verifyFile(page, PROOF, { receipt: "2" })).tone, "valid");
+  assert.equal((await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" })).tone, "valid");
+});
+
+test("say whose pledge it is, and remember the account", async (context) => {
+  const { page } = await openPage(context);
+  for (const [pledgee, tone, title] of [
+    ["", "warning", /^Pledged to ACC-7-77\n/],
+    ["8", "warning", /^Pledged to ACC-7-77, not to you/],
+    ["7", "valid", /^✓ Pledged to you/],
+  ] as const) {
+    const result = await verifyFile(page, PROOF, { receipt: "2", pledgee });
+    assert.equal(result.tone, tone);
+    assert.match(result.verdict ?? "", title);
+  }
+  const unpledged = await verifyFile(page, getDocument("unpledged").text, {
+    receipt: "3",
+    pledgee: "7",
+  });
+  assert.match(`${unpledged.tone} ${unpledged.verdict}`, /^warning Pledged to nobody/);
+  await page.reload();
+  assert.equal(await page.locator("#pledgee").inputValue(), "7");
+});
+
+test("never confirm a receipt number that was entered as a registry id", async (context) => {
+  const { page } = await openPage(context);
+  const result = await verifyFile(page, PROOF, { receipt: "0002", pledgee: "7" });
+  assert.match(result.verdict ?? "", /looks like the warehouse’s receipt number/);
+  assert.equal(
+    (await verifyFile(page, getDocument("unpledged").text, { receipt: "3" })).tone,
+    "neutral",
+  );
+  const [text, fields] = [getDocument("markup_terms").text, { receipt: "79999998", pledgee: "7" }];
+  const other = await verifyFile(page, text, { ...fields, "receipt-number": "17" });
+  assert.match(`${other.tone} ${other.verdict}`, /^warning This is not receipt number 17/);
+  assert.equal(
+    (await verifyFile(page, text, { ...fields, "receipt-number": "a-0017" })).tone,
+    "valid",
+  );
 });
