@@ -15,6 +15,7 @@ use crate::{
     key_ring::access_secrets,
     key_store::{KeyFileStatus, KeyStore},
     outbox::{Outbox, Subject},
+    own_entry::OwnEntry,
     shares::Shares,
 };
 
@@ -38,6 +39,8 @@ pub struct CeremonyStatus {
     pub running: Option<CeremonySummary>,
     /// Dealers whose dealing in the running ceremony this operator has found invalid.
     pub invalid_dealers: Vec<OperatorId>,
+    /// When a resharing starts for members that have lost their share.
+    pub recovery_due_ms: Option<u64>,
     #[serde(default)]
     pub key_files: KeyFileStatus,
 }
@@ -110,6 +113,7 @@ pub struct Ceremony {
     can_report: bool,
     entropy: EntropySource,
     outbox: Outbox,
+    own_entry: OwnEntry,
     shares: Shares,
     /// For the running ceremony, if the operator is one of its dealers.
     attempt: Option<Attempt>,
@@ -133,12 +137,15 @@ impl Ceremony {
                 actual: secrets.identity.id,
             });
         }
+        let store =
+            access_secrets(|| KeyStore::open(secrets_directory.clone(), &secrets.identity))?;
+        let own_entry = OwnEntry::new(secrets.identity, secrets_directory);
         if let Some(founder) = genesis
             .operators
             .iter()
             .find(|founder| founder.id == operator)
         {
-            secrets.check_identity(founder)?;
+            own_entry.check_entry(founder, store.get_ring())?;
         }
         let registry_id = genesis.compute_registry_id();
         Ok(Self {
@@ -150,9 +157,8 @@ impl Ceremony {
             can_report: true,
             entropy,
             outbox: Outbox::new(registry_id, operator, secrets.identity_key),
-            shares: Shares::new(access_secrets(|| {
-                KeyStore::open(secrets_directory, &secrets.identity)
-            })?),
+            own_entry,
+            shares: Shares::new(store),
             attempt: None,
             leader_seed: None,
             next_pass_ms: 0,
@@ -167,6 +173,12 @@ impl Ceremony {
             .as_ref()
             .map(|governance| governance.get_revision());
         if revision == Some(governance.get_revision()) && is_caught_up == self.is_caught_up {
+            return;
+        }
+        if !self
+            .own_entry
+            .accept_governance(&governance, self.shares.store.get_ring())
+        {
             return;
         }
         access_secrets(|| self.shares.update_keys(&governance, self.operator));
@@ -215,6 +227,7 @@ impl Ceremony {
                 access_secrets(|| self.shares.store.finish_job(result))?;
                 self.update_keys();
             }
+            (JobResult::OwnEntry(result), _) => result?,
             (JobResult::InvalidRecipients(error), _) => return Err(error.into()),
             (JobResult::Decrypted(id, result), _) => {
                 access_secrets(|| self.shares.record_decryption(id, result));
@@ -249,11 +262,21 @@ impl Ceremony {
                 actions = access_secrets(|| self.run_pass(now, &governance));
             }
         }
-        if let Some(job) = self.shares.store.try_start_job(now.monotonic_ms) {
-            actions.push(Action::Run(
-                job.map(|result| Completion(JobResult::Stored(result))),
-            ));
-        }
+        let jobs = [
+            self.shares
+                .store
+                .try_start_job(now.monotonic_ms)
+                .map(|job| job.map(JobResult::Stored)),
+            self.own_entry
+                .due_job
+                .take()
+                .map(|job| job.map(JobResult::OwnEntry)),
+        ];
+        actions.extend(
+            jobs.into_iter()
+                .flatten()
+                .map(|job| Action::Run(job.map(Completion))),
+        );
         actions
     }
 
@@ -317,6 +340,10 @@ impl Ceremony {
                 .as_ref()
                 .map(Attempt::list_invalid_dealers)
                 .unwrap_or_default(),
+            recovery_due_ms: self
+                .governance
+                .as_ref()
+                .and_then(|governance| governance.find_recovery_due_ms()),
             key_files: self.shares.store.get_status().clone(),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vidalia_dealing::DealingError;
 use vidalia_governance::IdentityError;
 use vidalia_storage::StorageError;
-use vidalia_types::OperatorId;
+use vidalia_types::{Hash, OperatorId};
 
 /// A fault that the operator cannot continue after. No variant contains a secret.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +25,13 @@ pub enum CeremonyError {
     },
     #[error("the secrets of operator {0} do not match its keys in the registry")]
     WrongKeys(OperatorId),
+    #[error(
+        "the registry's entry for operator {operator}, with fingerprint {fingerprint}, has a key that this operator did not create; tell the other administrators, because the owner of that key can obtain its share"
+    )]
+    ForeignEntry {
+        operator: OperatorId,
+        fingerprint: Hash,
+    },
     #[error(transparent)]
     Identity(#[from] IdentityError),
     #[error("the ceremony on the ledger has invalid recipients: {0}")]

@@ -134,9 +134,7 @@ impl KeyFile {
                     quarantined_count += 1;
                 }
             }
-            let replaced = directory.open_writable_file(name)?;
-            access_secrets(|| write_atomic_file(directory, name, FORMAT_VERSION, self))?;
-            replaced.map_or(Ok(()), |file| overwrite_with_zeros(&*file))?;
+            replace_secret_file(directory, name, FORMAT_VERSION, self)?;
         }
         Ok(quarantined_count)
     }
@@ -183,6 +181,18 @@ fn rename_with_prefix(directory: &dyn FileSystem, name: &str, prefix: &str) -> S
 fn overwrite_with_zeros(file: &dyn File) -> StorageResult<()> {
     file.write_at(0, &vec![0; file.get_length()? as usize])?;
     file.sync()
+}
+
+/// Durably replaces `name` with `value`, then overwrites the replaced file.
+pub(crate) fn replace_secret_file(
+    directory: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    value: &impl BorshSerialize,
+) -> StorageResult<()> {
+    let replaced = directory.open_writable_file(name)?;
+    access_secrets(|| write_atomic_file(directory, name, version, value))?;
+    replaced.map_or(Ok(()), |file| overwrite_with_zeros(&*file))
 }
 
 /// Overwrites and durably removes `name`, if it exists.

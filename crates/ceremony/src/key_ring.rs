@@ -81,6 +81,10 @@ impl KeyRing {
         (self.decryption_keys.keys()).all(|key| verify_encryption_key(operator, key).is_ok())
     }
 
+    pub fn has_decryption_key(&self, key: &EncryptionKey) -> bool {
+        self.decryption_keys.contains_key(key)
+    }
+
     pub fn add_secrets(&mut self, other: Self) {
         self.decryption_keys.extend(other.decryption_keys);
         self.shares.extend(other.shares);

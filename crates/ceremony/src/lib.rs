@@ -19,6 +19,7 @@ mod key_ring;
 mod key_store;
 mod operator_secrets;
 mod outbox;
+mod own_entry;
 mod salvage;
 mod shares;
 #[cfg(test)]

@@ -2,15 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
-use vidalia_crypto::{BlsSecretKey, SigningKey, prove_possession};
+use vidalia_crypto::{BlsSecretKey, Scalar, SigningKey, prove_possession};
 use vidalia_dealing::DecryptionKey;
-use vidalia_governance::validate_identity;
+use vidalia_governance::{sign_identity, validate_identity};
 use vidalia_storage::{FileSystem, read_atomic_file, write_atomic_file};
-use vidalia_types::{Epoch, FileVersion, OperatorId, OperatorIdentity};
+use vidalia_types::{Epoch, FileVersion, OperatorId, OperatorIdentity, Signature};
 
 use crate::{
     CeremonyError,
-    key_files::{KEY_FILES, KeyFile},
+    key_files::{KEY_FILES, KeyFile, replace_secret_file},
     key_ring::{KeyRing, Secret},
 };
 
@@ -86,6 +86,31 @@ impl OperatorSecrets {
             vote_key: BlsSecretKey::from_bytes(file.vote_key.get_bytes())
                 .ok_or_else(|| CeremonyError::InvalidSecret(directory.get_location()))?,
         })
+    }
+
+    /// Replaces the stored vote key with a public constant, so that the disk of an operator that has
+    /// left cannot certify blocks of its past epochs.
+    pub(crate) fn erase_vote_key(directory: &dyn FileSystem) -> Result<(), CeremonyError> {
+        let secrets = Self::load(directory)?;
+        let constant = Scalar::from_u64(1);
+        if *secrets.vote_key.get_scalar() == constant {
+            return Ok(());
+        }
+        let file = IdentityFile {
+            identity: secrets.identity,
+            identity_seed: Secret::new(&secrets.identity_key.get_seed()),
+            vote_key: Secret::new(&constant.to_bytes()),
+        };
+        Ok(replace_secret_file(
+            directory,
+            IDENTITY_FILE,
+            IDENTITY_FILE_VERSION,
+            &file,
+        )?)
+    }
+
+    pub fn sign_identity(&self) -> Signature {
+        sign_identity(&self.identity, &self.identity_key)
     }
 
     /// Checks that these secrets belong to `registered`, an identity in the genesis or the ledger.

@@ -35,7 +35,7 @@ impl MissingSecrets {
             operator,
             epoch: committee.epoch,
             keys: iterate_addressed_keys(governance, operator)
-                .filter(|key| ring.find_decryption_key(key).is_none())
+                .filter(|key| !ring.has_decryption_key(key))
                 .copied()
                 .collect(),
             share: find_public_share().filter(|(id, _)| ring.find_share(*id).is_none()),

@@ -148,9 +148,7 @@ impl Shares {
             return false;
         };
         let ring = self.store.get_ring();
-        if ring.find_decryption_key(&previous).is_some()
-            && !governance.is_registered_key_used(operator)
-        {
+        if ring.has_decryption_key(&previous) && !governance.is_registered_key_used(operator) {
             return true;
         }
         let epoch = governance.get_committee().epoch;

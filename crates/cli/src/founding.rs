@@ -4,7 +4,7 @@ use std::{path::Path, str::FromStr, sync::Arc};
 
 use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
-use vidalia_governance::validate_genesis;
+use vidalia_governance::{IdentityDocument, validate_genesis};
 use vidalia_ledger::{LedgerContext, SNAPSHOT_SUFFIX, write_genesis_state};
 use vidalia_node::{config::Config, directories::Directories, files::write_json};
 use vidalia_storage::DiskFileSystem;
@@ -61,9 +61,13 @@ pub fn initialize_operator(
     .map_err(|error| UsageError(error.to_string()))?;
     let directories = Directories::open_locked(&resolved)?;
     vidalia_replica::initialize_log(directories.data.clone(), directories.bulk.clone())?;
-    write_json(&directory.join(IDENTITY_FILE), &identity)?;
+    let document = IdentityDocument {
+        identity,
+        signature: Some(OperatorSecrets::load(&secrets)?.sign_identity()),
+    };
+    write_json(&directory.join(IDENTITY_FILE), &document)?;
     config.save_file(&config_file)?;
-    Ok(identity)
+    Ok(document.identity)
 }
 
 /// A `NAME=VALUE` argument that sets one field of `Parameters`.

@@ -34,7 +34,7 @@ impl Governance {
         let version = self.scheduled_rules.version;
         if version != self.rules.version {
             version.check_support()?;
-            self.edit_state();
+            self.lapse_open_proposals();
             self.rules.version = version;
         }
         Ok(())

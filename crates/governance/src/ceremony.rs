@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_dealing::get_dealing_length;
 use vidalia_types::{Committee, EncryptionKey, Hash, OperatorId, PublicSharing, encode};
 
-use crate::{CeremonyId, Governance, GovernanceError};
+use crate::{CeremonyId, Governance, GovernanceError, error::check_length};
 
 /// The one dealing that the ledger stores for a dealer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,20 +94,6 @@ impl CeremonyState {
             self.is_sharing_defined = true;
         }
     }
-}
-
-fn check_length(
-    subject: &'static str,
-    expected: usize,
-    actual: usize,
-) -> Result<(), GovernanceError> {
-    (expected == actual)
-        .then_some(())
-        .ok_or(GovernanceError::WrongLength {
-            subject,
-            expected,
-            actual,
-        })
 }
 
 impl Governance {

@@ -2,17 +2,20 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vidalia_types::{Block, Committee, EncryptionKey, Epoch, OperatorId};
+use vidalia_types::{Block, Committee, EncryptionKey, Epoch, OperatorId, ProtocolVersion};
 
 use crate::{
     CeremonyId, CeremonyState, Governance, GovernanceError,
-    governance::{ActiveSharing, Expense, OperatorState, State},
-    roster::check_encryption_key,
+    governance::{ActiveSharing, Expense, State},
+    identity::check_encryption_key,
 };
 
 /// Longest wait for the last recipients of key generation. Until the first switch the registry
 /// serves nobody, and a late recipient recovers its share from the stored dealings.
 pub(crate) const MAX_GENESIS_DEADLINE_MS: u64 = 5_000;
+/// From protocol version 2, the longest wait for a member. It has the state already, decrypts within
+/// seconds, and can do so after the switch.
+pub(crate) const MAX_MEMBER_DEADLINE_MS: u64 = 60_000;
 /// Longest wait after a switch for every member to register a fresh encryption key.
 pub(crate) const MAX_REGISTRATION_WAIT_MS: u64 = 10_000;
 /// Least time that the first attempt runs before a replaced encryption key restarts it.
@@ -129,9 +132,12 @@ impl Governance {
         if ceremony.is_switch_ready {
             return;
         }
-        if self.is_restart_due(ceremony, now_ms) {
+        let is_due = |due_ms: Option<u64>| due_ms.is_some_and(|due_ms| now_ms >= due_ms);
+        if self.is_change_approved(&ceremony.committee)
+            || is_due(self.find_restart_due_ms(ceremony))
+        {
             self.edit_state().start_ceremony(now_ms);
-        } else if self.is_switch_due(ceremony, now_ms) {
+        } else if is_due(self.find_switch_due_ms(ceremony)) {
             self.edit_ceremony().is_switch_ready = true;
         }
     }
@@ -142,10 +148,9 @@ impl Governance {
         let is_scheduled = age_ms >= self.rules.parameters.refresh_interval_ms;
         let is_due = is_scheduled
             || self.is_change_approved(&state.committee)
-            || state
-                .operators
-                .values()
-                .any(|operator| self.is_recovery_due(operator, age_ms));
+            || self
+                .find_recovery_due_ms()
+                .is_some_and(|due_ms| now_ms >= due_ms);
         let is_waiting_for_keys = || {
             age_ms
                 < self
@@ -178,49 +183,51 @@ impl Governance {
         self.state.is_refresh_approved || !self.state.roster.matches_members(&committee.members)
     }
 
-    /// An operator's first request is served at once. Each later one needs an epoch about four
-    /// times as old, so after a few it forces nothing before the scheduled refresh.
-    fn is_recovery_due(&self, operator: &OperatorState, epoch_age_ms: u64) -> bool {
-        let factor = 4_u64.saturating_pow(operator.recovery_count) - 1;
-        operator.has_requested_reshare
-            && epoch_age_ms
-                >= self
-                    .rules
-                    .parameters
-                    .switch_deadline_ms
-                    .saturating_mul(factor)
+    /// Returns the longest wait for an operator that is a member already.
+    fn get_member_deadline_ms(&self) -> u64 {
+        let limit_ms = match self.state.sharing {
+            None => MAX_GENESIS_DEADLINE_MS,
+            Some(_) if self.rules.has_version(ProtocolVersion::V2) => MAX_MEMBER_DEADLINE_MS,
+            Some(_) => u64::MAX,
+        };
+        self.rules.parameters.switch_deadline_ms.min(limit_ms)
     }
 
-    /// A quorum can always restart a ceremony. A recipient that replaced its key restarts only one
-    /// that has timed out without an agreement, and the timeout doubles with each attempt.
-    fn is_restart_due(&self, ceremony: &CeremonyState, now_ms: u64) -> bool {
-        let timeout_ms = self
-            .rules
-            .parameters
-            .switch_deadline_ms
+    /// Returns when the earliest request for a resharing starts one, if no ceremony is running.
+    ///
+    /// An operator's first request is served at once. Each later one needs an epoch about four
+    /// times as old, so after a few it forces nothing before the scheduled refresh.
+    pub fn find_recovery_due_ms(&self) -> Option<u64> {
+        let recovery_count = (self.state.operators.values())
+            .filter(|operator| operator.has_requested_reshare && self.state.ceremony.is_none())
+            .map(|operator| operator.recovery_count)
+            .min()?;
+        let factor = 4_u64.saturating_pow(recovery_count) - 1;
+        let delay_ms = self.get_member_deadline_ms().saturating_mul(factor);
+        Some(self.state.epoch_started_ms.saturating_add(delay_ms))
+    }
+
+    /// Returns when a recipient that replaced its key restarts `ceremony`. That needs a timeout
+    /// without an agreement, and the timeout doubles with each attempt.
+    pub(crate) fn find_restart_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
+        let timeout_ms = (self.rules.parameters.switch_deadline_ms)
             .max(MIN_ATTEMPT_TIMEOUT_MS)
             .saturating_mul(2_u64.saturating_pow(ceremony.id.attempt));
         let is_key_replaced =
             |operator| ceremony.find_encryption_key(operator) != self.find_registered_key(operator);
-        self.is_change_approved(&ceremony.committee)
-            || (ceremony.agreement.is_none()
-                && now_ms.saturating_sub(ceremony.started_ms) >= timeout_ms
-                && ceremony.iterate_unready().any(is_key_replaced))
+        (ceremony.agreement.is_none() && ceremony.iterate_unready().any(is_key_replaced))
+            .then(|| ceremony.started_ms.saturating_add(timeout_ms))
     }
 
-    fn is_switch_due(&self, ceremony: &CeremonyState, now_ms: u64) -> bool {
-        let deadline_ms = match self.state.sharing {
-            Some(_) => self.rules.parameters.switch_deadline_ms,
-            None => self
-                .rules
-                .parameters
-                .switch_deadline_ms
-                .min(MAX_GENESIS_DEADLINE_MS),
+    /// Returns when `ceremony` stops waiting for its unready recipients, once a quorum is ready.
+    pub(crate) fn find_switch_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
+        let (_, agreed_ms) = ceremony.agreement?;
+        let get_deadline_ms = |operator| match self.require_member(operator) {
+            Err(_) if self.state.sharing.is_some() => self.rules.parameters.switch_deadline_ms,
+            _ => self.get_member_deadline_ms(),
         };
-        ceremony.agreement.is_some_and(|(_, agreed_ms)| {
-            ceremony.iterate_unready().next().is_none()
-                || now_ms.saturating_sub(agreed_ms) >= deadline_ms
-        })
+        let deadline_ms = ceremony.iterate_unready().map(get_deadline_ms).max();
+        Some(agreed_ms.saturating_add(deadline_ms.unwrap_or(0)))
     }
 
     fn switch_epoch(&mut self, block: &Block) {

@@ -49,6 +49,12 @@ pub enum GovernanceError {
     EmptyChange,
     #[error("a committee has 1 to {MAX_OPERATORS} operators, got {0}")]
     CommitteeSize(usize),
+    #[error("a change that shrinks the roster must leave at least 4 operators, got {0}")]
+    TooFewOperators(usize),
+    #[error("the proposal does not name the current roster, {0}")]
+    WrongRoster(Hash),
+    #[error("operator {0} is removed from the roster, so it cannot open a proposal")]
+    Removed(OperatorId),
     #[error("operator {0} is not in the approved roster, or is removed twice")]
     UnknownOperator(OperatorId),
     #[error("the id or a key of operator {0} is or was in use")]
@@ -73,4 +79,18 @@ impl GovernanceError {
             _ => Outcome::GovernanceRefused,
         }
     }
+}
+
+pub(crate) fn check_length(
+    subject: &'static str,
+    expected: usize,
+    actual: usize,
+) -> Result<(), GovernanceError> {
+    (expected == actual)
+        .then_some(())
+        .ok_or(GovernanceError::WrongLength {
+            subject,
+            expected,
+            actual,
+        })
 }

@@ -2,14 +2,11 @@
 
 use vidalia_crypto::is_valid_account_key;
 use vidalia_types::{
-    Genesis, Parameters, SiteDefinition, TestState, UnsupportedVersion,
+    Genesis, Parameters, ProtocolVersion, Rules, SiteDefinition, TestState, UnsupportedVersion,
     limits::{MAX_TERMS_BYTES, PERIOD_MS},
 };
 
-use crate::{
-    GovernanceError, IdentityError,
-    roster::{Roster, check_text},
-};
+use crate::{GovernanceError, IdentityError, identity::check_text, roster::Roster};
 
 /// A genesis from which no registry can start.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,7 +41,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
 pub(crate) fn build_genesis_roster(genesis: &Genesis) -> Result<Roster, GenesisError> {
     genesis.get_initial_rules().version.check_support()?;
     check_text("name", &genesis.name)?;
-    check_parameters(&genesis.parameters)?;
+    check_rules(&genesis.get_initial_rules())?;
     check_sites(&genesis.sites, &genesis.parameters)?;
     if let Some(test_state) = &genesis.test_state {
         if !genesis.sites.is_empty() {
@@ -81,10 +78,10 @@ fn check_range(
         .ok_or(error)
 }
 
-fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
+fn check_rules(rules: &Rules) -> Result<(), GenesisError> {
     const MAX_COUNT: u64 = u32::MAX as u64;
     const MAX_LEADER_TIMEOUT_MS: u64 = 600_000;
-    let &Parameters {
+    let Parameters {
         round_interval_ms,
         leader_timeout_ms,
         max_requests_per_second,
@@ -94,12 +91,18 @@ fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
         switch_deadline_ms,
         receipt_capacity,
         account_capacity,
-    } = parameters;
+    } = rules.parameters;
     check_range("round_interval_ms", round_interval_ms, 1, PERIOD_MS)?;
+    // A commit takes two rounds, so a shorter timeout replaces every healthy leader.
+    let min_leader_timeout_ms = if rules.has_version(ProtocolVersion::V2) {
+        2 * round_interval_ms
+    } else {
+        round_interval_ms + 1
+    };
     check_range(
         "leader_timeout_ms",
         leader_timeout_ms,
-        round_interval_ms + 1,
+        min_leader_timeout_ms,
         MAX_LEADER_TIMEOUT_MS,
     )?;
     check_range(

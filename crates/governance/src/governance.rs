@@ -232,6 +232,7 @@ impl Governance {
                 self.reseed_leaders(block, signer, &checkpoint)
             }
             GovernanceOperation::Activate(activation) => self.apply_activation(&activation),
+            GovernanceOperation::Withdraw(id) => self.withdraw_approval(now_ms, signer, id),
         }
     }
 

@@ -18,6 +18,7 @@ mod epochs;
 mod error;
 mod genesis;
 mod governance;
+mod identity;
 mod leaders;
 mod leaves;
 mod operation;
@@ -33,8 +34,10 @@ pub use ceremony::{CeremonyState, DealingEntry};
 pub use error::GovernanceError;
 pub use genesis::{GenesisError, validate_genesis};
 pub use governance::{Governance, SiteTable};
+pub use identity::{
+    IdentityDocument, IdentityError, compute_fingerprint, sign_identity, validate_identity,
+};
 pub use leaves::LeavesError;
 pub use operation::*;
 pub use proposals::{MAX_PROPOSAL_LIFETIME_MS, ProposalStatus};
-pub use roster::{IdentityError, validate_identity};
 pub use summary::*;

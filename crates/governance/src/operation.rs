@@ -1,5 +1,7 @@
 //! The payload of `Operation::Governance`.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
@@ -7,6 +9,8 @@ use vidalia_types::{
     ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer, SiteDefinition,
     SiteId, SiteLimits, encode, hash_leaf, limits::FORMAT_VERSION,
 };
+
+use crate::identity::{IdentityError, verify_identity_signature};
 
 /// One attempt to create the sharing of `epoch`. Later attempts compare greater.
 #[derive(
@@ -53,6 +57,13 @@ pub enum Change {
 }
 
 impl Change {
+    pub fn get_added_operators(&self) -> &[OperatorIdentity] {
+        match self {
+            Self::Membership { added, .. } => added,
+            _ => &[],
+        }
+    }
+
     /// Returns the protocol version that introduced the change.
     pub fn get_first_version(&self) -> ProtocolVersion {
         match self {
@@ -89,14 +100,78 @@ pub struct Activation {
     pub signatures: Vec<(OperatorId, Signature)>,
 }
 
+/// What a proposal states besides its change, from protocol version 2.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ProposalBinding {
+    /// The roster to which the approvals apply.
+    pub roster_id: Hash,
+    /// For each added operator, in order, its signature on its identity.
+    pub identity_signatures: Vec<Signature>,
+}
+
 /// A change that needs the approval of a quorum before `expires_at_ms`.
+///
+/// Its encoding must end the input: `binding` is present exactly if bytes follow `expires_at_ms`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Proposal {
     pub change: Change,
     pub expires_at_ms: u64,
+    /// `None` exactly under protocol version 1.
+    #[borsh(serialize_with = "write_binding", deserialize_with = "read_binding")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding: Option<ProposalBinding>,
+}
+
+fn write_binding(binding: &Option<ProposalBinding>, writer: &mut impl io::Write) -> io::Result<()> {
+    binding
+        .iter()
+        .try_for_each(|binding| BorshSerialize::serialize(binding, writer))
+}
+
+fn read_binding(reader: &mut impl Read) -> io::Result<Option<ProposalBinding>> {
+    let mut first_byte = [0];
+    (reader.read(&mut first_byte)? > 0)
+        .then(|| ProposalBinding::deserialize_reader(&mut first_byte.as_slice().chain(reader)))
+        .transpose()
 }
 
 impl Proposal {
+    /// `roster_id` is the result of `Governance::compute_roster_id`. Without one, the proposal has
+    /// the form of protocol version 1, which carries no `identity_signatures`.
+    pub fn new(
+        change: Change,
+        expires_at_ms: u64,
+        roster_id: Option<Hash>,
+        identity_signatures: Vec<Signature>,
+    ) -> Self {
+        let binding = roster_id.map(|roster_id| ProposalBinding {
+            roster_id,
+            identity_signatures,
+        });
+        Self {
+            change,
+            expires_at_ms,
+            binding,
+        }
+    }
+
+    /// Checks that the proposal carries a valid signature for each identity that it adds.
+    pub fn verify_identity_signatures(&self) -> Result<(), IdentityError> {
+        let mut signatures = self
+            .binding
+            .iter()
+            .flat_map(|binding| &binding.identity_signatures);
+        self.change
+            .get_added_operators()
+            .iter()
+            .try_for_each(|identity| {
+                let signature = signatures
+                    .next()
+                    .ok_or(IdentityError::Unsigned(identity.id))?;
+                verify_identity_signature(identity, signature)
+            })
+    }
+
     /// Returns the hash that identifies the proposal, so that an approval covers its content.
     pub fn compute_id(&self) -> Hash {
         hash_leaf(&encode(self))
@@ -136,6 +211,8 @@ pub enum GovernanceOperation {
     ReseedLeaders(Checkpoint),
     /// Activates protocol version 2 from the next block.
     Activate(Activation),
+    /// Withdraws the signer's approval of the open proposal with this id.
+    Withdraw(Hash),
 }
 
 impl GovernanceOperation {
@@ -143,7 +220,13 @@ impl GovernanceOperation {
     /// execution treats it as a payload that does not decode.
     pub fn get_first_version(&self) -> ProtocolVersion {
         match self {
-            Self::Propose(proposal) => proposal.change.get_first_version(),
+            Self::Propose(Proposal {
+                change,
+                binding: None,
+                ..
+            }) => change.get_first_version(),
+            Self::Propose(proposal) => proposal.change.get_first_version().max(ProtocolVersion::V2),
+            Self::Withdraw(_) => ProtocolVersion::V2,
             Self::Approve(_)
             | Self::RegisterKey { .. }
             | Self::RequestReshare { .. }

@@ -1,18 +1,20 @@
 //! Proposals: changes that take effect when a quorum of the current committee approves them.
 //!
-//! Proofs of possession of added operators are verified only by the approval that completes the
-//! quorum, so a minority cannot make execution verify any.
+//! The signatures and proofs of possession of added operators are verified only by the approval
+//! that completes the quorum, so a minority cannot make execution verify any.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vidalia_types::{Committee, Hash, OperatorId, Outcome, encode};
+use vidalia_types::{Committee, Hash, OperatorId, Outcome, ProtocolVersion, encode};
 
 use crate::{
     Change, Governance, GovernanceError, Proposal, SiteTable,
+    error::check_length,
     governance::Expense,
-    roster::{check_addresses, check_text, set_addresses},
+    identity::{check_addresses, check_text},
+    roster::set_addresses,
 };
 
 /// Longest time from a proposal's submission to its expiry.
@@ -21,6 +23,9 @@ pub const MAX_PROPOSAL_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
 pub(crate) const MAX_OPEN_PROPOSALS: usize = 4;
 /// Most closed proposals that stay listed until they expire.
 pub(crate) const MAX_CLOSED_PROPOSALS: usize = 32;
+
+/// Fewest operators that tolerate one fault.
+const MIN_SHRUNK_ROSTER_SIZE: usize = 4;
 
 /// Whether a proposal has reached its quorum, and with what result.
 #[derive(
@@ -32,6 +37,8 @@ pub enum ProposalStatus {
     Applied,
     /// The change was invalid when the quorum was reached.
     Failed(Outcome),
+    /// The roster or the protocol version changed while the proposal was open.
+    Lapsed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,7 +99,22 @@ fn release_oldest_proposal(proposals: &mut Vec<ProposalState>, proposer: Operato
     }
 }
 
+/// Closes `state`, which is not in `proposals`, and lists it as the newest closed proposal.
+fn append_closed(proposals: &mut Vec<ProposalState>, state: ProposalState, status: ProposalStatus) {
+    if let Some(index) = find_excess(proposals, MAX_CLOSED_PROPOSALS, |state| !state.is_open()) {
+        proposals.remove(index);
+    }
+    proposals.push(ProposalState { status, ..state });
+}
+
 impl Governance {
+    /// Returns the id that a proposal must name; `None` under protocol version 1.
+    pub fn compute_roster_id(&self) -> Option<Hash> {
+        self.rules
+            .has_version(ProtocolVersion::V2)
+            .then(|| self.state.roster.compute_id())
+    }
+
     /// Checks `proposal` as execution does at time `now_ms`. It verifies no key and no site limit.
     pub fn check_proposal(&self, now_ms: u64, proposal: &Proposal) -> Result<(), GovernanceError> {
         let earliest_ms = now_ms.saturating_add(1);
@@ -105,7 +127,34 @@ impl Governance {
                 actual_ms,
             });
         }
-        self.check_change(&proposal.change)
+        self.check_change(&proposal.change)?;
+        match (self.compute_roster_id(), &proposal.binding) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => Err(GovernanceError::InactiveVersion(ProtocolVersion::V2)),
+            (Some(roster_id), Some(binding)) if binding.roster_id == roster_id => {
+                let added_count = proposal.change.get_added_operators().len();
+                check_length(
+                    "identity signatures",
+                    added_count,
+                    binding.identity_signatures.len(),
+                )
+            }
+            (Some(roster_id), _) => Err(GovernanceError::WrongRoster(roster_id)),
+        }
+    }
+
+    /// Refuses a member whose removal is applied, unless all members that stay may be faulty: the
+    /// committee could then not replace newcomers that never start.
+    fn check_proposer(&self, proposer: OperatorId) -> Result<(), GovernanceError> {
+        let (committee, roster) = (&self.state.committee, &self.state.roster);
+        let is_refused = self.rules.has_version(ProtocolVersion::V2)
+            && !roster.has_member(proposer)
+            && committee
+                .count_members(roster.members.iter().map(|member| member.id))
+                .has_honest_member();
+        (!is_refused)
+            .then_some(())
+            .ok_or(GovernanceError::Removed(proposer))
     }
 
     fn check_change(&self, change: &Change) -> Result<(), GovernanceError> {
@@ -114,7 +163,16 @@ impl Governance {
             return Err(GovernanceError::InactiveVersion(required));
         }
         match change {
-            Change::Membership { added, removed } => self.state.roster.check_change(added, removed),
+            Change::Membership { added, removed } => {
+                self.state.roster.check_change(added, removed)?;
+                let member_count = self.state.roster.members.len() + added.len() - removed.len();
+                let is_refused = self.rules.has_version(ProtocolVersion::V2)
+                    && added.len() < removed.len()
+                    && member_count < MIN_SHRUNK_ROSTER_SIZE;
+                (!is_refused)
+                    .then_some(())
+                    .ok_or(GovernanceError::TooFewOperators(member_count))
+            }
             Change::Address {
                 operator,
                 peer_address,
@@ -140,6 +198,7 @@ impl Governance {
         self.require_member(proposer)?;
         let id = proposal.compute_id();
         if !self.state.proposals.iter().any(|state| state.id == id) {
+            self.check_proposer(proposer)?;
             self.charge_operator(now_ms, proposer, Expense::Proposal)?;
             self.check_proposal(now_ms, proposal)?;
             self.store_blob(encode(proposal));
@@ -164,39 +223,71 @@ impl Governance {
         sites: &mut dyn SiteTable,
     ) -> Result<(), GovernanceError> {
         self.require_member(approver)?;
-        let index = self
-            .state
-            .proposals
-            .iter()
-            .position(|state| state.id == id && state.is_open() && now_ms < state.expires_at_ms)
-            .ok_or(GovernanceError::UnknownProposal(id))?;
+        let index = self.find_open_proposal(now_ms, id)?;
         let approvers = &self.state.proposals[index].approvers;
-        let is_repeated = approvers.contains(&approver);
         // A repeated approval completes a quorum that has shrunk with the committee.
-        let has_quorum =
-            approvers.len() + usize::from(!is_repeated) >= self.state.committee.get_quorum();
-        if is_repeated && !has_quorum {
+        let has_quorum = (self.state.committee)
+            .count_members(approvers.iter().copied().chain([approver]))
+            .has_quorum();
+        if approvers.contains(&approver) && !has_quorum {
+            return Err(GovernanceError::Redundant);
+        }
+        let proposals = &mut self.edit_state().proposals;
+        proposals[index].approvers.insert(approver);
+        if has_quorum {
+            let state = proposals.remove(index);
+            let status = self
+                .apply_proposal(&self.decode_blob(&id), sites)
+                .map_or_else(ProposalStatus::Failed, |()| ProposalStatus::Applied);
+            append_closed(&mut self.edit_state().proposals, state, status);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn withdraw_approval(
+        &mut self,
+        now_ms: u64,
+        approver: OperatorId,
+        id: Hash,
+    ) -> Result<(), GovernanceError> {
+        let index = self.find_open_proposal(now_ms, id)?;
+        if !self.state.proposals[index].approvers.contains(&approver) {
             return Err(GovernanceError::Redundant);
         }
         self.edit_state().proposals[index]
             .approvers
-            .insert(approver);
-        if has_quorum {
-            let proposal: Proposal = self.decode_blob(&id);
-            let status = self
-                .apply_change(&proposal.change, sites)
-                .map_or_else(ProposalStatus::Failed, |()| ProposalStatus::Applied);
-            let proposals = &mut self.edit_state().proposals;
-            let closed = ProposalState {
-                status,
-                ..proposals.remove(index)
-            };
-            if let Some(index) =
-                find_excess(proposals, MAX_CLOSED_PROPOSALS, |state| !state.is_open())
-            {
-                proposals.remove(index);
-            }
-            proposals.push(closed);
+            .remove(&approver);
+        Ok(())
+    }
+
+    fn find_open_proposal(&self, now_ms: u64, id: Hash) -> Result<usize, GovernanceError> {
+        (self.state.proposals.iter())
+            .position(|state| state.id == id && state.is_open() && now_ms < state.expires_at_ms)
+            .ok_or(GovernanceError::UnknownProposal(id))
+    }
+
+    /// Closes every open proposal, because its approvals assumed another roster or other rules.
+    pub(crate) fn lapse_open_proposals(&mut self) {
+        let proposals = &mut self.edit_state().proposals;
+        for state in Vec::from_iter(proposals.extract_if(.., |state| state.is_open())) {
+            append_closed(proposals, state, ProposalStatus::Lapsed);
+        }
+    }
+
+    fn apply_proposal(
+        &mut self,
+        proposal: &Proposal,
+        sites: &mut dyn SiteTable,
+    ) -> Result<(), Outcome> {
+        let roster_id = self.compute_roster_id();
+        if self.rules.has_version(ProtocolVersion::V2) {
+            proposal
+                .verify_identity_signatures()
+                .map_err(|error| GovernanceError::from(error).get_outcome())?;
+        }
+        self.apply_change(&proposal.change, sites)?;
+        if self.compute_roster_id() != roster_id {
+            self.lapse_open_proposals();
         }
         Ok(())
     }

@@ -3,86 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_crypto::{is_valid_account_key, verify_possession};
-use vidalia_dealing::verify_encryption_key;
 use vidalia_types::{
-    EncryptionKey, Hash, OperatorId, OperatorIdentity, hash_parts, limits::MAX_OPERATORS,
+    Hash, OperatorId, OperatorIdentity, hash_parts, hash_value, limits::MAX_OPERATORS,
 };
 
-use crate::GovernanceError;
-
-/// Longest name, address or URL.
-const MAX_TEXT_BYTES: usize = 255;
-
-/// An operator identity or a site definition that the registry does not accept.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IdentityError {
-    #[error("{field} must have 1 to {MAX_TEXT_BYTES} bytes and no control character")]
-    Text { field: &'static str },
-    #[error("peer_address must be host:port, got {0:?}")]
-    PeerAddress(String),
-    #[error("api_url must start with http:// or https://, got {0:?}")]
-    ApiUrl(String),
-    #[error("{field} of operator {operator} is not a valid key, or its proof of possession fails")]
-    Key {
-        operator: OperatorId,
-        field: &'static str,
-    },
-}
-
-pub(crate) fn check_text(field: &'static str, text: &str) -> Result<(), IdentityError> {
-    let is_valid = (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control);
-    is_valid.then_some(()).ok_or(IdentityError::Text { field })
-}
-
-pub(crate) fn check_addresses(peer_address: &str, api_url: &str) -> Result<(), IdentityError> {
-    check_text("peer_address", peer_address)?;
-    check_text("api_url", api_url)?;
-    let has_host_and_port = peer_address
-        .rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-    if !has_host_and_port {
-        return Err(IdentityError::PeerAddress(peer_address.to_owned()));
-    }
-    if !api_url.starts_with("http://") && !api_url.starts_with("https://") {
-        return Err(IdentityError::ApiUrl(api_url.to_owned()));
-    }
-    Ok(())
-}
-
-fn check_identity_text(identity: &OperatorIdentity) -> Result<(), IdentityError> {
-    check_text("name", &identity.name)?;
-    check_addresses(&identity.peer_address, &identity.api_url)
-}
-
-pub(crate) fn check_encryption_key(
-    operator: OperatorId,
-    key: &EncryptionKey,
-) -> Result<(), IdentityError> {
-    verify_encryption_key(operator, key).map_err(|_| IdentityError::Key {
-        operator,
-        field: "encryption_key",
-    })
-}
-
-/// Checks the text, the keys and the proofs of possession of `identity`. It costs a pairing.
-pub fn validate_identity(identity: &OperatorIdentity) -> Result<(), IdentityError> {
-    check_identity_text(identity)?;
-    let operator = identity.id;
-    if !is_valid_account_key(&identity.identity_key) {
-        return Err(IdentityError::Key {
-            operator,
-            field: "identity_key",
-        });
-    }
-    if !verify_possession(&identity.vote_key, &identity.vote_key_proof) {
-        return Err(IdentityError::Key {
-            operator,
-            field: "vote_key",
-        });
-    }
-    check_encryption_key(operator, &identity.encryption_key)
-}
+use crate::{
+    GovernanceError,
+    identity::{check_identity_text, validate_identity},
+};
 
 fn hash_operator_id(operator: OperatorId) -> Hash {
     hash_parts(&[&operator.0.to_le_bytes()])
@@ -163,6 +91,17 @@ impl Roster {
         members.extend_from_slice(added);
         members.sort_by_key(|member| member.id);
         Ok(())
+    }
+
+    /// Returns a hash that changes with every membership change and never repeats, because an
+    /// addition extends `used_hashes` for good.
+    pub fn compute_id(&self) -> Hash {
+        let ids = Vec::from_iter(self.members.iter().map(|member| member.id));
+        hash_value("vidalia/roster/v1", &(ids, &*self.used_hashes))
+    }
+
+    pub fn has_member(&self, operator: OperatorId) -> bool {
+        self.members.iter().any(|member| member.id == operator)
     }
 
     pub fn is_id_used(&self, operator: OperatorId) -> bool {

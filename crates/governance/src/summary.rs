@@ -30,6 +30,12 @@ pub struct CeremonySummary {
     pub required_dealing_count: usize,
     /// While dealing, the dealers without an accepted dealing; then the unready recipients.
     pub missing_operators: Vec<OperatorId>,
+    /// When the switch stops waiting for `missing_operators`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch_due_ms: Option<u64>,
+    /// When the ceremony restarts because a recipient has replaced its key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart_due_ms: Option<u64>,
 }
 
 /// A proposal and its approvals.
@@ -59,8 +65,17 @@ pub struct GovernanceSummary {
     pub members: Vec<OperatorIdentity>,
     /// Approved operators that are not members yet.
     pub incoming: Vec<OperatorIdentity>,
+    /// Members whose removal is approved. They vote, sign and deal until the switch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaving: Vec<OperatorId>,
+    /// What a proposal must name; `None` under protocol version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roster_id: Option<Hash>,
     /// Members that have lost their share and wait for a resharing.
     pub operators_without_share: Vec<OperatorId>,
+    /// When a resharing for `operators_without_share` starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_due_ms: Option<u64>,
     pub ceremony: Option<CeremonySummary>,
     pub proposals: Vec<ProposalSummary>,
 }
@@ -85,9 +100,14 @@ impl Governance {
             quorum: committee.get_quorum(),
             members: committee.members.clone(),
             incoming,
+            leaving: (committee.members.iter().map(|member| member.id))
+                .filter(|&member| !self.state.roster.has_member(member))
+                .collect(),
+            roster_id: self.compute_roster_id(),
             operators_without_share: operators
                 .filter(|&operator| self.has_requested_reshare(operator))
                 .collect(),
+            recovery_due_ms: self.find_recovery_due_ms(),
             ceremony: self.build_ceremony_summary(),
             proposals: proposals.collect(),
         }
@@ -131,6 +151,8 @@ impl Governance {
                 .count(),
             required_dealing_count: self.get_committee().get_quorum(),
             missing_operators,
+            switch_due_ms: self.find_switch_due_ms(ceremony),
+            restart_due_ms: self.find_restart_due_ms(ceremony),
         })
     }
 }

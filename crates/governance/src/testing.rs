@@ -11,7 +11,7 @@ use vidalia_types::{
 
 use crate::{
     ACTIVATION_NAMESPACE, Activation, ActivationStatement, Change, Governance, GovernanceError,
-    GovernanceOperation, Proposal, SiteTable,
+    GovernanceOperation, Proposal, SiteTable, sign_identity,
 };
 
 /// Returns the secret key that `label` and `index` determine.
@@ -67,6 +67,19 @@ pub fn derive_genesis(operator_count: u16) -> Genesis {
             .map(OperatorId)
             .map(derive_identity)
             .collect(),
+    )
+}
+
+/// Returns the proposal of `change` to `governance`, signed by the derived keys of the added operators.
+pub fn derive_proposal(governance: &Governance, change: Change, expires_at_ms: u64) -> Proposal {
+    let signatures = (change.get_added_operators().iter())
+        .map(|identity| sign_identity(identity, &derive_identity_key(identity.id)))
+        .collect();
+    Proposal::new(
+        change,
+        expires_at_ms,
+        governance.compute_roster_id(),
+        signatures,
     )
 }
 
@@ -239,17 +252,21 @@ impl TestChain {
 
     /// Returns a proposal of `change` that expires in a minute.
     pub fn build_proposal(&self, change: Change) -> Proposal {
-        Proposal {
-            change,
-            expires_at_ms: self.block.timestamp_ms + 60_000,
-        }
+        derive_proposal(&self.governance, change, self.block.timestamp_ms + 60_000)
     }
 
     /// Has a quorum propose `change` in the current block.
     pub fn approve_change(&mut self, change: Change) -> Result<(), GovernanceError> {
-        let operation = GovernanceOperation::Propose(self.build_proposal(change));
+        self.approve_proposal(self.build_proposal(change))
+    }
+
+    /// Has a quorum submit `proposal` in the current block.
+    pub fn approve_proposal(&mut self, proposal: Proposal) -> Result<(), GovernanceError> {
+        let operation = GovernanceOperation::Propose(proposal);
         let committee = self.governance.get_committee().clone();
-        committee.members[..committee.get_quorum()]
+        let mut members = committee.members.clone();
+        members.sort_by_key(|member| !self.governance.state.roster.has_member(member.id));
+        members[..committee.get_quorum()]
             .iter()
             .try_for_each(|member| self.apply_operation(member.id, &operation))
     }

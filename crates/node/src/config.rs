@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use vidalia_governance::IdentityDocument;
 use vidalia_types::{BlsPublicKey, FileVersion, OperatorId, OperatorIdentity};
 
 use crate::files::{FileError, read_json, read_text, write_text};
@@ -65,7 +66,7 @@ impl PeersConfig {
     pub fn read_identities(&self) -> Result<Vec<OperatorIdentity>, FileError> {
         self.identity_files
             .iter()
-            .map(|path| read_json(path))
+            .map(|path| read_json(path).map(|document: IdentityDocument| document.identity))
             .collect()
     }
 }

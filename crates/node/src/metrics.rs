@@ -88,6 +88,8 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
         ("silent_operators", "Members that send nothing", consensus.silent_operators.len() as u64),
         ("key_epoch", "Resharings of the group key", status.key_epoch.into()),
         ("has_share", "Whether the operator holds a key share", ceremony.has_share.into()),
+        ("secret_copies_repaired", "Damaged copies of the epoch secrets since the start", ceremony.key_files.repaired_copy_count as u64),
+        ("secrets_unwritable", "Whether a copy of the epoch secrets cannot be repaired", ceremony.key_files.repair_error.is_some().into()),
         ("ceremony_running", "Whether a key ceremony runs", ceremony.running.is_some().into()),
     ];
     for (name, help, value) in gauges {

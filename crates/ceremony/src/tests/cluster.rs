@@ -6,13 +6,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_crypto::{Bls, BlsSecretKey, EntropySource, SignatureScheme};
 use vidalia_governance::{
-    Change, Governance, GovernanceOperation,
+    Change, Governance, GovernanceOperation, Proposal,
     testing::{TestChain, build_genesis},
 };
 use vidalia_storage::{FileSystem, MemoryFileSystem};
 use vidalia_types::{
     CHECKPOINT_DST, Checkpoint, Genesis, Job, Now, Operation, OperatorId, OperatorIdentity, Period,
-    RawRequest, RequestBody, StateRoot, build_checkpoint_message, decode,
+    ProtocolVersion, RawRequest, RequestBody, StateRoot, build_checkpoint_message, decode,
 };
 use vidalia_verify::{GroupKey, verify_checkpoint};
 
@@ -65,11 +65,15 @@ pub(crate) fn read_key_file(directory: &dyn FileSystem) -> KeyFile {
 
 impl Cluster {
     pub fn new(seed: u64, operator_count: u16) -> Self {
+        Self::with_version(seed, operator_count, ProtocolVersion::NEWEST)
+    }
+
+    pub fn with_version(seed: u64, operator_count: u16, version: ProtocolVersion) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (directories, identities): (Vec<_>, _) = (0..operator_count)
             .map(|id| create_secrets(id, &mut rng))
             .unzip();
-        let mut genesis = build_genesis(identities);
+        let mut genesis = build_genesis(identities).with_protocol_version(version);
         genesis.parameters.switch_deadline_ms = SWITCH_DEADLINE_MS;
         let mut cluster = Self {
             chain: TestChain::new(&genesis),
@@ -127,18 +131,24 @@ impl Cluster {
 
     /// Starts the operators `added` and has a quorum approve the membership change.
     pub fn replace_operators(&mut self, added: &[u16], removed: &[u16]) {
-        let mut identities = Vec::new();
+        let (mut identities, mut signatures) = (Vec::new(), Vec::new());
         for &id in added {
             let (directory, identity) = create_secrets(id, &mut self.rng);
+            signatures.push(OperatorSecrets::load(&directory).unwrap().sign_identity());
             self.start_operator(id, directory);
             identities.push(identity);
         }
         let removed = removed.iter().copied().map(OperatorId).collect();
+        let change = Change::Membership {
+            added: identities,
+            removed,
+        };
+        let (expires_at_ms, roster_id) = (
+            self.get_now().unix_ms + 60_000,
+            self.chain.governance.compute_roster_id(),
+        );
         self.chain
-            .approve_change(Change::Membership {
-                added: identities,
-                removed,
-            })
+            .approve_proposal(Proposal::new(change, expires_at_ms, roster_id, signatures))
             .unwrap();
     }
 

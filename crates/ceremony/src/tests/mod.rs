@@ -1,5 +1,6 @@
 mod cluster;
 mod faults;
+mod identity;
 mod key_files;
 mod recovery;
 mod secrets;

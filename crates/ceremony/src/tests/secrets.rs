@@ -171,7 +171,7 @@ fn refuse_missing_foreign_and_corrupt_secrets() {
     ));
     assert!(matches!(
         open(create_secrets(0, &mut cluster.rng).0),
-        Some(CeremonyError::WrongKeys(_))
+        Some(CeremonyError::ForeignEntry { .. })
     ));
     let original = &cluster.operators[&0].directory;
     let identity_file = original.open_file(IDENTITY_FILE).unwrap().unwrap();

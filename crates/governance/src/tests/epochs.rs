@@ -1,5 +1,5 @@
 use super::*;
-use crate::epochs::{MAX_GENESIS_DEADLINE_MS, MAX_REGISTRATION_WAIT_MS};
+use crate::epochs::{MAX_GENESIS_DEADLINE_MS, MAX_MEMBER_DEADLINE_MS, MAX_REGISTRATION_WAIT_MS};
 
 fn get_attempt(chain: &TestChain) -> Option<u32> {
     chain
@@ -18,6 +18,11 @@ fn request_reshare(chain: &mut TestChain, operator: u16) -> Result<(), Governanc
 
 /// Asserts that the switch is ready exactly `deadline_ms` after the last block.
 fn assert_switch_deadline(chain: &mut TestChain, deadline_ms: u64) {
+    let summary = chain.governance.build_ceremony_summary().unwrap();
+    assert_eq!(
+        summary.switch_due_ms,
+        Some(chain.block.timestamp_ms - 1 + deadline_ms)
+    );
     finish_block_after(chain, deadline_ms - 2);
     assert!(!chain.governance.is_switch_ready());
     chain.advance_block(1);
@@ -37,11 +42,41 @@ fn finish_key_generation_soon_with_f_operators_absent() {
 
 #[test]
 fn wait_for_deadline_before_switch_without_all_reports() {
-    let mut chain = create_keyed_chain(4);
-    chain.approve_change(Change::Refresh).unwrap();
-    chain.advance_block(1);
-    run_ceremony_without(&mut chain, &[2]);
-    assert_switch_deadline(&mut chain, DEADLINE_MS);
+    for (version, unready, deadline_ms) in [
+        (ProtocolVersion::NEWEST, &[2][..], MAX_MEMBER_DEADLINE_MS),
+        (ProtocolVersion::NEWEST, &[2, 7], DEADLINE_MS),
+        (ProtocolVersion::V1, &[2], DEADLINE_MS),
+    ] {
+        let mut chain = create_versioned_chain(7, version);
+        chain.approve_change(build_replacement(&[7], &[0])).unwrap();
+        chain.advance_block(1);
+        run_ceremony_without(&mut chain, unready);
+        assert_switch_deadline(&mut chain, deadline_ms);
+    }
+}
+
+#[test]
+fn reshare_for_second_lost_share_at_the_announced_time() {
+    for (version, delay_ms) in [
+        (ProtocolVersion::NEWEST, 180_000),
+        (ProtocolVersion::V1, 3 * DEADLINE_MS),
+    ] {
+        let mut chain = create_versioned_chain(4, version);
+        request_reshare(&mut chain, 2).unwrap();
+        chain.advance_block(1);
+        chain.complete_fake_ceremony();
+        request_reshare(&mut chain, 2).unwrap();
+        let due_ms = chain.governance.state.epoch_started_ms + delay_ms;
+        assert_eq!(
+            chain.governance.build_summary().recovery_due_ms,
+            Some(due_ms)
+        );
+        chain.block.timestamp_ms = due_ms - 1;
+        for expected in [None, Some(0)] {
+            chain.advance_block(1);
+            assert_eq!(get_attempt(&chain), expected);
+        }
+    }
 }
 
 #[test]
@@ -164,7 +199,13 @@ fn reshare_at_once_for_first_lost_share() {
 
 #[test]
 fn bound_reshares_that_faulty_operators_force() {
-    let mut chain = create_keyed_chain(7);
+    assert_forced_reshare_count(ProtocolVersion::V1, 5);
+    assert_forced_reshare_count(ProtocolVersion::NEWEST, 8);
+}
+
+/// `initial_count` is the number of an operator's delays that are below the refresh interval.
+fn assert_forced_reshare_count(version: ProtocolVersion, initial_count: u32) {
+    let mut chain = create_versioned_chain(7, version);
     // Operators 0 and 1 take turns, which forces the most ceremonies, for 360 days.
     for _ in 0..360 * 24 {
         let requester = (get_epoch(&chain).0 % 2) as u16;
@@ -174,9 +215,9 @@ fn bound_reshares_that_faulty_operators_force() {
             chain.complete_fake_ceremony();
         }
     }
-    // 5 initial requests each, then at most one each for every scheduled refresh.
+    // `initial_count` requests each, then at most one each for every scheduled refresh.
     assert!(
-        (12..=2 * 5 + 3 * 12).contains(&get_epoch(&chain).0),
+        (12..=2 * initial_count + 3 * 12).contains(&get_epoch(&chain).0),
         "{}",
         get_epoch(&chain)
     );

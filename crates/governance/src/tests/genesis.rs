@@ -105,3 +105,16 @@ fn name_each_defect_of_settings_and_sites() {
         ),
     ]);
 }
+
+#[test]
+fn refuse_leader_timeout_below_two_rounds_except_in_existing_registry() {
+    let mut genesis = derive_genesis(1);
+    genesis.parameters.leader_timeout_ms = 2 * genesis.parameters.round_interval_ms;
+    assert_eq!(validate_genesis(&genesis), Ok(()));
+    genesis.parameters.leader_timeout_ms -= 1;
+    assert!(validate_genesis(&genesis).is_err());
+    assert_eq!(
+        validate_genesis(&genesis.with_protocol_version(ProtocolVersion::V1)),
+        Ok(())
+    );
+}

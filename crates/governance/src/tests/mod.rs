@@ -1,3 +1,4 @@
+mod authority;
 mod ceremony;
 mod epochs;
 mod genesis;
@@ -5,10 +6,10 @@ mod leaders;
 mod leaves;
 mod proposals;
 
-use vidalia_types::{Epoch, OperatorId, Parameters};
+use vidalia_types::{Epoch, OperatorId, Parameters, ProtocolVersion};
 
 use crate::{
-    Change, GovernanceError, GovernanceOperation,
+    Change, GovernanceError, GovernanceOperation, Proposal, ProposalStatus,
     testing::{
         TestChain, build_fake_ceremony, derive_decryption_key, derive_genesis, derive_identity,
     },
@@ -18,8 +19,12 @@ const DEADLINE_MS: u64 = 3_600_000;
 
 /// Returns a chain in epoch 1 whose members have all registered a fresh encryption key.
 fn create_keyed_chain(operator_count: u16) -> TestChain {
+    create_versioned_chain(operator_count, ProtocolVersion::NEWEST)
+}
+
+fn create_versioned_chain(operator_count: u16, version: ProtocolVersion) -> TestChain {
     assert_eq!(Parameters::default().switch_deadline_ms, DEADLINE_MS);
-    let mut chain = TestChain::new(&derive_genesis(operator_count));
+    let mut chain = TestChain::new(&derive_genesis(operator_count).with_protocol_version(version));
     chain.complete_fake_ceremony();
     for operator in 0..operator_count {
         register_key(&mut chain, operator, 1).unwrap();
@@ -86,4 +91,36 @@ fn finish_block_after(chain: &mut TestChain, elapsed_ms: u64) {
 fn switch_epoch(chain: &mut TestChain) {
     chain.block.is_final = true;
     chain.advance_block(1);
+}
+
+fn submit_proposal(
+    chain: &mut TestChain,
+    proposer: u16,
+    proposal: &Proposal,
+) -> Result<(), GovernanceError> {
+    chain.apply_operation(
+        OperatorId(proposer),
+        &GovernanceOperation::Propose(proposal.clone()),
+    )
+}
+
+fn submit_approval(
+    chain: &mut TestChain,
+    approver: u16,
+    proposal: &Proposal,
+) -> Result<(), GovernanceError> {
+    chain.apply_operation(
+        OperatorId(approver),
+        &GovernanceOperation::Approve(proposal.compute_id()),
+    )
+}
+
+fn list_statuses(chain: &TestChain) -> Vec<ProposalStatus> {
+    chain
+        .governance
+        .build_summary()
+        .proposals
+        .iter()
+        .map(|proposal| proposal.status)
+        .collect()
 }

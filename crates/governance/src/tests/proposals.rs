@@ -2,7 +2,7 @@ use vidalia_types::{OperatorIdentity, Outcome, SiteDefinition, SiteId, SiteLimit
 
 use super::*;
 use crate::{
-    MAX_PROPOSAL_LIFETIME_MS, Proposal, ProposalStatus,
+    MAX_PROPOSAL_LIFETIME_MS,
     proposals::{MAX_CLOSED_PROPOSALS, MAX_OPEN_PROPOSALS},
 };
 
@@ -20,38 +20,6 @@ fn build_site_addition() -> Change {
         warehouse_key,
         limits: LIMITS,
     })
-}
-
-fn submit_proposal(
-    chain: &mut TestChain,
-    proposer: u16,
-    proposal: &Proposal,
-) -> Result<(), GovernanceError> {
-    chain.apply_operation(
-        OperatorId(proposer),
-        &GovernanceOperation::Propose(proposal.clone()),
-    )
-}
-
-fn submit_approval(
-    chain: &mut TestChain,
-    approver: u16,
-    proposal: &Proposal,
-) -> Result<(), GovernanceError> {
-    chain.apply_operation(
-        OperatorId(approver),
-        &GovernanceOperation::Approve(proposal.compute_id()),
-    )
-}
-
-fn list_statuses(chain: &TestChain) -> Vec<ProposalStatus> {
-    chain
-        .governance
-        .build_summary()
-        .proposals
-        .iter()
-        .map(|proposal| proposal.status)
-        .collect()
 }
 
 #[test]
@@ -235,10 +203,10 @@ fn keep_changed_address_across_switch() {
 #[test]
 fn discard_approvals_of_departed_members() {
     let mut chain = create_keyed_chain(4);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
     let proposal = chain.build_proposal(build_site_addition());
     submit_proposal(&mut chain, 3, &proposal).unwrap();
     submit_approval(&mut chain, 0, &proposal).unwrap();
-    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
     chain.advance_block(1);
     chain.complete_fake_ceremony();
     submit_approval(&mut chain, 4, &proposal).unwrap();
@@ -252,14 +220,11 @@ fn expire_proposals() {
     let mut chain = create_keyed_chain(4);
     let now_ms = chain.block.timestamp_ms;
     for (proposer, expires_at_ms) in [(1, now_ms), (2, now_ms + MAX_PROPOSAL_LIFETIME_MS + 1)] {
-        let result = submit_proposal(
-            &mut chain,
-            proposer,
-            &Proposal {
-                change: Change::Refresh,
-                expires_at_ms,
-            },
-        );
+        let proposal = Proposal {
+            expires_at_ms,
+            ..chain.build_proposal(Change::Refresh)
+        };
+        let result = submit_proposal(&mut chain, proposer, &proposal);
         assert!(matches!(result, Err(GovernanceError::InvalidExpiry { .. })));
     }
     let proposal = chain.build_proposal(Change::Refresh);

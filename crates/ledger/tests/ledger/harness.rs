@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use vidalia_crypto::{SigningKey, derive_test_account_key};
 use vidalia_governance::{
-    Change, GovernanceOperation, Proposal, ProposalStatus, testing::sign_operation,
+    Change, GovernanceOperation, ProposalStatus,
+    testing::{derive_proposal, sign_operation},
 };
 use vidalia_ledger::{Ledger, LedgerContext, LedgerReader, write_genesis_state};
 use vidalia_storage::MemoryFileSystem;
@@ -229,10 +230,7 @@ impl Harness {
         // Governance limits the rate of proposals.
         self.now_ms += PERIOD_MS;
         let expires_at_ms = self.now_ms + 30_000;
-        let proposal = Proposal {
-            change,
-            expires_at_ms,
-        };
+        let proposal = derive_proposal(&self.ledger.get_governance(), change, expires_at_ms);
         let operation = GovernanceOperation::Propose(proposal.clone());
         let registry_id = self.ledger.get_summary().registry_id;
         let sign_proposal =
@@ -247,7 +245,9 @@ impl Harness {
         {
             ProposalStatus::Applied => Outcome::Committed,
             ProposalStatus::Failed(outcome) => outcome,
-            ProposalStatus::Open => panic!("a quorum has proposed the change"),
+            ProposalStatus::Open | ProposalStatus::Lapsed => {
+                panic!("a quorum has proposed the change")
+            }
         }
     }
 

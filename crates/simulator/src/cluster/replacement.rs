@@ -3,7 +3,7 @@
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::sign_request;
 use vidalia_governance::{Change, Governance, GovernanceOperation, Proposal};
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, Signature};
 
 use super::{Cluster, founding::create_operator, machine::Machine};
 use crate::{OperatorSet, Violation};
@@ -12,8 +12,11 @@ const APPROVAL_INTERVAL_MS: u64 = 1_000;
 const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
 
 /// A membership change that the operators keep approving until it takes effect.
+#[derive(Clone)]
 pub(super) struct Replacement {
-    proposal: Proposal,
+    change: Change,
+    identity_signatures: Vec<Signature>,
+    expires_at_ms: u64,
     added: Vec<OperatorId>,
     next_approval_ms: u64,
 }
@@ -29,10 +32,12 @@ impl Replacement {
 impl Cluster<'_> {
     /// Creates as many new operators as `removed` has; they start at the next tick.
     pub(super) fn start_replacement(&mut self, removed: &OperatorSet) {
-        let mut identities = Vec::new();
+        let (mut identities, mut identity_signatures) = (Vec::new(), Vec::new());
         for _ in removed {
             let (identity, disks) =
                 create_operator(&mut self.rng, OperatorId(self.machines.len() as u16));
+            let secrets = OperatorSecrets::load(&disks.secrets).expect("the secrets are new");
+            identity_signatures.push(secrets.sign_identity());
             self.machines.push(Machine::new(identity.id, disks));
             identities.push(identity);
         }
@@ -41,12 +46,10 @@ impl Cluster<'_> {
             added: identities,
             removed: removed.iter().copied().collect(),
         };
-        let proposal = Proposal {
-            change,
-            expires_at_ms: self.queue.now_ms + PROPOSAL_LIFETIME_MS,
-        };
         self.replacement = Some(Replacement {
-            proposal,
+            change,
+            identity_signatures,
+            expires_at_ms: self.queue.now_ms + PROPOSAL_LIFETIME_MS,
             added,
             next_approval_ms: 0,
         });
@@ -63,10 +66,13 @@ impl Cluster<'_> {
             return Ok(());
         };
         replacement.next_approval_ms = now_ms + APPROVAL_INTERVAL_MS;
-        let (operation, added) = (
-            GovernanceOperation::Propose(replacement.proposal.clone()),
-            replacement.added.clone(),
-        );
+        let Replacement {
+            change,
+            identity_signatures,
+            expires_at_ms,
+            added,
+            ..
+        } = replacement.clone();
         for operator in &added {
             self.try_start_process(operator.0.into())?;
         }
@@ -75,7 +81,15 @@ impl Cluster<'_> {
             let governance = machine
                 .get_frontend()
                 .and_then(|frontend| frontend.get_governance());
-            if governance.is_some_and(|governance| governance.find_identity(added[0]).is_none()) {
+            if let Some(governance) = governance
+                && governance.find_identity(added[0]).is_none()
+            {
+                let operation = GovernanceOperation::Propose(Proposal::new(
+                    change.clone(),
+                    expires_at_ms,
+                    governance.compute_roster_id(),
+                    identity_signatures.clone(),
+                ));
                 let secrets = OperatorSecrets::load(&machine.disks.secrets)
                     .expect("no fault alters the identity");
                 let body = operation

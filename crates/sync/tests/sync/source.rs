@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use vidalia_crypto::{Bls, SignatureScheme, derive_test_account_key, sign_request};
-use vidalia_governance::{Change, GovernanceOperation, Proposal, testing::*};
+use vidalia_governance::{Change, GovernanceOperation, testing::*};
 use vidalia_ledger::{Ledger, LedgerContext, write_genesis_state};
 use vidalia_storage::{BlockLog, MemoryFileSystem, Record, SEGMENT_TERMS};
 use vidalia_types::{limits::*, *};
@@ -280,13 +280,15 @@ impl Source {
 
     /// Replaces the operator `removed` with the new operator `added`.
     pub fn replace_operator(&mut self, removed: u16, added: u16) {
-        let proposal = Proposal {
-            change: Change::Membership {
-                added: vec![derive_identity(OperatorId(added))],
-                removed: vec![OperatorId(removed)],
-            },
-            expires_at_ms: self.get_timestamp_ms() + 60_000,
+        let change = Change::Membership {
+            added: vec![derive_identity(OperatorId(added))],
+            removed: vec![OperatorId(removed)],
         };
+        let proposal = derive_proposal(
+            &self.ledger.get_governance(),
+            change,
+            self.get_timestamp_ms() + 60_000,
+        );
         let committee = self.ledger.get_governance().get_committee().clone();
         let approvers = committee.members.iter().take(committee.get_quorum());
         let operation = GovernanceOperation::Propose(proposal);

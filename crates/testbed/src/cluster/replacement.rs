@@ -36,6 +36,11 @@ pub fn introduce_committee(
     Ok(())
 }
 
+fn load_secrets(layout: &ClusterLayout, operator: OperatorId) -> Result<OperatorSecrets> {
+    let directory = DiskFileSystem::open_private(&layout.load_config(operator)?.secrets_directory)?;
+    Ok(OperatorSecrets::load(&directory)?)
+}
+
 /// Has a quorum of `members` approve the replacement of `removed` by `added`, and waits until the
 /// new committee has taken over.
 pub async fn replace_members(
@@ -46,16 +51,23 @@ pub async fn replace_members(
     removed: Vec<OperatorId>,
 ) -> Result<()> {
     let new_member = added[0].id;
-    let operation = GovernanceOperation::Propose(Proposal {
-        change: Change::Membership { added, removed },
-        expires_at_ms: get_unix_ms() + PROPOSAL_LIFETIME_MS,
-    });
+    let mut signatures = Vec::new();
+    for identity in &added {
+        signatures.push(load_secrets(&layout, identity.id)?.sign_identity());
+    }
+    let get_roster_id = |summary: GovernanceSummary| summary.roster_id;
+    let operation = GovernanceOperation::Propose(Proposal::new(
+        Change::Membership { added, removed },
+        get_unix_ms() + PROPOSAL_LIFETIME_MS,
+        client
+            .fetch_agreed_json("/v1/governance", get_roster_id)
+            .await?,
+        signatures,
+    ));
     let registry_id = client.get_registry_id().await?;
     let mut requests = Vec::new();
     for member in &members[..get_quorum(members.len())] {
-        let directory =
-            DiskFileSystem::open_private(&layout.load_config(*member)?.secrets_directory)?;
-        let key = OperatorSecrets::load(&directory)?.identity_key;
+        let key = load_secrets(&layout, *member)?.identity_key;
         let body = operation.build_request_body(*member, get_unix_ms() + MAX_LIFETIME_MS);
         requests.push(SignedRequest::sign_body(&registry_id, &key, &body));
     }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use vidalia_ceremony::{KEY_FILES, list_foreign_files, list_key_file_faults};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::Output,
@@ -167,7 +168,23 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
             path.display()
         );
     }
-    load_secrets(config, genesis, &DiskFileSystem::open(directory)?)?;
+    let directory = DiskFileSystem::open(directory)?;
+    let secrets = load_secrets(config, genesis, &directory)?;
+    let mut faults = list_key_file_faults(&directory, &secrets.identity)?;
+    ensure!(
+        faults.len() < KEY_FILES.len(),
+        "{}; delete nothing, and do not stop a running node, which rewrites both copies",
+        faults.join("; ")
+    );
+    let foreign_files = list_foreign_files(&directory)?;
+    faults.extend(
+        foreign_files
+            .iter()
+            .map(|name| format!("return {name} to its operator")),
+    );
+    if !faults.is_empty() {
+        return Ok((Level::Warning, faults.join("; ")));
+    }
     Ok((
         Level::Ok,
         format!(

@@ -11,15 +11,23 @@ use vidalia_cli::{
     },
     output::{Output, Progress},
 };
+use vidalia_governance::{IdentityDocument, compute_fingerprint};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
     config::Config,
+    core_dumps::disable_core_dumps,
     directories::Directories,
     files::{read_json, write_json},
 };
 use vidalia_types::{Genesis, OperatorId, Parameters, TestState};
 
-use super::node::ConfigArguments;
+use super::{
+    governance::{
+        addresses::{check_public_addresses, derive_listen_address},
+        identities::read_signed_identities,
+    },
+    node::ConfigArguments,
+};
 
 #[derive(Debug, clap::Args)]
 pub struct InitArguments {
@@ -31,10 +39,10 @@ pub struct InitArguments {
     id: OperatorId,
     #[command(flatten)]
     contact: OperatorContact,
-    /// Address of the peer listener [default: 0.0.0.0 and the port of --peer-address]
+    /// Address of the peer listener [default: 0.0.0.0 or [::], and the port of --peer-address]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen_address: Option<SocketAddr>,
-    /// Address of the HTTP API [default: 0.0.0.0 and the port of an http:// --api-url, or 7000]
+    /// Address of the HTTP API [default: 0.0.0.0 or [::], and the port of an http:// --api-url, or 7000]
     #[arg(long, value_name = "IP:PORT")]
     api_listen_address: Option<SocketAddr>,
     /// Address of the metrics and diagnostics [default: 127.0.0.1:7002]
@@ -83,59 +91,48 @@ pub struct GenesisArguments {
     incompressible_terms: bool,
 }
 
-/// Sets `address` to `explicit`, or else its port to the one at the end of `public_address`.
-fn select_listen_address(
-    address: &mut SocketAddr,
-    explicit: Option<SocketAddr>,
-    public_address: Option<&str>,
-) {
-    let port =
-        public_address.and_then(|text| text.trim_end_matches('/').rsplit_once(':')?.1.parse().ok());
-    *address = explicit.unwrap_or(SocketAddr::new(
-        address.ip(),
-        port.unwrap_or(address.port()),
-    ));
-}
-
 pub fn create_operator(arguments: InitArguments, output: Output) -> CommandResult {
     let (mut config, contact, directory) = (
         Config::new(arguments.id),
         arguments.contact,
         arguments.directory,
     );
-    select_listen_address(
-        &mut config.peers.listen_address,
-        arguments.peer_listen_address,
-        Some(&contact.peer_address),
-    );
-    select_listen_address(
-        &mut config.api.listen_address,
-        arguments.api_listen_address,
-        contact.api_url.strip_prefix("http://"),
-    );
-    select_listen_address(
-        &mut config.admin.listen_address,
-        arguments.admin_listen_address,
-        None,
-    );
+    check_public_addresses(&contact.peer_address, &contact.api_url)?;
+    let peer_url = format!("http://{}", contact.peer_address);
+    for (address, explicit, public_url) in [
+        (
+            &mut config.peers.listen_address,
+            arguments.peer_listen_address,
+            &peer_url,
+        ),
+        (
+            &mut config.api.listen_address,
+            arguments.api_listen_address,
+            &contact.api_url,
+        ),
+    ] {
+        *address = explicit.unwrap_or(derive_listen_address(*address, public_url));
+    }
+    config.admin.listen_address = arguments
+        .admin_listen_address
+        .unwrap_or(config.admin.listen_address);
+    disable_core_dumps()?;
     let identity = initialize_operator(&directory, &config, contact)?;
     let text = format!(
-        "created operator {}\nsend {} to the other operators, put the genesis file at {}, and run\n  vidalia node --config {}",
+        "created operator {} with fingerprint {}\nsend {} to the other operators, put the genesis file at {}, and run\n  vidalia node --config {}",
         identity.id,
+        compute_fingerprint(&identity),
         directory.join(IDENTITY_FILE).display(),
         directory.join(&config.genesis_file).display(),
         directory.join(CONFIG_FILE).display(),
     );
-    output.print_result(&identity, text);
+    let document: IdentityDocument = read_json(&directory.join(IDENTITY_FILE))?;
+    output.print_result(&document, text);
     Ok(ExitStatus::Success)
 }
 
 pub fn write_genesis(arguments: GenesisArguments, output: Output) -> CommandResult {
-    let operators = arguments
-        .identity_files
-        .iter()
-        .map(|path| read_json(path))
-        .collect::<Result<_, _>>()?;
+    let (operators, _) = read_signed_identities(&arguments.identity_files)?;
     let sites = arguments
         .sites
         .as_deref()

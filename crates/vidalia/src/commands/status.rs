@@ -18,6 +18,8 @@ use vidalia_node::{
 };
 use vidalia_replica::Status;
 
+use super::governance::text::format_waits;
+
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
     /// Configuration file of the operator
@@ -177,7 +179,7 @@ fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
     ]
 }
 
-/// Describes the key ceremony and the state sync, if they are running.
+/// Describes faults of the secrets, and the state sync and the key ceremony if they are pending.
 fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
     let ceremony = status.ceremony.running.as_ref().map(|ceremony| {
         format!(
@@ -201,7 +203,29 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
                 .unwrap_or_default(),
         )
     });
-    [("key ceremony", ceremony), ("state sync", sync)]
-        .into_iter()
-        .filter_map(|(label, text)| Some((label, text?)))
+    let key_files = &status.ceremony.key_files;
+    let repair_error = (key_files.repair_error.as_ref())
+        .map(|error| format!("NOT STORED, so do not stop this process: {error}"));
+    let repairs = (key_files.repaired_copy_count > 0)
+        .then(|| format!("{} damaged copies rewritten", key_files.repaired_copy_count));
+    let foreign_files = (!key_files.foreign_files.is_empty()).then(|| {
+        format!(
+            "another operator's files: {}",
+            join_items(&key_files.foreign_files)
+        )
+    });
+    let waits = format_waits(
+        status.ceremony.running.as_ref(),
+        status.ceremony.recovery_due_ms,
+    );
+    [
+        ("secrets", repair_error),
+        ("secrets", repairs),
+        ("secrets", foreign_files),
+        ("state sync", sync),
+        ("key ceremony", ceremony),
+    ]
+    .into_iter()
+    .filter_map(|(label, text)| Some((label, text?)))
+    .chain(waits.map(|text| ("waiting", text)))
 }

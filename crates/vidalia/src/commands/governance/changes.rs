@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use vidalia_governance::Change;
 use vidalia_node::files::read_json;
-use vidalia_types::{OperatorId, SiteId, SiteLimits};
+use vidalia_types::{OperatorId, Signature, SiteId, SiteLimits};
+
+use super::identities::read_signed_identities;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ChangeArguments {
@@ -60,16 +62,16 @@ pub enum ChangeArguments {
 }
 
 impl ChangeArguments {
-    /// Reads the files that the arguments name.
-    pub fn load_change(self) -> Result<Change> {
-        Ok(match self {
-            Self::Membership { add, remove } => Change::Membership {
-                added: add
-                    .iter()
-                    .map(|path| read_json(path))
-                    .collect::<Result<_, _>>()?,
-                removed: remove,
-            },
+    /// Reads the files that the arguments name. Returns the change and its identity signatures.
+    pub fn load_change(self) -> Result<(Change, Vec<Signature>)> {
+        let change = match self {
+            Self::Membership {
+                add,
+                remove: removed,
+            } => {
+                let (added, signatures) = read_signed_identities(&add)?;
+                return Ok((Change::Membership { added, removed }, signatures));
+            }
             Self::Address {
                 operator,
                 peer_address,
@@ -96,6 +98,7 @@ impl ChangeArguments {
                 },
             },
             Self::Refresh => Change::Refresh,
-        })
+        };
+        Ok((change, Vec::new()))
     }
 }

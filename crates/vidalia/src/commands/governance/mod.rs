@@ -1,9 +1,11 @@
 //! `governance`: proposals, approvals and the current committee (`docs/consortium.md`).
 
+pub(super) mod addresses;
 mod changes;
+pub(super) mod identities;
 mod proposals;
 mod source;
-mod text;
+pub(super) mod text;
 
 use std::{fs, path::PathBuf};
 
@@ -24,10 +26,14 @@ pub enum GovernanceCommand {
     Propose(proposals::ProposeArguments),
     /// Approve an open proposal
     Approve(proposals::ApproveArguments),
+    /// Withdraw your approval of an open proposal
+    Withdraw(proposals::ProposalArguments),
     /// Show the committee, the running key ceremony and the proposals
     List(SourceArguments),
     /// Write a registry file for clients, and the identity file of each operator
     Export(ExportArguments),
+    /// Write the signed identity file of your operator, and print its fingerprint
+    SignIdentity(identities::SignIdentityArguments),
 }
 
 #[derive(Debug, clap::Args)]
@@ -44,6 +50,12 @@ pub async fn run_governance(command: GovernanceCommand, output: Output) -> Comma
         GovernanceCommand::Propose(arguments) => proposals::propose_change(arguments, output).await,
         GovernanceCommand::Approve(arguments) => {
             proposals::approve_proposal(arguments, output).await
+        }
+        GovernanceCommand::Withdraw(arguments) => {
+            proposals::withdraw_approval(arguments, output).await
+        }
+        GovernanceCommand::SignIdentity(arguments) => {
+            identities::write_signed_identity(arguments, output)
         }
         GovernanceCommand::List(arguments) => {
             let summary = arguments.open_source()?.fetch_summary().await?;

@@ -1,22 +1,24 @@
-//! `governance propose` and `governance approve`.
+//! `governance propose`, `approve` and `withdraw`.
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use vidalia_ceremony::OperatorSecrets;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
 use vidalia_client::{Client, get_unix_ms};
 use vidalia_governance::{
-    Change, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS, Proposal,
-    ProposalCheck, ProposalStatus, validate_identity,
+    Change, GovernanceError, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS,
+    Proposal, ProposalCheck, ProposalStatus, compute_fingerprint, validate_identity,
 };
 use vidalia_node::{config::Config, files::read_json};
-use vidalia_storage::DiskFileSystem;
-use vidalia_types::{Acknowledgment, Genesis, Hash, Outcome, Signer};
+use vidalia_types::{Acknowledgment, Genesis, Hash, Outcome, ProtocolVersion, Signer};
 
 use super::{
+    addresses::check_public_addresses,
     changes::ChangeArguments,
+    identities::{load_operator_secrets, read_signed_identities},
     source::{Source, SourceArguments, build_registry_file},
     text::format_proposal,
 };
@@ -37,21 +39,28 @@ pub struct ProposeArguments {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct ApproveArguments {
+pub struct ProposalArguments {
     #[command(flatten)]
     source: SourceArguments,
     /// Id of the proposal, as `governance list` prints it
     proposal: Hash,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct ApproveArguments {
+    #[command(flatten)]
+    target: ProposalArguments,
+    /// Identity files that the added operators gave you; required under protocol version 1
+    #[arg(long = "identity", value_name = "FILE", num_args = 1..)]
+    identity_files: Vec<PathBuf>,
+}
+
 pub async fn propose_change(arguments: ProposeArguments, output: Output) -> CommandResult {
     let source = arguments.source.open_source()?;
     let expires_at_ms = get_unix_ms() + arguments.expires_in_hours * HOUR_MS;
-    let proposal = Proposal {
-        change: arguments.change.load_change()?,
-        expires_at_ms,
-    };
+    let (change, signatures) = arguments.change.load_change()?;
     let summary = source.fetch_summary().await?;
+    let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
     check_proposal(&source, &proposal).await?;
     let id = proposal.compute_id();
     submit_approval(
@@ -65,11 +74,15 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
 }
 
 pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> CommandResult {
-    let (source, id) = (arguments.source.open_source()?, arguments.proposal);
+    let (source, id) = (
+        arguments.target.source.open_source()?,
+        arguments.target.proposal,
+    );
     let (summary, listed) = source.fetch_proposal(id).await?;
     if listed.status != ProposalStatus::Open {
         return report_proposal(&summary, id, output);
     }
+    check_identities(&listed.proposal, &arguments.identity_files)?;
     check_proposal(&source, &listed.proposal).await?;
     submit_approval(
         &source,
@@ -81,14 +94,70 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
     .await
 }
 
+pub async fn withdraw_approval(arguments: ProposalArguments, output: Output) -> CommandResult {
+    let (source, id) = (arguments.source.open_source()?, arguments.proposal);
+    let (summary, _) = source.fetch_proposal(id).await?;
+    ensure!(
+        summary.roster_id.is_some(),
+        UsageError(GovernanceError::InactiveVersion(ProtocolVersion::V2).to_string())
+    );
+    let config = source.get_config()?;
+    let acknowledgment =
+        submit_operation(config, &summary, &GovernanceOperation::Withdraw(id)).await?;
+    source
+        .fetch_summary_after(acknowledgment.block.record.height)
+        .await?;
+    let (summary, listed) = source.fetch_proposal(id).await?;
+    output.print_result(&listed, format_proposal(&listed, summary.quorum));
+    let is_counted = matches!(
+        listed.status,
+        ProposalStatus::Open | ProposalStatus::Applied
+    ) && listed.approvers.contains(&config.operator);
+    Ok(if is_counted {
+        ExitStatus::Rejected
+    } else {
+        ExitStatus::Success
+    })
+}
+
+/// Checks that each added operator signed its identity: in `proposal`, or in one of `identity_files`.
+fn check_identities(proposal: &Proposal, identity_files: &[PathBuf]) -> Result<()> {
+    if proposal.binding.is_some() {
+        proposal
+            .verify_identity_signatures()
+            .map_err(|error| UsageError(format!("invalid proposal: {error}")))?;
+        if identity_files.is_empty() {
+            return Ok(());
+        }
+    }
+    let (expected, _) = read_signed_identities(identity_files)?;
+    for added in proposal.change.get_added_operators() {
+        ensure!(
+            expected.contains(added),
+            UsageError(format!(
+                "the proposal adds operator {} with fingerprint {}, which no file of --identity has; pass the file that this operator gave you",
+                added.id,
+                compute_fingerprint(added)
+            ))
+        );
+    }
+    Ok(())
+}
+
 /// Gives the reason for which the ledger would refuse `proposal`; an outcome names none.
 async fn check_proposal(source: &Source, proposal: &Proposal) -> Result<()> {
     let build_error = |reason| UsageError(format!("invalid proposal: {reason}"));
-    if let Change::Membership { added, .. } = &proposal.change {
-        added
-            .iter()
-            .try_for_each(validate_identity)
-            .map_err(|error| build_error(error.to_string()))?;
+    for identity in proposal.change.get_added_operators() {
+        validate_identity(identity).map_err(|error| build_error(error.to_string()))?;
+        check_public_addresses(&identity.peer_address, &identity.api_url)?;
+    }
+    if let Change::Address {
+        peer_address,
+        api_url,
+        ..
+    } = &proposal.change
+    {
+        check_public_addresses(peer_address, api_url)?;
     }
     let check: ProposalCheck = source
         .probe
@@ -118,6 +187,11 @@ async fn submit_approval(
             && (listed.status != ProposalStatus::Open || listed.approvers.contains(&operator))
     });
     if acknowledgment.result.outcome != Outcome::Committed && !is_redundant {
+        let is_proposal = matches!(operation, GovernanceOperation::Propose(_));
+        ensure!(
+            !is_proposal || !summary.leaving.contains(&operator),
+            UsageError(GovernanceError::Removed(operator).to_string())
+        );
         return Ok(report_acknowledgment(&acknowledgment, output));
     }
     report_proposal(&summary, id, output)
@@ -145,7 +219,7 @@ async fn submit_operation(
             "operator {operator} is not a member of the committee"
         ))
     })?;
-    let secrets = OperatorSecrets::load(&DiskFileSystem::open_private(&config.secrets_directory)?)?;
+    let secrets = load_operator_secrets(config)?;
     secrets.check_identity(member)?;
     let client = Client::from_registry(&build_registry_file(summary)?)?;
     let request = client
@@ -164,6 +238,6 @@ fn report_proposal(summary: &GovernanceSummary, id: Hash, output: Output) -> Com
     output.print_result(listed, format_proposal(listed, summary.quorum));
     Ok(match listed.status {
         ProposalStatus::Open | ProposalStatus::Applied => ExitStatus::Success,
-        ProposalStatus::Failed(_) => ExitStatus::Rejected,
+        ProposalStatus::Failed(_) | ProposalStatus::Lapsed => ExitStatus::Rejected,
     })
 }

@@ -1,10 +1,6 @@
 //! The node from which a governance command reads the state. The command trusts it.
 
-use std::{
-    net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
@@ -18,6 +14,8 @@ use vidalia_types::{
     FileVersion, Hash, Height,
     api::{RegistryFile, RegistryOperator, StatusResponse},
 };
+
+use crate::commands::status::build_local_url;
 
 /// Longest wait for the node to execute a block that the other operators have acknowledged.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,19 +37,12 @@ pub struct Source {
     config: Option<Config>,
 }
 
-fn get_local_url(mut address: SocketAddr) -> String {
-    if address.ip().is_unspecified() {
-        address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
-    format!("http://{address}")
-}
-
 impl SourceArguments {
     pub fn open_source(self) -> Result<Source> {
         let config = self.config.as_deref().map(Config::load_file).transpose()?;
         let local_url = config
             .as_ref()
-            .map(|config| get_local_url(config.api.listen_address));
+            .map(|config| build_local_url(config.api.listen_address));
         let url = self
             .url
             .or(local_url)
@@ -108,7 +99,7 @@ impl Source {
             let listed = summary
                 .proposals
                 .iter()
-                .find(|listed| listed.id == id)
+                .find(|listed| listed.proposal.compute_id() == id)
                 .cloned();
             Ok(listed.map(|listed| (summary, listed)))
         });

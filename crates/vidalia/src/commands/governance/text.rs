@@ -4,6 +4,7 @@ use vidalia_cli::output::get_variant_name;
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{
     CeremonySummary, Change, GovernanceSummary, ProposalStatus, ProposalSummary,
+    compute_fingerprint,
 };
 use vidalia_types::{OperatorId, OperatorIdentity, SiteLimits};
 
@@ -14,16 +15,17 @@ fn format_ids(operators: &[OperatorId]) -> String {
     Vec::from_iter(operators.iter().map(OperatorId::to_string)).join(", ")
 }
 
-fn format_identity(identity: &OperatorIdentity) -> String {
+/// The fingerprint precedes all text that an operator chooses, which could imitate one.
+pub fn format_identity(identity: &OperatorIdentity) -> String {
     let OperatorIdentity {
         id,
         name,
         peer_address,
         api_url,
-        identity_key,
         ..
     } = identity;
-    format!("operator {id} {name:?} {peer_address} {api_url} key {identity_key}")
+    let fingerprint = compute_fingerprint(identity);
+    format!("operator {id} fingerprint {fingerprint} {name:?} {peer_address:?} {api_url:?}")
 }
 
 fn format_limits(limits: &SiteLimits) -> String {
@@ -53,7 +55,7 @@ fn format_change(change: &Change) -> Vec<String> {
             peer_address,
             api_url,
         } => vec![format!(
-            "move operator {operator} to {peer_address} {api_url}"
+            "move operator {operator} to {peer_address:?} {api_url:?}"
         )],
         Change::AddSite(site) => vec![format!(
             "add site {:?} with key {}: {}",
@@ -79,6 +81,9 @@ pub fn format_proposal(listed: &ProposalSummary, quorum: usize) -> String {
                 listed.approvers.len()
             )
         }
+        ProposalStatus::Lapsed => {
+            "lapsed, because the roster or the protocol version changed".to_owned()
+        }
         ProposalStatus::Applied => "applied".to_owned(),
         ProposalStatus::Failed(outcome) => format!("failed ({})", get_variant_name(&outcome)),
     };
@@ -90,6 +95,31 @@ pub fn format_proposal(listed: &ProposalSummary, quorum: usize) -> String {
         format_ids(&listed.approvers)
     ));
     lines.join("\n  ")
+}
+
+/// Describes each deadline for which `ceremony`, or a requested resharing, waits.
+pub fn format_waits(
+    ceremony: Option<&CeremonySummary>,
+    recovery_due_ms: Option<u64>,
+) -> impl Iterator<Item = String> + use<> {
+    let waits = [
+        (
+            ceremony.and_then(|ceremony| ceremony.switch_due_ms),
+            "the committee switches without the missing operators",
+        ),
+        (
+            ceremony.and_then(|ceremony| ceremony.restart_due_ms),
+            "unless a quorum approves `refresh`, the ceremony restarts for a replaced key",
+        ),
+        (
+            recovery_due_ms,
+            "unless a quorum approves `refresh`, the resharing for a lost share starts",
+        ),
+    ];
+    waits.into_iter().filter_map(|(due_ms, event)| {
+        let remaining_seconds = due_ms?.saturating_sub(get_unix_ms()).div_ceil(1_000);
+        Some(format!("{event} in {remaining_seconds} s"))
+    })
 }
 
 fn format_ceremony(ceremony: &CeremonySummary) -> String {
@@ -129,6 +159,12 @@ pub fn format_summary(summary: &GovernanceSummary) -> String {
             .iter()
             .map(|operator| format!("  incoming {}", format_identity(operator))),
     );
+    if !summary.leaving.is_empty() {
+        lines.push(format!(
+            "operators that leave at a switch: {}",
+            format_ids(&summary.leaving)
+        ));
+    }
     if !summary.operators_without_share.is_empty() {
         lines.push(format!(
             "operators without a share: {}",
@@ -136,6 +172,10 @@ pub fn format_summary(summary: &GovernanceSummary) -> String {
         ));
     }
     lines.extend(summary.ceremony.as_ref().map(format_ceremony));
+    lines.extend(format_waits(
+        summary.ceremony.as_ref(),
+        summary.recovery_due_ms,
+    ));
     lines.extend(
         summary
             .proposals

@@ -1,5 +1,6 @@
 //! Founding and changing a consortium on real processes, without the devnet.
 
+mod identities;
 mod operators;
 
 use std::fs;
@@ -149,6 +150,7 @@ async fn change_sites_and_address_and_explain_invalid_proposals() {
             "address --operator 1 --peer-address nowhere --api-url http://a.invalid",
             "host:port",
         ),
+        ("membership --remove 1", "at least 4 operators"),
     ] {
         consortium.workspace.check_failure(
             &format!("governance propose --config 0/config.toml {change}"),
@@ -191,10 +193,14 @@ async fn change_sites_and_address_and_explain_invalid_proposals() {
 #[tokio::test]
 async fn approve_proposal_that_own_node_lists_only_later() {
     let consortium = Consortium::found_registry().await;
-    let proposal = Proposal {
-        change: Change::Refresh,
-        expires_at_ms: get_unix_ms() + 600_000,
-    };
+    let summary = consortium.run_command("governance list --config 0/config.toml");
+    let roster_id = serde_json::from_value(summary["roster_id"].clone()).unwrap();
+    let proposal = Proposal::new(
+        Change::Refresh,
+        get_unix_ms() + 600_000,
+        roster_id,
+        Vec::new(),
+    );
     let _approval = consortium.workspace.spawn_command(&format!(
         "governance approve --config 1/config.toml {}",
         proposal.compute_id()

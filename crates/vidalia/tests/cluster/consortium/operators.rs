@@ -12,7 +12,7 @@ use vidalia_node::{
     files::{read_json, write_json},
 };
 use vidalia_types::{
-    BlsPublicKey,
+    BlsPublicKey, Genesis, ProtocolVersion,
     api::{RegistryFile, StatusResponse},
 };
 
@@ -37,6 +37,10 @@ pub struct Consortium {
 impl Consortium {
     /// Founds a registry of the operators 0 to 3 and waits until all of them sign.
     pub async fn found_registry() -> Self {
+        Self::found_with_version(ProtocolVersion::NEWEST).await
+    }
+
+    pub async fn found_with_version(version: ProtocolVersion) -> Self {
         let mut consortium = Self {
             workspace: Workspace::create(),
             nodes: BTreeMap::new(),
@@ -54,6 +58,9 @@ impl Consortium {
                 .map(|offset| format!("{}/identity.json", (id + offset) % 4))
                 .join(" ");
             consortium.run_command(&format!("genesis {identities} --name test --sites sites.json --output {id}/genesis.json {PARAMETERS}"));
+            let genesis_file = consortium.get_path(&format!("{id}/genesis.json"));
+            let genesis: Genesis = read_json(&genesis_file).unwrap();
+            write_json(&genesis_file, &genesis.with_protocol_version(version)).unwrap();
             consortium.start_node(id);
         }
         consortium.wait_until_signing(&[0, 1, 2, 3], 0).await;

@@ -296,6 +296,7 @@ fn encode_expected_governance_operations() {
         GovernanceOperation::Propose(Proposal {
             change: Change::Refresh,
             expires_at_ms: 35,
+            binding: None,
         }),
         GovernanceOperation::Approve(HASH),
         GovernanceOperation::RegisterKey {
@@ -327,6 +328,18 @@ fn encode_expected_governance_operations() {
         encode_values("request", &[body]),
         encode_values("governance", &operations),
         encode_changes(),
+        encode_values(
+            "bound_proposal",
+            &[
+                GovernanceOperation::Propose(Proposal::new(
+                    Change::Refresh,
+                    48,
+                    Some(HASH),
+                    vec![Signature([49; 64])],
+                )),
+                GovernanceOperation::Withdraw(HASH),
+            ],
+        ),
     ];
     check_samples("governance-operations.txt", &samples.concat());
 }
