@@ -163,7 +163,7 @@ impl Planner<'_> {
         let chain = self
             .session
             .client
-            .fetch_chain_of_title(proof.receipt.id)
+            .fetch_chain_for_proof(proof.clone())
             .await?;
         let expected = (
             ChangeKind::Transfer,
