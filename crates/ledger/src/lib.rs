@@ -37,6 +37,6 @@ pub use reader::LedgerReader;
 pub use signer_keys::KeyRole;
 pub use snapshot::{
     ChunkId, ChunkSource, Manifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler, SnapshotWriter,
-    decode_governance, discard_snapshots, read_manifests, verify_chunk,
+    decode_governance, discard_snapshots, read_manifests, read_served_manifests, verify_chunk,
 };
 pub use terms::TERMS_PER_CHUNK;

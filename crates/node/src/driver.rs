@@ -16,7 +16,9 @@ use prometheus_client::{
     registry::{Registry, Unit},
 };
 use tokio::sync::watch;
-use vidalia_replica::{Action, Completion, Core, FatalError, Frontend, Input, Message};
+use vidalia_replica::{
+    Action, Completion, Core, FatalError, Frontend, Input, Message, PeerDirectory,
+};
 use vidalia_types::{Channel, OperatorIdentity};
 
 use crate::{
@@ -127,9 +129,7 @@ impl<C: Core> Driver<C> {
             match action {
                 Action::Send { to, message } => self.transport.queue_message(to, message),
                 Action::Run(job) => self.jobs.submit_job(job),
-                Action::SetPeers(identities) => {
-                    self.transport.set_peers(build_peer_table(identities))
-                }
+                Action::SetPeers(peers) => self.transport.set_peers(build_peer_table(peers)),
                 Action::Throttle { peer, duration_ms } => self
                     .transport
                     .pause_lane(peer, Duration::from_millis(duration_ms)),
@@ -147,17 +147,19 @@ impl<C: Core> Driver<C> {
     }
 }
 
-fn build_peer_table(identities: Vec<OperatorIdentity>) -> PeerTable {
-    let build_entry = |identity: OperatorIdentity| {
+fn build_peer_table(peers: PeerDirectory) -> PeerTable {
+    let build_entry = |(identity, is_former): (OperatorIdentity, bool)| {
         let (address, identity_key) = (identity.peer_address, identity.identity_key);
         (
             identity.id,
             Peer {
                 address,
                 identity_key,
-                is_former: false,
+                is_former,
             },
         )
     };
-    identities.into_iter().map(build_entry).collect()
+    let current = peers.current.into_iter().map(|peer| (peer, false));
+    let former = peers.former.into_iter().map(|peer| (peer, true));
+    current.chain(former).map(build_entry).collect()
 }

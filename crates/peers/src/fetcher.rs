@@ -196,7 +196,8 @@ impl<I: Ord + Clone> Fetcher<I> {
 
     /// Counts a failure of `peer`, so that other peers are preferred.
     pub fn record_failure(&mut self, now_ms: u64, peer: OperatorId) {
-        (self.score).record_failure(now_ms, peer, self.limits.min_timeout_ms);
+        let timeout_ms = self.limits.min_timeout_ms;
+        (self.score).record_failure(now_ms, peer, timeout_ms, timeout_ms);
     }
 
     /// Bans `peer` and reassigns its requests.
@@ -278,7 +279,7 @@ impl<I: Ord + Clone> Fetcher<I> {
         });
         for (peer, item) in Vec::from_iter(expired) {
             // The response may still be on a slow link, where a further request only adds load.
-            (self.score).record_failure(now_ms, peer, self.limits.max_timeout_ms);
+            (self.score).record_failure(now_ms, peer, timeout_ms, self.limits.max_timeout_ms);
             self.release_item(peer, &item);
         }
     }

@@ -7,9 +7,12 @@ use vidalia_types::{OperatorId, Tally};
 /// Duration of a peer's first ban. Each further one lasts twice as long.
 pub const MIN_BAN_MS: u64 = 10_000;
 const MAX_BAN_DOUBLINGS: u32 = 6;
-/// The backoff after a first failure. It doubles with each further one.
-const MIN_BACKOFF_MS: u64 = 250;
+/// The pause after a first failure. It doubles with each further one, and so does the backoff.
+const MIN_PAUSE_MS: u64 = 125;
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+/// The backoff after a first failure, as a multiple of the time that the failure has cost.
+const BACKOFF_FACTOR: u64 = 8;
+const MAX_BACKOFF_MS: u64 = 120_000;
 /// The timeout as a multiple of the latency that `f + 1` members reach.
 pub(crate) const TIMEOUT_FACTOR: u64 = 4;
 /// Time by which a latency sample outlives the timeout that it justifies.
@@ -80,13 +83,19 @@ impl PeerScore {
         self.records.get(&peer).copied().unwrap_or_default()
     }
 
-    /// Starts a backoff of `peer`, of which at most the first `max_pause_ms` exclude all requests.
+    /// Starts a backoff of `peer`, whose failure has cost `cost_ms`, and a pause of all requests.
     /// Failures during that pause count once, because they belong to one window of requests.
-    pub(crate) fn record_failure(&mut self, now_ms: u64, peer: OperatorId, max_pause_ms: u64) {
+    pub(crate) fn record_failure(
+        &mut self,
+        now_ms: u64,
+        peer: OperatorId,
+        cost_ms: u64,
+        max_pause_ms: u64,
+    ) {
         let record = self.records.entry(peer).or_default();
         if now_ms >= record.pause_end_ms {
-            let backoff_ms = MIN_BACKOFF_MS << record.failure_count;
-            record.pause_end_ms = now_ms + (backoff_ms / 2).min(max_pause_ms);
+            let backoff_ms = MAX_BACKOFF_MS.min((BACKOFF_FACTOR * cost_ms) << record.failure_count);
+            record.pause_end_ms = now_ms + (MIN_PAUSE_MS << record.failure_count).min(max_pause_ms);
             record.backoff_end_ms = now_ms + backoff_ms;
             record.failure_count = MAX_BACKOFF_DOUBLINGS.min(record.failure_count + 1);
         }

@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::Ceremony;
 use vidalia_consensus::LocalOperator;
+use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
 use vidalia_sync::SyncClient;
-use vidalia_types::{BlsPublicKey, Job, OperatorId, OperatorIdentity, Recipient};
+use vidalia_types::{BlsPublicKey, Height, Job, Now, OperatorIdentity, Recipient};
 
 use crate::{
-    Action, Completion, CompletionKind, Frontend, Message, Settings,
-    known_committee::CommitteeFile, log_writer::LogWriter,
+    Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
+    known_committee::{CommitteeFile, KnownEpoch},
+    log_writer::LogWriter,
+    peer_server::PeerServer,
 };
 
 pub(crate) struct Host {
@@ -24,8 +28,9 @@ pub(crate) struct Host {
     pub committee_file: CommitteeFile,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
-    /// The operators with which the driver communicates, sorted by id.
-    pub peers: Vec<OperatorIdentity>,
+    /// The operators with which the driver communicates.
+    pub peers: PeerDirectory,
+    pub server: PeerServer,
     /// Set during a state sync. A ledger may run beside its last terms, but the operator does not
     /// vote, sign or answer until they are stored.
     pub sync_client: Option<Box<SyncClient>>,
@@ -55,27 +60,72 @@ impl Host {
             .push(Action::Run(job.map(|result| Completion(wrap(result)))));
     }
 
-    /// Replaces the peers with `peers` and the configured or known ones that are not `is_retired`.
-    /// Of two identities with one id, the earlier one counts.
-    pub fn set_peers(
-        &mut self,
-        mut peers: Vec<OperatorIdentity>,
-        is_retired: impl Fn(OperatorId) -> bool,
-    ) {
+    /// Returns a client for a snapshot from `min_height` on, which asks all current peers.
+    pub fn create_sync_client(&mut self, now: Now, min_height: Height) -> Box<SyncClient> {
+        let mut client = Box::new(SyncClient::new(
+            now,
+            self.context.clone(),
+            self.local.scheme.clone(),
+            self.local.id,
+            self.peers.current.iter().map(|peer| peer.id).collect(),
+            self.get_trusted_group_key(),
+            min_height.max(self.frontend.get_log().get_diverged_end()),
+            self.rng.random(),
+        ));
+        if let Some(governance) = self.frontend.get_governance() {
+            client.set_committee(governance.get_committee(), governance.get_group_key());
+        }
         let known = self.committee_file.get_content();
-        peers.extend(
-            self.settings
-                .extra_peers
-                .iter()
-                .chain(known.iter().flat_map(|known| &known.peers))
-                .filter(|peer| !is_retired(peer.id))
-                .cloned(),
+        if let Some(epoch) = known.and_then(|known| known.epoch.as_ref()) {
+            client.set_committee(&epoch.committee, None);
+        }
+        client
+    }
+
+    /// Connects to the remembered operators, or else the founders, and to the configured ones.
+    pub fn connect_known_peers(&mut self) {
+        let known = self.committee_file.get_content();
+        let directory = PeerDirectory {
+            current: self.settings.extra_peers.clone(),
+            former: known.map_or(Vec::new(), |known| known.former_peers.clone()),
+        };
+        let peers = known.map_or(&self.context.genesis.operators, |known| &known.peers);
+        let is_retired = |operator| directory.former.iter().any(|peer| peer.id == operator);
+        self.set_peers(directory.merge_peers(peers.clone(), is_retired));
+    }
+
+    /// Connects to `peers` too, except to those that are known to have left.
+    pub fn add_peers(&mut self, peers: Vec<OperatorIdentity>) {
+        self.set_peers(
+            self.peers
+                .merge_peers(peers, |operator| self.peers.is_former(operator)),
         );
-        peers.sort_by_key(|peer| peer.id);
-        peers.dedup_by_key(|peer| peer.id);
+    }
+
+    /// Connects to the operators of `governance`, and makes those that have left former peers.
+    pub fn update_peers(&mut self, governance: &Governance) {
+        let known = self.committee_file.get_content();
+        self.set_peers((self.peers).merge_governance(
+            governance,
+            known,
+            &self.settings.extra_peers,
+        ));
+    }
+
+    fn set_peers(&mut self, peers: PeerDirectory) {
         if peers != self.peers {
+            self.server.sync.set_peers(&peers.current);
             self.peers.clone_from(&peers);
             self.actions.push(Action::SetPeers(peers));
+        }
+    }
+
+    /// Remembers the peers of the durable `governance`, and `epoch`, beside the secrets.
+    pub fn store_committee(&mut self, governance: &Governance, epoch: &KnownEpoch) {
+        if let Some(job) =
+            (self.committee_file).try_start_write(governance, epoch, &self.peers.former)
+        {
+            self.run_job(job, CompletionKind::CommitteeWritten);
         }
     }
 }

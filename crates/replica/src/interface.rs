@@ -7,11 +7,12 @@ use vidalia_ceremony::CeremonyError;
 use vidalia_crypto::{EntropySource, SignatureScheme};
 use vidalia_ledger::{Ledger, LedgerError, LedgerResult};
 use vidalia_storage::{FileSystem, StorageError, StorageResult};
+use vidalia_sync::catch_up::{self};
 use vidalia_types::{
     BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
 
-use crate::{Frontend, Submission, catch_up, running::RunningCompletion};
+use crate::{Frontend, PeerDirectory, Submission, running::RunningCompletion};
 
 /// Settings in which operators may differ.
 #[derive(Clone, Debug, Default)]
@@ -72,7 +73,7 @@ pub(crate) enum CompletionKind {
     Loaded(LedgerResult<Option<Box<Ledger>>>),
     SnapshotsDiscarded(LedgerResult<()>),
     Logged(StorageResult<Box<vidalia_storage::BlockLog>>),
-    Served(StorageResult<crate::serving::Response>),
+    Served(StorageResult<crate::peer_server::Response>),
     Ceremony(vidalia_ceremony::Completion),
     CommitteeWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
@@ -101,7 +102,7 @@ pub enum Action {
     },
     Run(Job<Completion>),
     /// Replaces the operators with which the driver communicates; may include this one.
-    SetPeers(Vec<OperatorIdentity>),
+    SetPeers(PeerDirectory),
     /// Stops reading `Channel::Lane` from `peer` for `duration_ms`.
     Throttle {
         peer: OperatorId,

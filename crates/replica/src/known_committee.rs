@@ -1,27 +1,40 @@
-//! The group key and the peers of the latest durable state, kept beside the secrets.
+//! The group key, peers and epoch of the latest durable state, kept beside the secrets.
 //!
-//! An operator that loses its data keeps its secrets. With this file it still reaches and
-//! authenticates the current committee, however many founders have left.
+//! An operator whose data is lost or rolled back keeps its secrets. With this file it still reaches
+//! and authenticates the current committee, and does not trust the votes of an earlier one.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{
-    FileSystem, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, StorageError, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
-use vidalia_types::{BlsPublicKey, Job, OperatorIdentity, Queue, RegistryId};
+use vidalia_types::{
+    BlockHash, BlsPublicKey, Committee, Epoch, Height, Job, OperatorIdentity, Queue, RegistryId,
+};
 
 const FILE_NAME: &str = "committee.public";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// A committee, and a committed block from which it continues.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KnownEpoch {
+    pub committee: Committee,
+    pub height: Height,
+    pub block_hash: BlockHash,
+}
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KnownCommittee {
     registry_id: RegistryId,
     /// The revision of the governance state. The replay of an older state changes nothing.
-    revision: u64,
+    pub revision: u64,
     pub group_key: BlsPublicKey,
     pub peers: Vec<OperatorIdentity>,
+    pub former_peers: Vec<OperatorIdentity>,
+    /// `None` in format version 1, which ends after `peers`.
+    pub epoch: Option<KnownEpoch>,
 }
 
 pub(crate) struct CommitteeFile {
@@ -31,11 +44,29 @@ pub(crate) struct CommitteeFile {
     is_writing: bool,
 }
 
+fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommittee>> {
+    match read_atomic_file(directory, FILE_NAME, FORMAT_VERSION) {
+        Err(StorageError::Version { actual: 1, .. }) => {
+            let fields = read_atomic_file(directory, FILE_NAME, 1)?;
+            Ok(
+                fields.map(|(registry_id, revision, group_key, peers)| KnownCommittee {
+                    registry_id,
+                    revision,
+                    group_key,
+                    peers,
+                    former_peers: Vec::new(),
+                    epoch: None,
+                }),
+            )
+        }
+        result => result,
+    }
+}
+
 impl CommitteeFile {
     /// Reads the file in `directory`. One that is corrupt or of another registry counts as absent.
     pub fn open(directory: Arc<dyn FileSystem>, registry_id: RegistryId) -> StorageResult<Self> {
-        let content: Option<KnownCommittee> =
-            ignore_corruption(read_atomic_file(&*directory, FILE_NAME, FORMAT_VERSION))?.flatten();
+        let content = ignore_corruption(read_content(&*directory))?.flatten();
         Ok(Self {
             directory,
             registry_id,
@@ -48,13 +79,26 @@ impl CommitteeFile {
         self.content.as_ref()
     }
 
-    /// Returns the job that stores the peers of `governance`, if they are newer and differ.
-    pub fn try_start_write(&mut self, governance: &Governance) -> Option<Job<StorageResult<()>>> {
+    /// Returns the latest epoch that this operator has reached, if it is after `epoch`.
+    pub fn find_later_epoch(&self, epoch: Epoch) -> Option<&KnownEpoch> {
+        (self.get_content()?.epoch.as_ref()).filter(|known| known.committee.epoch > epoch)
+    }
+
+    /// Returns the job that stores the durable `governance`, if it is of `epoch`, is newer than
+    /// the file and differs from it.
+    pub fn try_start_write(
+        &mut self,
+        governance: &Governance,
+        epoch: &KnownEpoch,
+        former_peers: &[OperatorIdentity],
+    ) -> Option<Job<StorageResult<()>>> {
         let revision = governance.get_revision();
+        let is_stored = |content: &KnownCommittee| {
+            content.revision > revision || (content.revision == revision && content.epoch.is_some())
+        };
         if self.is_writing
-            || self
-                .get_content()
-                .is_some_and(|content| content.revision >= revision)
+            || self.get_content().is_some_and(is_stored)
+            || governance.get_committee().epoch != epoch.committee.epoch
         {
             return None;
         }
@@ -63,9 +107,16 @@ impl CommitteeFile {
             revision,
             group_key: governance.get_group_key()?,
             peers: governance.get_peers(),
+            former_peers: former_peers.to_vec(),
+            epoch: Some(epoch.clone()),
         };
         let previous = self.content.replace(content.clone());
-        self.is_writing = previous.is_none_or(|previous| previous.peers != content.peers);
+        self.is_writing = previous.is_none_or(|previous| {
+            KnownCommittee {
+                revision,
+                ..previous
+            } != content
+        });
         let directory = self.directory.clone();
         self.is_writing.then(|| {
             Job::new(Queue::Transfer, "write_committee", move || {
@@ -76,5 +127,32 @@ impl CommitteeFile {
 
     pub fn finish_write(&mut self) {
         self.is_writing = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_storage::{MemoryFileSystem, replace_file};
+    use vidalia_types::encode;
+
+    use super::*;
+
+    #[test]
+    fn read_file_of_format_version_1() -> StorageResult<()> {
+        let bytes = include_bytes!(
+            "../../vidalia/tests/fixtures/registry/operator-0/secrets/committee.public"
+        );
+        let directory = MemoryFileSystem::new();
+        replace_file(&directory, FILE_NAME, |file| file.append(bytes))?;
+        let content = read_content(&directory)?.expect("the file exists");
+        let fields = encode(&(
+            content.registry_id,
+            content.revision,
+            content.group_key,
+            &content.peers,
+        ));
+        assert!(bytes[..bytes.len() - size_of::<u32>()].ends_with(&fields));
+        assert!(!content.peers.is_empty() && content.epoch.is_none());
+        Ok(())
     }
 }

@@ -11,16 +11,16 @@
 )]
 
 mod admission;
-pub mod catch_up;
 mod executor;
 mod frontend;
 mod host;
 mod interface;
 mod known_committee;
 mod log_writer;
+mod peer_directory;
+mod peer_server;
 mod replica;
 mod running;
-mod serving;
 mod serving_state;
 mod status;
 
@@ -28,6 +28,7 @@ pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
 pub use interface::*;
 pub use log_writer::initialize_log;
+pub use peer_directory::PeerDirectory;
 pub use replica::Replica;
 pub use serving_state::{Capability, Restriction, ServingState};
 pub use status::{Phase, Status};

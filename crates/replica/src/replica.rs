@@ -2,23 +2,26 @@
 
 use std::sync::Arc;
 
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
-use vidalia_consensus::LocalOperator;
+use vidalia_consensus::{Body, LocalOperator};
 use vidalia_ledger::{Ledger, LedgerContext, LedgerResult, discard_snapshots, write_genesis_state};
 use vidalia_storage::{BlockLog, Recovered};
-use vidalia_sync::{SyncClient, SyncServer};
+use vidalia_sync::{
+    SyncClient, SyncServer,
+    catch_up::{self, CatchUpLimits},
+};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
     Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message,
-    Phase, Restriction, Status, catch_up,
+    PeerDirectory, Phase, Restriction, Status,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
+    peer_server::{PeerServer, Request},
     running::{Rebuild, Running},
-    serving::{PeerServer, Request},
     serving_state::ServingConditions,
 };
 
@@ -42,9 +45,6 @@ pub struct Replica {
     state: State,
     /// What the log held at the start, until the first ledger is loaded.
     recovered: Recovered,
-    server: PeerServer,
-    /// The lowest height of a snapshot that the next state sync accepts.
-    min_sync_height: Height,
     rebuild_count: u64,
     deadline_ms: u64,
     next_status_ms: u64,
@@ -56,21 +56,15 @@ impl Replica {
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
         let (host, recovered) = open_host(environment)?;
         let mut replica = Self {
-            server: PeerServer::new(
-                host.frontend.get_log(),
-                SyncServer::new(host.context.clone()),
-                host.context.genesis.operators.len(),
-                host.settings.sync_bytes_per_second,
-            ),
             host,
             state: State::Loading,
             recovered,
-            min_sync_height: Height(0),
             rebuild_count: 0,
             deadline_ms: now.monotonic_ms,
             next_status_ms: 0,
             next_ceremony_status_ms: 0,
         };
+        replica.host.connect_known_peers();
         replica.start_loading(0);
         Ok(replica)
     }
@@ -92,10 +86,7 @@ impl Replica {
     }
 
     fn start_running(&mut self, now: Now, ledger: Box<Ledger>) {
-        let governance = ledger.get_governance();
-        self.host.set_peers(governance.get_peers(), |operator| {
-            governance.is_retired(operator)
-        });
+        self.host.update_peers(&ledger.get_governance());
         let recovered = std::mem::take(&mut self.recovered);
         self.state = State::Running(Box::new(Running::new(
             &mut self.host,
@@ -108,40 +99,25 @@ impl Replica {
 
     fn serve_complete_terms(&mut self) {
         if let (State::Running(running), None) = (&self.state, &self.host.sync_client) {
-            self.server.sync.set_reader(running.reader.clone());
+            self.host.server.sync.set_reader(running.reader.clone());
         }
     }
 
     fn start_syncing(&mut self, now: Now) {
-        let host = &mut self.host;
-        if host.peers.is_empty() {
-            let known = host.committee_file.get_content();
-            let peers = known.map_or(&host.context.genesis.operators, |known| &known.peers);
-            host.set_peers(peers.clone(), |_| false);
-        }
-        let group_key = host
+        let client = self.host.create_sync_client(now, Height(0));
+        self.run_sync_client(client);
+    }
+
+    fn run_sync_client(&mut self, client: Box<SyncClient>) {
+        (self.state, self.host.sync_client) = (State::Syncing, Some(client));
+        self.host
             .frontend
-            .get_governance()
-            .and_then(|governance| governance.get_group_key());
-        self.state = State::Syncing;
-        host.frontend
             .publish_conditions(ServingConditions::Unavailable(Restriction::Syncing));
-        host.sync_client = Some(Box::new(SyncClient::new(
-            now,
-            host.context.clone(),
-            host.local.scheme.clone(),
-            host.local.id,
-            host.peers.iter().map(|peer| peer.id).collect(),
-            host.get_trusted_group_key().or(group_key),
-            self.min_sync_height
-                .max(host.frontend.get_log().get_diverged_end()),
-            host.rng.random(),
-        )));
     }
 
     /// Replaces a running state that has asked for a rebuild, once none of its work is left.
     fn try_start_rebuild(&mut self, now: Now) {
-        let State::Running(running) = &self.state else {
+        let State::Running(running) = &mut self.state else {
             return;
         };
         let Some(reason) = running
@@ -151,11 +127,12 @@ impl Replica {
         else {
             return;
         };
-        if reason == Rebuild::Outdated {
-            self.min_sync_height = running.get_executed_height().get_next();
-        }
         self.rebuild_count += 1;
-        if reason == Rebuild::Diverged {
+        self.host.server.sync.clear_reader();
+        if let Some(mut download) = running.download.take_if(|_| reason == Rebuild::Outdated) {
+            download.client.install_snapshot();
+            self.run_sync_client(download.client);
+        } else if reason == Rebuild::Diverged {
             self.state = State::Loading;
             let context = self.host.context.clone();
             self.host.run_job(
@@ -170,14 +147,23 @@ impl Replica {
     }
 
     fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
-        if let Message::CatchUp(message) = &message
-            && let Some(request) = catch_up::Request::from_message(message)
-        {
-            return self.server.push_request(from, Request::CatchUp(request));
-        }
+        let is_former = self.host.peers.is_former(from);
         match (message, &mut self.state, &mut self.host.sync_client) {
+            (Message::CatchUp(catch_up::Message::Request(request)), ..) => self
+                .host
+                .server
+                .push_request(from, is_former, Request::CatchUp(request)),
             (Message::Sync(message), ..) if message.is_request() => {
-                self.server.push_request(from, Request::Sync(message))
+                self.host
+                    .server
+                    .push_request(from, is_former, Request::Sync(message))
+            }
+            (message, ..) if is_former => {
+                if matches!(message, Message::Consensus(message) if matches!(message.body, Body::Progress(_)))
+                    && let Some(report) = self.host.server.try_report_height(now.monotonic_ms, from)
+                {
+                    self.host.send_message(Recipient::Operator(from), report);
+                }
             }
             (Message::Sync(message), _, Some(client)) => client.handle_message(now, from, message),
             (message, State::Running(running), _) => {
@@ -211,11 +197,9 @@ impl Replica {
             }
             (CompletionKind::Served(response), _) => {
                 let response = response?;
-                self.server.finish_job(&response);
-                if let Some(message) = response.message {
-                    self.host
-                        .send_message(Recipient::Operator(response.peer), message);
-                }
+                self.host.server.finish_job(&response);
+                self.host
+                    .send_message(Recipient::Operator(response.peer), response.message);
             }
             (CompletionKind::CommitteeWritten(result), _) => {
                 result.map(|()| self.host.committee_file.finish_write())?
@@ -247,9 +231,7 @@ impl Replica {
                 vidalia_sync::Action::Run(job) => {
                     self.host.run_job(job, CompletionKind::SyncClient)
                 }
-                vidalia_sync::Action::AddPeers(peers) => self
-                    .host
-                    .set_peers([peers, self.host.peers.clone()].concat(), |_| false),
+                vidalia_sync::Action::AddPeers(peers) => self.host.add_peers(peers),
                 vidalia_sync::Action::SnapshotStored {
                     first_terms_segment,
                 } => self.start_loading(first_terms_segment),
@@ -327,6 +309,13 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         bulk,
     };
     let host = Host {
+        server: PeerServer::new(
+            log.get_reader(),
+            SyncServer::new(context.clone()),
+            CatchUpLimits::default(),
+            genesis.operators.len(),
+            settings.sync_bytes_per_second,
+        ),
         local: Arc::new(LocalOperator {
             registry_id,
             id: operator,
@@ -339,7 +328,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         log: LogWriter::new(log, recovered.safety),
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         actions: Vec::new(),
-        peers: Vec::new(),
+        peers: PeerDirectory::default(),
         sync_client: None,
         context,
         settings,
@@ -392,7 +381,7 @@ impl Core for Replica {
                 .unwrap_or(u64::MAX)
                 .min(self.deadline_ms);
         }
-        for job in self.server.start_jobs(now.monotonic_ms) {
+        for job in self.host.server.start_jobs(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::Served);
         }
         if let Some(job) = self.host.log.try_start_write() {

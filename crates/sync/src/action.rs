@@ -15,7 +15,7 @@ pub enum Action {
         message: Message,
     },
     Run(Job<Completion>),
-    /// Authenticated identities of operators to connect to, in addition to the known ones.
+    /// Operators to connect to: those of a verified state, or unknown ones that `f + 1` members report.
     AddPeers(Vec<OperatorIdentity>),
     /// The state is durable except for missing terms segments below `first_terms_segment`, which
     /// the client goes on to fetch. `Ledger::load_with_terms_from` succeeds.

@@ -5,6 +5,9 @@
 //! them. A change of snapshot starts over from the manifest and keeps everything that matches.
 //! The last terms are deferred until after the snapshot, so that the link stays busy while the
 //! operator loads it and executes the later blocks.
+//!
+//! Beside a running ledger the client defers nothing, and changes no file that the ledger uses
+//! until `install_snapshot`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,12 +19,16 @@ use vidalia_ledger::{
     ChunkId, LedgerContext, LedgerResult, Manifest, Section, SnapshotAssembler, decode_governance,
     verify_chunk,
 };
-use vidalia_types::{BlsPublicKey, Height, Now, OperatorId, Queue, decode};
+use vidalia_storage::StagedTerms;
+use vidalia_types::{
+    BlsPublicKey, Committee, Height, Now, OperatorId, OperatorIdentity, Queue, decode,
+};
 
 use crate::{
     Action, Completion, Item, Message, Offer, SyncPhase, SyncProgress,
     action::Event,
-    offers::{CheckpointVerifier, OfferTable},
+    discovery::{MAX_PEERS, PeerDiscovery},
+    offers::OfferTable,
     progress::RateMeter,
     terms::TermsTransfer,
     worker::Worker,
@@ -48,6 +55,8 @@ enum Step {
     /// A job is opening the assembler.
     Reuse,
     Snapshot(Arc<SnapshotAssembler>, BTreeSet<ChunkId>),
+    /// The snapshot is complete, and waits for the ledger to end.
+    Staged(Arc<SnapshotAssembler>),
     /// A job is completing the snapshot file.
     Publication,
     DeferredTerms,
@@ -55,14 +64,20 @@ enum Step {
 }
 
 /// Rebuilds the state in a `LedgerContext`, which no `Ledger` may use before the action
-/// `SnapshotStored` or `Finished`.
+/// `SnapshotStored` or `Finished`, unless `enable_staging` is called.
 pub struct SyncClient {
     context: LedgerContext,
-    scheme: Arc<dyn SignatureScheme>,
     operator: OperatorId,
     worker: Worker,
     offers: OfferTable,
     has_new_offers: bool,
+    /// Set from the stall of an agreed target until the next one has given its committee. The
+    /// members that agreed may have left long ago, so that target need only be signed.
+    is_agreement_suspect: bool,
+    discovery: PeerDiscovery,
+    /// Whether operators were reported that the committee of the target does not know.
+    has_new_peers: bool,
+    staged_terms: Option<Arc<StagedTerms>>,
     /// The snapshot being fetched.
     target: Option<Offer>,
     step: Step,
@@ -81,7 +96,8 @@ pub struct SyncClient {
 
 impl SyncClient {
     /// Returns a client for a snapshot at `min_height` or above. Without a valid `group_key`, it
-    /// trusts what more than `f` of `peers` agree on.
+    /// trusts what `f + 1` members agree on. These are the founders until `set_committee`;
+    /// `peers` are further sources.
     #[expect(clippy::too_many_arguments, reason = "all are required")]
     pub fn new(
         now: Now,
@@ -93,10 +109,15 @@ impl SyncClient {
         min_height: Height,
         seed: [u8; 32],
     ) -> Self {
+        let offers = OfferTable::new(context.genesis.clone(), scheme, min_height);
+        let founders = offers.get_committee().clone();
         let mut client = Self {
-            offers: OfferTable::new(context.genesis.clone(), min_height),
+            offers,
+            is_agreement_suspect: false,
+            discovery: PeerDiscovery::new(&founders),
+            has_new_peers: false,
+            staged_terms: None,
             context,
-            scheme,
             operator,
             worker: Worker::new(Queue::Transfer, operator, seed),
             has_new_offers: false,
@@ -112,19 +133,87 @@ impl SyncClient {
             rate_meter: RateMeter::default(),
             progress: SyncProgress::default(),
         };
-        client.add_committee(peers, group_key);
+        client.set_committee(&founders, group_key);
+        client.add_peers(peers);
         client
     }
 
-    /// Adds `members` as peers, and trusts `group_key` unless a key is known.
-    pub fn add_committee(&mut self, members: Vec<OperatorId>, group_key: Option<BlsPublicKey>) {
-        let mut peers = BTreeSet::from_iter(members);
-        peers.remove(&self.operator);
-        self.offers.add_committee(peers.len() + 1);
-        (peers.into_iter()).for_each(|peer| self.worker.fetcher.add_peer(peer));
-        if self.offers.verifier.is_none() {
-            let scheme = self.scheme.clone();
-            self.offers.verifier = group_key.and_then(|key| CheckpointVerifier::new(scheme, &key));
+    /// Lets the client run beside a ledger. Call it before the first poll.
+    pub fn enable_staging(&mut self) {
+        self.staged_terms = Some(Arc::new(StagedTerms::new(self.context.bulk.clone())));
+    }
+
+    /// Returns the height of the staged snapshot, once it is complete and verified.
+    pub fn get_staged_height(&self) -> Option<Height> {
+        let target = self.target.filter(|_| matches!(self.step, Step::Staged(_)));
+        target.map(|target| target.summary.height)
+    }
+
+    /// Replaces the local state with the staged snapshot. No ledger may be running.
+    ///
+    /// # Panics
+    /// If `get_staged_height` returns `None`.
+    pub fn install_snapshot(&mut self) {
+        let Step::Staged(assembler) = &self.step else {
+            panic!("no snapshot is staged");
+        };
+        self.publish_snapshot(assembler.clone());
+    }
+
+    fn publish_snapshot(&mut self, assembler: Arc<SnapshotAssembler>) {
+        let staged = self.staged_terms.take().zip(self.target);
+        self.step = Step::Publication;
+        self.worker.run_job("finish_snapshot", move || {
+            if let Some((staged_terms, target)) = staged {
+                staged_terms.install_segments(target.summary.terms.size)?;
+            }
+            assembler.finish().map(|()| Event::SnapshotStored)
+        });
+    }
+
+    /// Returns whether no job is running, so that the client may be dropped.
+    pub fn is_idle(&self) -> bool {
+        !self.worker.has_running_jobs()
+    }
+
+    /// Counts the members of `committee` unless a later one is known. Earlier peers stay sources.
+    /// Trusts `group_key` unless a key is known.
+    pub fn set_committee(&mut self, committee: &Committee, group_key: Option<BlsPublicKey>) {
+        if self.offers.try_set_committee(committee, group_key) {
+            let peers = Vec::from_iter(self.worker.fetcher.iterate_peers());
+            self.worker.fetcher.set_committee(committee, self.operator);
+            self.add_peers(peers);
+            self.discovery = PeerDiscovery::new(committee);
+        }
+    }
+
+    fn add_peers(&mut self, peers: impl IntoIterator<Item = OperatorId>) {
+        for peer in peers.into_iter().filter(|peer| *peer != self.operator) {
+            self.worker.fetcher.add_peer(peer);
+        }
+    }
+
+    fn connect_peers(&mut self, identities: Vec<OperatorIdentity>) {
+        self.add_peers(identities.iter().map(|identity| identity.id));
+        self.worker.push_action(Action::AddPeers(identities));
+        // A peer is a source only once it has made an offer.
+        self.worker.broadcast_message(&Message::ListOffers);
+    }
+
+    fn list_known_operators(&self) -> Vec<OperatorId> {
+        (self.worker.fetcher.iterate_peers())
+            .chain([self.operator])
+            .collect()
+    }
+
+    fn handle_reported_peers(&mut self, from: OperatorId, identities: Vec<OperatorIdentity>) {
+        let mut identities = self.discovery.record_report(from, identities);
+        let known = self.list_known_operators();
+        identities.retain(|identity| !known.contains(&identity.id));
+        identities.truncate((2 * MAX_PEERS).saturating_sub(known.len()));
+        if !identities.is_empty() {
+            self.has_new_peers = true;
+            self.connect_peers(identities);
         }
     }
 
@@ -136,6 +225,7 @@ impl SyncClient {
                 self.offers.set_offers(now_ms, from, offers);
                 self.has_new_offers = true;
             }
+            Message::Peers(identities) => self.handle_reported_peers(from, identities),
             Message::Response { item, bytes } => {
                 let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
                 if let Some(bytes) = bytes.filter(|_| is_needed) {
@@ -263,14 +353,9 @@ impl SyncClient {
         let chunks = self.governance_chunks.values().map(Option::as_deref);
         if let Some(chunks) = chunks.collect::<Option<Vec<_>>>() {
             let governance = decode_governance(&self.context.genesis, &chunks)?;
-            (self.worker.fetcher).set_committee(governance.get_committee(), self.operator);
-            let members = governance.get_committee().members.iter();
-            self.add_committee(
-                members.map(|member| member.id).collect(),
-                governance.get_group_key(),
-            );
-            self.worker
-                .push_action(Action::AddPeers(governance.get_peers()));
+            self.set_committee(governance.get_committee(), governance.get_group_key());
+            self.connect_peers(governance.get_peers());
+            (self.is_agreement_suspect, self.has_new_peers) = (false, false);
             self.start_terms(manifest);
         }
         Ok(())
@@ -280,10 +365,11 @@ impl SyncClient {
         match &mut self.terms {
             Some(terms) => terms.set_manifest(manifest.clone()),
             None => {
-                self.terms = Some(TermsTransfer::new(
-                    self.context.bulk.clone(),
-                    manifest.clone(),
-                ))
+                let directory = match &self.staged_terms {
+                    Some(staged_terms) => staged_terms.clone(),
+                    None => self.context.bulk.clone(),
+                };
+                self.terms = Some(TermsTransfer::new(directory, manifest.clone()))
             }
         }
         self.step = Step::Terms(manifest);
@@ -295,10 +381,11 @@ impl SyncClient {
             self.review_target(now_ms);
         }
         self.advance_step(now_ms);
-        // Any peer serves terms, and chunks that its snapshots share with the target.
-        let required_offer = self.target.filter(|_| matches!(self.step, Step::Manifest));
-        let is_source =
-            |peer, _: &Item| required_offer.is_none_or(|offer| self.offers.has_offer(peer, &offer));
+        // A peer with another snapshot serves the terms and chunks that it shares with the target.
+        let is_source = |peer, item: &Item| match (item, &self.target) {
+            (Item::Manifest(_), Some(target)) => self.offers.has_offer(peer, target),
+            _ => self.offers.has_any_offer(peer),
+        };
         self.worker.poll_actions(now_ms, is_source)
     }
 
@@ -306,6 +393,8 @@ impl SyncClient {
     fn review_target(&mut self, now_ms: u64) {
         self.next_review_ms = now_ms + REVIEW_INTERVAL_MS;
         self.worker.broadcast_message(&Message::ListOffers);
+        self.worker
+            .broadcast_message(&Message::ListPeers(self.list_known_operators()));
         self.offers.expire_offers(now_ms);
         self.has_new_offers = true;
         let done_bytes = self.progress.fetched_bytes + self.get_reused_bytes();
@@ -314,17 +403,35 @@ impl SyncClient {
             self.next_report_ms = now_ms + REPORT_INTERVAL_MS;
             self.report_progress();
         }
-        let (Some(target), Step::Manifest | Step::Committee(..) | Step::Snapshot(..)) =
-            (self.target, &self.step)
-        else {
+        let Some(target) = self.target else {
             return;
         };
-        if now_ms - self.last_event_ms >= STALL_TIMEOUT_MS {
+        let needs_target = matches!(
+            self.step,
+            Step::Manifest | Step::Committee(..) | Step::Snapshot(..)
+        );
+        let needs_committee = matches!(self.step, Step::Terms(_)) && self.has_new_peers;
+        if needs_target && now_ms - self.last_event_ms >= STALL_TIMEOUT_MS {
+            self.is_agreement_suspect =
+                !self.is_agreement_suspect && self.offers.is_agreed(&target);
             self.offers.record_failure(&target);
             self.abandon_target();
-        } else if !self.offers.is_agreed(&target) && self.offers.select_offer(false).is_some() {
+        } else if (needs_target || needs_committee)
+            && !self.is_agreement_suspect
+            && !self.offers.is_agreed(&target)
+            && self.select_offer(now_ms, needs_committee).is_some()
+        {
             self.abandon_target();
         }
+    }
+
+    /// Returns the highest agreed offer or, with `allows_fallback`, else one that is only signed.
+    fn select_offer(&mut self, now_ms: u64, allows_fallback: bool) -> Option<Offer> {
+        let agreed = self.offers.select_agreed_offer(now_ms);
+        if allows_fallback && (agreed.is_none() || self.is_agreement_suspect) {
+            return self.offers.select_signed_offer(now_ms).or(agreed);
+        }
+        agreed
     }
 
     fn abandon_target(&mut self) {
@@ -333,11 +440,13 @@ impl SyncClient {
     }
 
     fn advance_step(&mut self, now_ms: u64) {
-        let is_idle = !self.worker.has_running_jobs();
+        let is_idle = self.is_idle();
         match (&self.step, &mut self.terms) {
             (Step::Terms(_), Some(terms)) if !terms.is_finished() => {
                 let bytes_per_ms = self.progress.fetched_terms_bytes / (now_ms - self.start_ms + 1);
-                if terms.estimate_remaining_bytes() <= bytes_per_ms * OVERLAP_MS {
+                if self.staged_terms.is_none()
+                    && terms.estimate_remaining_bytes() <= bytes_per_ms * OVERLAP_MS
+                {
                     terms.defer_segments(&mut self.worker);
                 }
                 terms.open_segments(&mut self.worker)
@@ -347,7 +456,7 @@ impl SyncClient {
             }
             (Step::DeferredTerms, _) if is_idle => self.finish_sync(),
             (Step::Terms(manifest), _) => {
-                let newest = self.offers.select_offer(false);
+                let newest = self.offers.select_agreed_offer(now_ms);
                 if newest.is_some_and(|newest| newest.summary.height > manifest.summary.height) {
                     self.abandon_target();
                     return;
@@ -366,17 +475,16 @@ impl SyncClient {
                 });
             }
             (Step::Snapshot(assembler, missing), _) if missing.is_empty() && is_idle => {
-                let assembler = assembler.clone();
-                self.step = Step::Publication;
-                (self.worker).run_job("finish_snapshot", move || {
-                    assembler.finish().map(|()| Event::SnapshotStored)
-                });
+                if self.staged_terms.is_some() {
+                    self.step = Step::Staged(assembler.clone());
+                } else {
+                    self.publish_snapshot(assembler.clone());
+                }
             }
             (Step::Selection, _) if self.has_new_offers && is_idle => {
                 self.has_new_offers = false;
-                self.target = self
-                    .offers
-                    .select_offer(now_ms - self.start_ms >= AGREEMENT_TIMEOUT_MS);
+                self.target =
+                    self.select_offer(now_ms, now_ms - self.start_ms >= AGREEMENT_TIMEOUT_MS);
                 if let Some(Offer { summary, .. }) = &self.target {
                     tracing::info!(
                         "state sync fetches the snapshot at height {}",
@@ -402,7 +510,9 @@ impl SyncClient {
             Step::Manifest => SyncPhase::Manifest,
             Step::Committee(..) => SyncPhase::Committee,
             Step::Terms(_) | Step::DeferredTerms => SyncPhase::Terms,
-            Step::Reuse | Step::Snapshot(..) | Step::Publication => SyncPhase::Snapshot,
+            Step::Reuse | Step::Snapshot(..) | Step::Staged(_) | Step::Publication => {
+                SyncPhase::Snapshot
+            }
             Step::Finished => SyncPhase::Finished,
         };
         let terms_bytes = self

@@ -1,5 +1,5 @@
-//! State sync: rebuilds an operator's state from its peers. `docs/protocol/sync.md` specifies the
-//! messages and rules.
+//! Catch-up and state sync: an operator's missing blocks and state, from its peers.
+//! `docs/protocol/sync.md` specifies the messages and rules.
 //!
 //! The cores are sans-I/O. A driver passes them messages and job results, and calls `poll_actions`
 //! after each burst of inputs and at least every 25 ms.
@@ -13,7 +13,9 @@
 mod action;
 mod backfill;
 mod backfill_page;
+pub mod catch_up;
 mod client;
+mod discovery;
 mod message;
 mod offers;
 mod progress;
@@ -21,6 +23,7 @@ mod repair;
 mod scrub;
 mod server;
 mod serving_queue;
+mod survey;
 mod terms;
 mod worker;
 
@@ -31,3 +34,4 @@ pub use progress::{SyncPhase, SyncProgress};
 pub use repair::RepairClient;
 pub use server::SyncServer;
 pub use serving_queue::ServingQueue;
+pub use survey::SnapshotSurvey;

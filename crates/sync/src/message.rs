@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ledger::ChunkId;
-use vidalia_types::{Checkpoint, Height, StateRoot, StateSummary};
+use vidalia_types::{Checkpoint, Height, OperatorId, OperatorIdentity, StateRoot, StateSummary};
 
 /// A snapshot that a peer claims to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +47,9 @@ pub enum Message {
         item: Item,
         bytes: Option<Vec<u8>>,
     },
+    /// Asks for the current and incoming operators other than these.
+    ListPeers(Vec<OperatorId>),
+    Peers(Vec<OperatorIdentity>),
 }
 
 impl Message {
@@ -62,6 +65,9 @@ impl Message {
 
     /// Returns whether this message is for a `SyncServer` rather than a client.
     pub fn is_request(&self) -> bool {
-        matches!(self, Self::ListOffers | Self::Request(_))
+        matches!(
+            self,
+            Self::ListOffers | Self::Request(_) | Self::ListPeers(_)
+        )
     }
 }

@@ -1,8 +1,8 @@
 //! Chooses the snapshot to fetch from what peers offer.
 //!
-//! An offer is *agreed* if more than `f` peers make it, so an honest peer holds that snapshot. An
-//! offer that is only signed is authentic, but a Byzantine peer may be its only holder. It is the fallback
-//! for an operator that knows too few members of the current committee.
+//! An offer is *agreed* if `f + 1` members of the latest known committee make it, so an honest peer
+//! holds that snapshot. An offer that is only signed is authentic, but a Byzantine peer may be its
+//! only holder. It is the fallback for an operator that does not know the current committee.
 
 use std::{
     cmp::Reverse,
@@ -12,10 +12,11 @@ use std::{
 
 use vidalia_crypto::{SignatureScheme, VerifyingKey};
 use vidalia_ledger::{LedgerContext, read_manifests, write_genesis_state};
+use vidalia_peers::PeerScore;
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{
-    BlsPublicKey, CHECKPOINT_DST, Checkpoint, Genesis, Height, OperatorId, RegistryId,
-    StateSummary, build_checkpoint_message, get_fault_limit,
+    BlsPublicKey, CHECKPOINT_DST, Checkpoint, Committee, Epoch, Genesis, Height, OperatorId,
+    RegistryId, StateSummary, build_checkpoint_message,
 };
 
 use crate::Offer;
@@ -54,7 +55,7 @@ impl CheckpointVerifier {
 struct PeerOffers {
     offers: Vec<Offer>,
     received_ms: u64,
-    /// Number of this peer's offers whose download stalled or whose signature was invalid.
+    /// Number of this peer's offers whose download stalled.
     failure_count: u32,
 }
 
@@ -63,45 +64,75 @@ pub(crate) struct OfferTable {
     registry_id: RegistryId,
     genesis: Arc<Genesis>,
     genesis_summary: OnceLock<Option<StateSummary>>,
-    min_height: Height,
-    fault_limit: usize,
-    pub(crate) verifier: Option<CheckpointVerifier>,
+    scheme: Arc<dyn SignatureScheme>,
+    /// Lower offers are not selected.
+    pub(crate) min_height: Height,
+    committee: Committee,
+    verifier: Option<CheckpointVerifier>,
     peers: BTreeMap<OperatorId, PeerOffers>,
+    score: PeerScore,
 }
 
 impl OfferTable {
-    pub(crate) fn new(genesis: Arc<Genesis>, min_height: Height) -> Self {
+    /// Returns a table that counts the founders and knows no group key.
+    pub(crate) fn new(
+        genesis: Arc<Genesis>,
+        scheme: Arc<dyn SignatureScheme>,
+        min_height: Height,
+    ) -> Self {
         Self {
             registry_id: genesis.compute_registry_id(),
+            committee: Committee {
+                epoch: Epoch(0),
+                members: genesis.operators.clone(),
+            },
             genesis,
             genesis_summary: OnceLock::new(),
+            scheme,
             min_height,
-            fault_limit: 0,
             verifier: None,
             peers: BTreeMap::new(),
+            score: PeerScore::default(),
         }
     }
 
-    /// Raises the number of tolerated Byzantine peers to that of a committee of `member_count`.
-    pub(crate) fn add_committee(&mut self, member_count: usize) {
-        self.fault_limit = self.fault_limit.max(get_fault_limit(member_count));
+    pub(crate) fn get_committee(&self) -> &Committee {
+        &self.committee
     }
 
-    /// Replaces the offers of `peer` with those of `offers` that are consistent and high enough.
+    /// Counts the members of `committee` unless a later one is known, and returns whether it does.
+    /// Trusts `group_key` unless a key is known.
+    pub(crate) fn try_set_committee(
+        &mut self,
+        committee: &Committee,
+        group_key: Option<BlsPublicKey>,
+    ) -> bool {
+        if self.verifier.is_none() {
+            self.verifier =
+                group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));
+        }
+        let is_latest = committee.epoch >= self.committee.epoch;
+        if is_latest {
+            self.committee.clone_from(committee);
+        }
+        is_latest
+    }
+
+    /// Replaces the offers of `peer` with those of `offers` that are consistent.
     pub(crate) fn set_offers(&mut self, now_ms: u64, peer: OperatorId, mut offers: Vec<Offer>) {
+        if self.score.is_banned(now_ms, peer) {
+            return;
+        }
         offers.truncate(MAX_OFFERS);
         offers.retain(
             |Offer {
                  checkpoint,
                  summary,
              }| {
-                let is_consistent = match checkpoint {
-                    Some(checkpoint) => checkpoint.root == summary.compute_root(),
-                    None => summary.height == Height(0) && self.is_genesis_state(summary),
-                };
-                is_consistent
-                    && summary.registry_id == self.registry_id
-                    && summary.height >= self.min_height
+                summary.registry_id == self.registry_id
+                    && checkpoint.map_or(summary.height == Height(0), |checkpoint| {
+                        checkpoint.root == summary.compute_root()
+                    })
             },
         );
         let entry = self.peers.entry(peer).or_default();
@@ -128,8 +159,14 @@ impl OfferTable {
         (self.peers.get(&peer)).is_some_and(|peer| peer.offers.contains(offer))
     }
 
+    /// Returns whether `peer` offers any snapshot, so that it may hold terms and chunks.
+    pub(crate) fn has_any_offer(&self, peer: OperatorId) -> bool {
+        (self.peers.get(&peer)).is_some_and(|peer| !peer.offers.is_empty())
+    }
+
     pub(crate) fn is_agreed(&self, offer: &Offer) -> bool {
-        self.iterate_holders(offer).count() > self.fault_limit
+        let holders = self.iterate_holders(offer).map(|(peer, _)| *peer);
+        self.committee.count_members(holders).has_honest_member()
     }
 
     /// Ranks the holders of `offer` behind other peers when no offer is agreed.
@@ -139,49 +176,64 @@ impl OfferTable {
         }
     }
 
-    /// Returns the highest agreed offer or, with `allows_fallback`, else the best signed one.
-    pub(crate) fn select_offer(&mut self, allows_fallback: bool) -> Option<Offer> {
-        loop {
-            let offer = self.find_best_offer(allows_fallback)?;
-            let verifiable = self.verifier.as_ref().zip(offer.checkpoint);
-            if verifiable
-                .is_none_or(|(verifier, checkpoint)| verifier.verify_checkpoint(&checkpoint))
-            {
-                return Some(offer);
-            }
+    /// Returns the highest agreed offer.
+    pub(crate) fn select_agreed_offer(&mut self, now_ms: u64) -> Option<Offer> {
+        let mut offers = self.list_offers();
+        offers.retain(|offer| self.is_agreed(offer));
+        offers.sort_by_key(|offer| Reverse(offer.summary.height));
+        offers
+            .into_iter()
+            .find(|offer| self.verify_offer(now_ms, offer))
+    }
+
+    /// Returns the highest signed offer of the peers that have failed least often.
+    pub(crate) fn select_signed_offer(&mut self, now_ms: u64) -> Option<Offer> {
+        let mut offers = self.list_offers();
+        offers.retain(|offer| self.verifier.is_some() && offer.checkpoint.is_some());
+        offers.sort_by_cached_key(|offer| {
+            let failure_counts = self
+                .iterate_holders(offer)
+                .map(|(_, peer)| peer.failure_count);
+            (failure_counts.min(), Reverse(offer.summary.height))
+        });
+        offers
+            .into_iter()
+            .find(|offer| self.verify_offer(now_ms, offer))
+    }
+
+    /// Returns the distinct offers from `min_height` on.
+    fn list_offers(&self) -> Vec<Offer> {
+        let mut seen = BTreeSet::new();
+        (self.peers.values().flat_map(|peer| &peer.offers))
+            .filter(|offer| offer.summary.height >= self.min_height)
+            .filter(|offer| seen.insert(vidalia_types::encode(offer)))
+            .copied()
+            .collect()
+    }
+
+    /// Returns whether `offer` still has a holder and is authentic, as far as that can be checked.
+    /// Bans the holders of a forged one.
+    fn verify_offer(&mut self, now_ms: u64, offer: &Offer) -> bool {
+        let holders = Vec::from_iter(self.iterate_holders(offer).map(|(peer, _)| *peer));
+        let is_valid = !holders.is_empty()
+            && match &offer.checkpoint {
+                Some(checkpoint) => (self.verifier.as_ref())
+                    .is_none_or(|verifier| verifier.verify_checkpoint(checkpoint)),
+                None => self.is_genesis_state(&offer.summary),
+            };
+        for peer in holders.into_iter().filter(|_| !is_valid) {
             tracing::warn!(
-                "the snapshot offered at height {} is not signed by the group key",
+                "the snapshot that operator {peer} offers at height {} is not signed by the group key",
                 offer.summary.height
             );
-            self.record_failure(&offer);
-            for peer in self.peers.values_mut() {
-                peer.offers.retain(|other| *other != offer);
-            }
+            self.set_offers(now_ms, peer, Vec::new());
+            self.score.ban_peer(now_ms, peer);
         }
+        is_valid
     }
 
-    fn find_best_offer(&self, allows_fallback: bool) -> Option<Offer> {
-        let mut seen = BTreeSet::new();
-        let offers: Vec<_> = (self.peers.values().flat_map(|peer| &peer.offers))
-            .filter(|offer| seen.insert(vidalia_types::encode(offer)))
-            .collect();
-        let agreed = offers.iter().filter(|offer| self.is_agreed(offer));
-        let signed = offers.iter().filter(|offer| {
-            allows_fallback && self.verifier.is_some() && offer.checkpoint.is_some()
-        });
-        let best = agreed.max_by_key(|offer| offer.summary.height).or_else(|| {
-            signed.min_by_key(|offer| {
-                let failure_counts = self.iterate_holders(offer).map(|peer| peer.failure_count);
-                (failure_counts.min(), Reverse(offer.summary.height))
-            })
-        });
-        best.map(|offer| **offer)
-    }
-
-    fn iterate_holders(&self, offer: &Offer) -> impl Iterator<Item = &PeerOffers> {
-        self.peers
-            .values()
-            .filter(|peer| peer.offers.contains(offer))
+    fn iterate_holders(&self, offer: &Offer) -> impl Iterator<Item = (&OperatorId, &PeerOffers)> {
+        (self.peers.iter()).filter(|(_, peer)| peer.offers.contains(offer))
     }
 }
 
@@ -210,8 +262,8 @@ mod tests {
             ..authentic
         };
         for (summary, expected) in [(forged, None), (authentic, Some(authentic))] {
-            let mut table = OfferTable::new(genesis.clone(), Height(0));
-            table.add_committee(4);
+            let mut table =
+                OfferTable::new(genesis.clone(), Arc::new(vidalia_crypto::Bls), Height(0));
             for peer in (1..4).map(OperatorId) {
                 table.set_offers(
                     0,
@@ -223,7 +275,7 @@ mod tests {
                 );
             }
             assert_eq!(
-                table.select_offer(true).map(|offer| offer.summary),
+                table.select_agreed_offer(0).map(|offer| offer.summary),
                 expected
             );
         }

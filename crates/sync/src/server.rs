@@ -1,14 +1,16 @@
 //! The server: reads the items that peers request.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_ledger::{
     ChunkSource, LedgerContext, LedgerReader, LedgerResult, Manifest, SNAPSHOT_SUFFIX,
-    TERMS_PER_CHUNK, read_manifests,
+    TERMS_PER_CHUNK, read_served_manifests,
 };
-use vidalia_storage::{LogReader, TermsReader};
-use vidalia_types::{Job, Queue, encode};
+use vidalia_storage::{
+    LogReader, SEGMENT_TERMS, TermsChunk, TermsReader, ignore_corruption, salvage_terms_segment,
+};
+use vidalia_types::{Job, OperatorIdentity, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
@@ -33,6 +35,7 @@ pub struct SyncServer {
     /// `None` while no ledger is loaded.
     terms: Option<TermsReader>,
     log: Option<LogReader>,
+    peers: Arc<[OperatorIdentity]>,
     snapshots: Arc<Mutex<Option<Arc<Snapshots>>>>,
     idle_deadline_ms: Option<u64>,
 }
@@ -43,6 +46,7 @@ impl SyncServer {
             context,
             terms: None,
             log: None,
+            peers: Arc::default(),
             snapshots: Arc::default(),
             idle_deadline_ms: None,
         }
@@ -51,6 +55,16 @@ impl SyncServer {
     /// Serves the terms of the ledger of `reader`. The server does not keep that ledger in memory.
     pub fn set_reader(&mut self, reader: LedgerReader) {
         self.terms = Some(reader.get_terms_reader());
+    }
+
+    /// Serves whatever the terms files still hold, because the ledger has ended.
+    pub fn clear_reader(&mut self) {
+        self.terms = None;
+    }
+
+    /// Reports `peers` as the current and incoming operators.
+    pub fn set_peers(&mut self, peers: &[OperatorIdentity]) {
+        self.peers = peers.into();
     }
 
     /// Serves the history in `log`.
@@ -74,6 +88,14 @@ impl SyncServer {
         self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         let item = match request {
             Message::Request(item) => Some(item),
+            Message::ListPeers(known) => {
+                let unknown = self.peers.iter().filter(|peer| !known.contains(&peer.id));
+                let reply = Message::Peers(unknown.cloned().collect());
+                return Job::new(Queue::Transfer, "serve_sync", move || {
+                    let byte_count = encode(&reply).len();
+                    (reply, byte_count)
+                });
+            }
             _ => None,
         };
         let server = self.clone();
@@ -124,17 +146,9 @@ impl SyncServer {
                     .find(|manifest| manifest.summary.compute_root() == root)
                     .map(encode))
             }
-            Item::Terms { start, end } => {
-                let is_valid = start < end && end - start <= TERMS_PER_CHUNK;
-                let terms = self
-                    .terms
-                    .as_ref()
-                    .filter(|terms| is_valid && end <= terms.get_count());
-                let chunk = terms
-                    .map(|terms| terms.read_chunk(start..end))
-                    .transpose()?;
-                Ok(chunk.map(|chunk| chunk.into_bytes()))
-            }
+            Item::Terms { start, end } => Ok(self
+                .read_terms(start..end, hashed_bytes)?
+                .map(TermsChunk::into_bytes)),
             Item::Chunk(id) => self.open_snapshots(false)?.chunks.read_chunk(&id),
             Item::History { start, end } => Ok(self
                 .log
@@ -148,6 +162,34 @@ impl SyncServer {
                 Ok(hash.as_ref().map(encode))
             }
         }
+    }
+
+    /// Reads the terms `range` from the ledger. Without one, or if that read fails, it searches the
+    /// whole segment file, whose size it adds to `scanned_bytes`.
+    fn read_terms(
+        &self,
+        range: Range<u64>,
+        scanned_bytes: &mut usize,
+    ) -> LedgerResult<Option<TermsChunk>> {
+        let count = self
+            .terms
+            .as_ref()
+            .map_or(u32::MAX.into(), TermsReader::get_count);
+        if range.is_empty() || range.end - range.start > TERMS_PER_CHUNK || range.end > count {
+            return Ok(None);
+        }
+        if let Some(terms) = &self.terms
+            && let Some(chunk) = ignore_corruption(terms.read_chunk(range.clone()))?
+        {
+            return Ok(Some(chunk));
+        }
+        let segment = range.start / SEGMENT_TERMS;
+        let mut salvaged = salvage_terms_segment(&*self.context.bulk, segment, [range.clone()])?;
+        *scanned_bytes += 8 << 20;
+        Ok(salvaged
+            .chunks
+            .pop()
+            .filter(|chunk| chunk.get_range() == range))
     }
 
     /// Returns the open snapshots. With `should_refresh`, reopens them if the files have changed.
@@ -166,7 +208,7 @@ impl SyncServer {
         }
         let snapshots = Snapshots {
             file_names,
-            manifests: read_manifests(&self.context)?,
+            manifests: read_served_manifests(&self.context)?,
             chunks: ChunkSource::open(&self.context)?,
         };
         Ok(cached.insert(Arc::new(snapshots)).clone())

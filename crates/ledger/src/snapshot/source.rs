@@ -34,6 +34,14 @@ pub fn read_manifests(context: &LedgerContext) -> LedgerResult<Vec<Manifest>> {
     read_files(context, &[SNAPSHOT_SUFFIX], |file| read_manifest(&*file))
 }
 
+/// Returns the manifests of the complete snapshots and then of the discarded ones, whose intact
+/// chunks may be what a peer lacks.
+pub fn read_served_manifests(context: &LedgerContext) -> LedgerResult<Vec<Manifest>> {
+    read_files(context, &[SNAPSHOT_SUFFIX, DISCARDED_SUFFIX], |file| {
+        read_manifest(&*file)
+    })
+}
+
 /// The chunks of all snapshot files that existed at `open`. A pruned file stays readable, and
 /// occupies its disk space, until the source is dropped.
 pub struct ChunkSource {

@@ -1,33 +1,81 @@
-//! Following commits that consensus has missed, and deciding when that is no longer worthwhile.
+//! Following commits that consensus has missed.
 
-use vidalia_consensus::MAX_UNEXECUTED_BLOCKS;
-use vidalia_sync::Offer;
-use vidalia_types::{Height, Now, OperatorId, Recipient};
+use rand::RngExt;
+use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
+use vidalia_sync::catch_up::{self, CatchUpClient, CatchUpLimits};
+use vidalia_types::{ChainPosition, Committee, Height, Now, OperatorId, Recipient};
 
-use super::{Rebuild, Running, RunningCompletion};
-use crate::{Capability, Message, catch_up, host::Host};
+use super::{Running, RunningCompletion};
+use crate::{Message, host::Host, known_committee::KnownEpoch};
 
-/// An operator is behind if more than `f` peers have committed this many more blocks.
+/// An operator is behind if `f + 1` members have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
-/// Snapshot intervals of missing blocks at which fetching a snapshot is quicker.
-const MAX_LAG_SNAPSHOT_INTERVALS: u64 = 4;
+
+pub(super) fn create_client(host: &mut Host, committee: &Committee) -> CatchUpClient {
+    let (local, limits) = (&host.local, CatchUpLimits::default());
+    CatchUpClient::new(
+        local.registry_id,
+        limits,
+        committee,
+        local.id,
+        host.rng.random(),
+    )
+}
 
 impl Running {
-    /// Returns whether an honest peer has committed more than `lag_blocks` beyond the own state.
-    fn is_lagging(&self, now: Now, lag_blocks: u64) -> bool {
-        let height = Height(
-            self.summary
-                .height
-                .0
-                .saturating_add(lag_blocks)
-                .saturating_add(1),
-        );
-        self.follower.count_holders(now.monotonic_ms, height)
-            > self.governance.get_committee().get_fault_limit()
+    /// Makes catch-up count the committee that continues from `position`.
+    pub(super) fn start_catch_up_epoch(&mut self, host: &mut Host, position: &ChainPosition) {
+        let committee = self.governance.get_committee();
+        self.catch_up.set_committee(committee);
+        if let Some(later) = host.committee_file.find_later_epoch(committee.epoch) {
+            self.catch_up.require_block(later.height, later.block_hash);
+        }
+        let group_key = (host.get_trusted_group_key()).or(self.governance.get_group_key());
+        self.survey.set_committee(committee, group_key);
+        if let Some(client) = &mut host.sync_client {
+            client.set_committee(committee, None);
+        }
+        self.known_epoch = Some(KnownEpoch {
+            committee: Committee::clone(committee),
+            height: position.height,
+            block_hash: position.block_hash,
+        });
     }
 
-    pub(super) fn is_behind_peers(&self, now: Now) -> bool {
-        self.is_lagging(now, MAX_LIVE_LAG_BLOCKS)
+    /// Returns whether this operator has been in a later epoch than its state, whose committee may
+    /// therefore consist of former operators.
+    fn is_epoch_outdated(&self, host: &Host) -> bool {
+        let epoch = self.governance.get_committee().epoch;
+        host.committee_file.find_later_epoch(epoch).is_some()
+    }
+
+    pub(super) fn is_behind_peers(&self, host: &Host, now: Now) -> bool {
+        let honest_height = (self.catch_up.get_claims()).find_honest_height(now.monotonic_ms);
+        honest_height.0 > self.summary.height.0 + MAX_LIVE_LAG_BLOCKS
+            || self.is_epoch_outdated(host)
+    }
+
+    fn record_claim(&mut self, host: &Host, now: Now, peer: OperatorId, height: Height) {
+        if !self.governance.is_retired(host.local.id) {
+            self.catch_up.record_claim(now.monotonic_ms, peer, height);
+        }
+    }
+
+    pub(super) fn handle_consensus_message(
+        &mut self,
+        host: &Host,
+        now: Now,
+        from: OperatorId,
+        message: vidalia_consensus::Message,
+    ) {
+        if let Body::Progress(progress) = &message.body {
+            self.record_claim(host, now, from, progress.committed_height);
+        }
+        if !self.is_epoch_outdated(host)
+            && let Some(consensus) = &mut self.consensus
+        {
+            consensus.handle_message(now, from, message);
+        }
     }
 
     pub(super) fn poll_catch_up(&mut self, host: &mut Host, now: Now) {
@@ -35,65 +83,18 @@ impl Running {
             return;
         };
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
-        let mut requests = self.assembler.plan_requests(
-            now_ms,
-            &mut host.rng,
-            &mut self.follower,
-            self.summary.height,
-        );
+        let mut requests = (self.catch_up).poll_batch_requests(now_ms, self.summary.height);
         if !consensus.has_ended() && committed.0 < self.summary.height.0 + MAX_UNEXECUTED_BLOCKS {
-            let peers = self
-                .follower
-                .plan_requests(now_ms, &mut host.rng, committed);
-            requests.extend(peers.into_iter().map(|peer| {
-                (
-                    peer,
-                    catch_up::Message::BlocksRequest {
-                        first: committed.get_next(),
-                    },
-                )
-            }));
-        }
-        let interval_blocks = host.local.parameters.get_snapshot_interval_blocks();
-        let has_snapshots = self.governance.get_group_key().is_some();
-        if !requests.is_empty()
-            && has_snapshots
-            && self.is_lagging(
-                now,
-                interval_blocks.saturating_mul(MAX_LAG_SNAPSHOT_INTERVALS),
-            )
-        {
-            self.search_for_snapshot(host, now, interval_blocks);
+            requests.extend(self.catch_up.poll_block_requests(now_ms, committed));
         }
         for (peer, request) in requests {
-            host.send_message(Recipient::Operator(peer), Message::CatchUp(request));
+            let message = Message::CatchUp(catch_up::Message::Request(request));
+            host.send_message(Recipient::Operator(peer), message);
         }
-    }
-
-    /// Asks the peers for a snapshot that is more than `lead_blocks` ahead; catch-up continues.
-    fn search_for_snapshot(&mut self, host: &mut Host, now: Now, lead_blocks: u64) {
-        if self.survey.try_start(now.monotonic_ms, lead_blocks) {
-            host.send_message(
-                Recipient::All,
-                Message::Sync(vidalia_sync::Message::ListOffers),
-            );
+        if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch) {
+            host.store_committee(governance, epoch);
         }
-    }
-
-    /// Turns to state sync once an honest peer offers the snapshot that was looked for.
-    pub(super) fn handle_offers(
-        &mut self,
-        host: &mut Host,
-        now: Now,
-        from: OperatorId,
-        offers: &[Offer],
-    ) {
-        let holder_count =
-            self.survey
-                .record_offers(now.monotonic_ms, from, offers, self.summary.height);
-        if holder_count > self.governance.get_committee().get_fault_limit() {
-            self.start_rebuild(host, Rebuild::Outdated);
-        }
+        self.poll_download(host, now);
     }
 
     pub(super) fn handle_catch_up(
@@ -108,43 +109,22 @@ impl Running {
         };
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
-            catch_up::Message::Blocks {
-                blocks,
-                certificate,
-            } if self.follower.is_awaited(from) => {
-                if !consensus.handle_committed_blocks(now, blocks, &certificate) {
-                    self.follower.selector.record_failure(now_ms, from);
+            catch_up::Message::Blocks { last, page } => {
+                let verify = |certificate: &_| consensus.verify_commit(now, certificate);
+                if let Some(page) =
+                    (self.catch_up).handle_page(now_ms, (from, last), *page, committed, verify)
+                    && !consensus.commit_verified_blocks(now, page.blocks, page.certificate)
+                {
+                    tracing::error!(operator = %from, %committed, "committed blocks of a peer conflict with the own chain");
                 }
-                let height = consensus.get_committed_height();
-                self.follower
-                    .record_response(now_ms, from, height, height > committed);
             }
             catch_up::Message::Batches { height, batches } => {
-                if let Some(job) = self.assembler.handle_batches(
-                    now_ms,
-                    host.local.registry_id,
-                    from,
-                    height,
-                    batches,
-                ) {
+                if let Some(job) = self.catch_up.handle_batches(now_ms, from, height, batches) {
                     self.run_job(host, job, RunningCompletion::Fetched);
                 }
             }
-            catch_up::Message::Pruned { height } => {
-                let needed = self
-                    .assembler
-                    .get_first()
-                    .map_or(committed.get_next(), |commit| commit.block.height);
-                // A live operator can wait for a peer that has the block, however many have a gap.
-                if height == needed
-                    && self.follower.record_pruned(now_ms, from, height)
-                        > self.governance.get_committee().get_fault_limit()
-                    && !self.serving_state.has_capability(Capability::Maintain)
-                {
-                    self.search_for_snapshot(host, now, 0);
-                }
-            }
-            _ => {}
+            catch_up::Message::Committed(height) => self.record_claim(host, now, from, height),
+            catch_up::Message::Request(_) => {}
         }
     }
 }

@@ -1,11 +1,12 @@
 //! From committed blocks to the log, the ledger and sealed periods.
 
+use vidalia_consensus::CommittedBlock;
 use vidalia_storage::Record;
 use vidalia_types::{Now, SealedPeriods};
 
 use super::{Running, RunningCompletion};
 use crate::{
-    executor::{Event, Execution},
+    executor::{CompleteBlock, Event, Execution},
     host::Host,
     log_writer::Effect,
 };
@@ -14,18 +15,43 @@ use crate::{
 const MAX_WAITING_RECORDS: usize = 128;
 
 impl Running {
+    pub(super) fn handle_commit(&mut self, host: &mut Host, commit: CommittedBlock) {
+        host.server.catch_up.record_commit(&commit);
+        if self.catch_up.must_wait(&commit) {
+            self.catch_up.push_block(commit);
+        } else {
+            self.enqueue_commit(host, commit);
+        }
+    }
+
+    /// Logs `commit`, which has all of its batches, and queues it for execution.
+    fn enqueue_commit(&mut self, host: &mut Host, commit: CommittedBlock) {
+        let CommittedBlock {
+            block,
+            hash,
+            certificate,
+            batches,
+        } = commit;
+        let batches = Vec::from_iter(batches.into_iter().flatten());
+        host.log.append_record(Record::Committed {
+            block: block.clone(),
+            batches: batches.clone(),
+            certificate,
+        });
+        self.executor.enqueue_block(CompleteBlock {
+            block,
+            hash,
+            batches,
+        });
+    }
+
     pub(super) fn poll_execution(&mut self, host: &mut Host) {
-        while let Some((complete, certificate)) = self.assembler.pop_complete() {
-            host.log.append_record(Record::Committed {
-                block: complete.block.clone(),
-                batches: complete.batches.clone(),
-                certificate,
-            });
-            self.executor.enqueue_block(complete);
+        while let Some(commit) = self.catch_up.pop_complete_block() {
+            self.enqueue_commit(host, commit);
         }
         let next_timestamp_ms = self
-            .assembler
-            .get_first()
+            .catch_up
+            .get_waiting_block()
             .map(|commit| commit.block.timestamp_ms);
         if host.log.get_waiting_record_count() < MAX_WAITING_RECORDS
             && let Some(job) = self
@@ -63,9 +89,7 @@ impl Running {
             }
         }
         if is_new_governance || has_replay_ended {
-            host.set_peers(self.governance.get_peers(), |operator| {
-                self.governance.is_retired(operator)
-            });
+            host.update_peers(&self.governance);
             host.frontend.publish_governance(self.governance.clone());
             host.log
                 .defer_effect(Effect::ApplyGovernance(self.governance.clone()));

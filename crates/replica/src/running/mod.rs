@@ -1,6 +1,7 @@
 //! An operator that has a ledger: from the replay of its log until the state must be replaced.
 
 mod catch_up;
+mod download;
 mod execution;
 mod repair;
 mod restrictions;
@@ -11,12 +12,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
 use vidalia_checkpoint::ThresholdSigner;
-use vidalia_consensus::{Body, Consensus, VerifiedBatches, VotedBlock};
+use vidalia_consensus::{Consensus, VerifiedBatches, VotedBlock};
 use vidalia_crypto::EntropySource;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader, LedgerResult, SnapshotWriter};
 use vidalia_storage::{Record, Recovered};
-use vidalia_sync::RepairClient;
+use vidalia_sync::{
+    RepairClient, SnapshotSurvey,
+    catch_up::{CatchUpClient, FetchedBatches},
+};
 use vidalia_types::{
     Checkpoint, Height, Job, Now, OperatorId, Recipient, SealedPeriods, StateSummary, TokenBucket,
     split_payload,
@@ -24,9 +28,9 @@ use vidalia_types::{
 
 use crate::{
     Capability, CompletionKind, FatalError, Message, ServingState, Status, Submission,
-    catch_up::{Assembler, FetchedBatches, Follower, SnapshotSurvey},
     executor::{Execution, Executor},
     host::Host,
+    known_committee::KnownEpoch,
     log_writer::Effect,
 };
 
@@ -36,6 +40,7 @@ pub(crate) enum RunningCompletion {
     Fetched(FetchedBatches),
     SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
     Repair(vidalia_sync::Completion),
+    Download(vidalia_sync::Completion),
 }
 
 /// Why the ledger must be replaced by a snapshot from the peers.
@@ -44,7 +49,7 @@ pub(crate) enum Rebuild {
     /// The root differs from a certified one, so the local snapshots are not trusted either.
     Diverged,
     Corrupt,
-    /// The missing blocks are pruned, or so many that a snapshot is quicker.
+    /// A newer snapshot is downloaded and verified.
     Outdated,
 }
 
@@ -53,9 +58,11 @@ pub(crate) struct Running {
     consensus: Option<Consensus>,
     /// Uncommitted blocks from the log, until consensus starts.
     voted: Vec<VotedBlock>,
-    assembler: Assembler,
-    follower: Follower,
+    catch_up: CatchUpClient,
     survey: SnapshotSurvey,
+    pub download: Option<download::Download>,
+    /// Where consensus has started; absent during the replay.
+    known_epoch: Option<KnownEpoch>,
     executor: Executor,
     signer: ThresholdSigner,
     repair: RepairClient,
@@ -130,9 +137,10 @@ impl Running {
         Self {
             consensus: None,
             voted: recovered.voted,
-            assembler: Assembler::default(),
-            follower: Follower::default(),
-            survey: SnapshotSurvey::default(),
+            catch_up: catch_up::create_client(host, governance.get_committee()),
+            survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
+            download: None,
+            known_epoch: None,
             executor: Executor::new(ledger, host.frontend.get_log(), host.local.registry_id),
             signer,
             repair,
@@ -151,10 +159,6 @@ impl Running {
             job_count: 0,
             rebuild: None,
         }
-    }
-
-    pub fn get_executed_height(&self) -> Height {
-        self.summary.height
     }
 
     pub fn is_idle(&self) -> bool {
@@ -184,24 +188,13 @@ impl Running {
         from: OperatorId,
         message: Message,
     ) {
-        let Some(consensus) = &mut self.consensus else {
-            return;
-        };
         match message {
-            Message::Consensus(message) => {
-                if let Body::Progress(progress) = &message.body {
-                    self.follower
-                        .record_claim(now.monotonic_ms, from, progress.committed_height);
-                }
-                consensus.handle_message(now, from, message);
-            }
+            _ if self.consensus.is_none() => {}
+            Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
-            Message::Sync(vidalia_sync::Message::Offers(offers)) => {
-                self.handle_offers(host, now, from, &offers)
-            }
-            Message::Sync(message) => self.repair.handle_message(now, from, message),
+            Message::Sync(message) => self.handle_sync_message(now, from, message),
         }
     }
 
@@ -233,8 +226,14 @@ impl Running {
                 .for_each(|(consensus, batches)| consensus.handle_verified_batches(now, batches)),
             RunningCompletion::Executed(execution) => self.finish_execution(host, now, execution?),
             RunningCompletion::Fetched(batches) => {
-                self.assembler
-                    .insert_batches(now.monotonic_ms, &mut self.follower, batches)
+                if let Some(commit) = self.catch_up.insert_batches(now.monotonic_ms, batches) {
+                    host.server.catch_up.record_commit(commit);
+                }
+            }
+            RunningCompletion::Download(completion) => {
+                let download = self.download.as_mut();
+                let download = download.expect("a download ends only when it has no running job");
+                download.client.handle_completion(now, completion)?
             }
             RunningCompletion::Repair(completion) => {
                 self.repair.handle_completion(now, completion)?
@@ -332,7 +331,7 @@ impl Running {
                 vidalia_consensus::Action::Run(job) => {
                     self.run_job(host, job, RunningCompletion::Verified)
                 }
-                vidalia_consensus::Action::Commit(commit) => self.assembler.push_block(commit),
+                vidalia_consensus::Action::Commit(commit) => self.handle_commit(host, commit),
             }
         }
     }
@@ -345,11 +344,7 @@ impl Running {
         position: vidalia_types::ChainPosition,
     ) {
         self.repair.set_governance(&self.governance);
-        if let Some(client) = &mut host.sync_client {
-            // The members of the snapshot's committee may all have left.
-            let members = self.governance.get_committee().members.iter();
-            client.add_committee(members.map(|member| member.id).collect(), None);
-        }
+        self.start_catch_up_epoch(host, &position);
         let previous = self.consensus.take();
         let start = vidalia_consensus::EpochStart {
             committee: self.governance.get_committee().clone(),
@@ -380,6 +375,9 @@ impl Running {
             .consensus
             .as_ref()
             .map(|consensus| consensus.get_status(now));
+        if let Some(download) = &self.download {
+            status.sync = Some(download.client.get_progress());
+        }
         status.executed_request_count = self.executed_request_count;
         status.shares = self.signer.get_statistics();
     }

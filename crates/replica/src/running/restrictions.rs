@@ -33,7 +33,7 @@ impl Running {
             return ServingConditions::Unavailable(Restriction::Replaying);
         };
         let block_timestamp_ms = self.summary.timestamp_ms;
-        let is_behind_peers = self.is_behind_peers(now);
+        let is_behind_peers = self.is_behind_peers(host, now);
         let is_catching_up =
             !consensus.is_caught_up() || (is_behind_peers && !self.recovery.has_caught_up);
         if is_behind_peers || is_catching_up || !self.recovery.has_caught_up {

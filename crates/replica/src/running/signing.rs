@@ -21,9 +21,6 @@ impl Running {
         else {
             return;
         };
-        if let Some(job) = host.committee_file.try_start_write(governance) {
-            host.run_job(job, CompletionKind::CommitteeWritten);
-        }
         host.ceremony
             .set_can_report(self.serving_state.has_capability(Capability::ReportReady));
         host.ceremony.set_governance(

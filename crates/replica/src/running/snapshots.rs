@@ -3,6 +3,7 @@
 
 use rand::RngExt;
 use vidalia_ledger::{LedgerError, LedgerResult, SnapshotWriter};
+use vidalia_storage::StagedTerms;
 use vidalia_types::{Job, Now, Queue, limits::PERIOD_MS};
 
 use super::{Rebuild, Running, RunningCompletion};
@@ -37,9 +38,10 @@ impl Running {
         }
     }
 
-    /// Starts the due snapshot if its checkpoint is signed.
+    /// Starts the due snapshot if its checkpoint is signed. It would remove the files of a download.
     fn try_start_snapshot(&mut self, host: &mut Host, now: Now) {
-        if let Some(sealed) = self.due_snapshot
+        if self.download.is_none()
+            && let Some(sealed) = self.due_snapshot
             && let Some(checkpoint) = host.frontend.get_recent_checkpoint(sealed.last)
             && checkpoint.root == sealed.root
         {
@@ -64,6 +66,7 @@ impl Running {
 
     fn run_snapshot_step(&mut self, host: &mut Host, mut writer: Box<SnapshotWriter>) {
         let archive = host.frontend.get_log().get_archive();
+        let staged_terms = StagedTerms::new(host.context.bulk.clone());
         let should_prune = host.settings.should_prune_history;
         let job = Job::new(Queue::Background, "write_snapshot", move || {
             match writer.write_step()? {
@@ -71,6 +74,7 @@ impl Running {
                 Some(older_height) if should_prune => archive.prune_below(older_height)?,
                 Some(older_height) => archive.move_below(older_height)?,
             }
+            staged_terms.remove_segments()?;
             Ok(None)
         });
         self.run_job(host, job, RunningCompletion::SnapshotStep);

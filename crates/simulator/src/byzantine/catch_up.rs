@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use vidalia_consensus::Body;
-use vidalia_replica::{Message, catch_up};
+use vidalia_replica::Message;
+use vidalia_sync::catch_up;
 use vidalia_types::{Height, Now, Period};
 
 use super::{adversary::Outgoing, get_body_mut};
@@ -50,15 +51,7 @@ fn falsify_heights(tactic: u64, message: &mut Message) {
                 }
             }
         }
-        Message::CatchUp(reply) => {
-            if let catch_up::Message::Blocks { blocks, .. } = reply
-                && let Some(first) = blocks.first()
-            {
-                *reply = catch_up::Message::Pruned {
-                    height: first.height,
-                };
-            }
-        }
+        Message::CatchUp(catch_up::Message::Blocks { page, .. }) => page.blocks.clear(),
         _ => {}
     }
 }
@@ -73,8 +66,8 @@ fn corrupt_response(message: &mut Message) -> bool {
         Message::CatchUp(catch_up::Message::Batches { batches, .. }) => batches
             .iter_mut()
             .for_each(|batch| flip_bit(&mut batch.payload)),
-        Message::CatchUp(catch_up::Message::Blocks { blocks, .. }) => {
-            blocks
+        Message::CatchUp(catch_up::Message::Blocks { page, .. }) => {
+            page.blocks
                 .iter_mut()
                 .rev()
                 .take(1)

@@ -245,7 +245,7 @@ impl Core for ByzantineCore {
         }
         for mut action in self.replica.poll_actions(skewed_now)? {
             match &mut action {
-                Action::SetPeers(peers) => self.adversary.set_peers(peers),
+                Action::SetPeers(peers) => self.adversary.set_peers(&peers.current),
                 Action::Send { message, .. } => {
                     self.adversary
                         .observe_message(now, self.adversary.id, message);

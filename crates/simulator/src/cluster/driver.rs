@@ -86,6 +86,7 @@ impl Cluster<'_> {
                     core: Box::new(core),
                     boot_unix_ms: now.unix_ms,
                     peers: OperatorSet::new(),
+                    former_peers: OperatorSet::new(),
                     next_poll_ms: u64::MAX,
                     busy_until_ms: BTreeMap::new(),
                     throttled_until_ms: BTreeMap::new(),
@@ -214,7 +215,8 @@ impl Cluster<'_> {
                         .process
                         .as_mut()
                         .expect("the process runs");
-                    process.peers = peers.iter().map(|peer| peer.id).collect();
+                    process.peers = peers.current.iter().map(|peer| peer.id).collect();
+                    process.former_peers = peers.former.iter().map(|peer| peer.id).collect();
                 }
                 Action::Throttle { peer, duration_ms } => {
                     let process = self.machines[index].process.as_mut();

@@ -50,6 +50,8 @@ pub(super) struct Process {
     pub boot_unix_ms: u64,
     /// The operators with which the driver keeps connections.
     pub peers: OperatorSet,
+    /// Connected like `peers`, but without broadcasts.
+    pub former_peers: OperatorSet,
     /// The time of the one `Poll` event that is not stale.
     pub next_poll_ms: u64,
     /// Until when the lane traffic of each peer is not delivered.

@@ -45,9 +45,15 @@ impl Cluster<'_> {
             .iter()
             .filter(|machine| machine.is_twin && machine.process.is_some());
         let twinned: Vec<_> = twins.map(|machine| machine.operator).collect();
-        let has_peer = |index: usize, peer: usize| {
-            let process = self.machines[index].process.as_ref();
-            process.is_some_and(|process| process.peers.contains(&self.machines[peer].operator))
+        let has_peer = |index: usize, peer: usize, allows_former: bool| {
+            let operator = &self.machines[peer].operator;
+            self.machines[index]
+                .process
+                .as_ref()
+                .is_some_and(|process| {
+                    process.peers.contains(operator)
+                        || (allows_former && process.former_peers.contains(operator))
+                })
         };
         let from = self.machines[sender].operator;
         let is_receiver = |index: &usize| {
@@ -55,8 +61,8 @@ impl Cluster<'_> {
             let has_twin = twinned.contains(&from) || twinned.contains(&operator);
             operator != from
                 && (to == Recipient::All || to == Recipient::Operator(operator))
-                && has_peer(sender, *index)
-                && has_peer(*index, sender)
+                && has_peer(sender, *index, to != Recipient::All)
+                && has_peer(*index, sender, true)
                 && (!has_twin || self.get_side(sender, &twinned) == self.get_side(*index, &twinned))
         };
         (0..self.machines.len()).filter(is_receiver).collect()

@@ -2,6 +2,7 @@
 
 mod chunk;
 mod segment;
+mod staging;
 mod store;
 
 pub use chunk::*;
@@ -9,4 +10,5 @@ pub use segment::{
     SEALED_TERMS_SUFFIX, SEGMENT_TERMS, SalvagedSegment, list_unsealed_segments,
     salvage_terms_segment, write_terms_segment,
 };
+pub use staging::StagedTerms;
 pub use store::*;

@@ -75,13 +75,6 @@ async fn check_recorded_state(workspace: &Workspace) {
         "release --receipt 5 --registry net/registry.json --key key",
         0,
     );
-
-    // The operator would have replaced this file if it could not decode it.
-    let name = "operator-0/secrets/committee.public";
-    assert_eq!(
-        fs::read(workspace.get_path("net").join(name)).unwrap(),
-        fs::read(get_fixture_path("registry").join(name)).unwrap()
-    );
 }
 
 #[tokio::test]

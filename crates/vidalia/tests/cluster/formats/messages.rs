@@ -10,8 +10,8 @@ use vidalia_consensus::{
 };
 use vidalia_governance::{CeremonyId, Change, GovernanceOperation, Proposal};
 use vidalia_ledger::{ChunkId, Section};
-use vidalia_replica::{Message, catch_up};
-use vidalia_sync::{self as sync, Item, Offer};
+use vidalia_replica::Message;
+use vidalia_sync::{self as sync, Item, Offer, catch_up};
 use vidalia_types::{api::*, queries::SerialRange, *};
 
 use super::{check_samples, files::read_document};
@@ -228,18 +228,26 @@ fn encode_recovery_messages() -> Samples {
             item: items[1],
             bytes: Some(vec![31]),
         },
+        sync::Message::ListPeers(vec![OperatorId(3)]),
+        sync::Message::Peers(Vec::new()),
     ];
     let history_messages = [
-        catch_up::Message::BlocksRequest { first: height },
+        catch_up::Message::Request(catch_up::Request::Blocks {
+            first: height,
+            last: Some(end),
+        }),
         catch_up::Message::Blocks {
-            blocks: vec![build_block()],
-            certificate: CERTIFICATE,
+            last: Some(end),
+            page: Box::new(catch_up::BlockPage {
+                blocks: vec![build_block()],
+                certificate: Some(CERTIFICATE),
+            }),
         },
-        catch_up::Message::Pruned { height },
-        catch_up::Message::BatchesRequest {
+        catch_up::Message::Committed(height),
+        catch_up::Message::Request(catch_up::Request::Batches {
             height,
             indices: vec![32],
-        },
+        }),
         catch_up::Message::Batches {
             height,
             batches: vec![build_batch()],
@@ -262,7 +270,7 @@ fn encode_expected_peer_messages() {
         }),
         Message::Signing(signing::Message::Shares(Vec::new())),
         Message::Sync(sync::Message::ListOffers),
-        Message::CatchUp(catch_up::Message::Pruned { height: HEIGHT }),
+        Message::CatchUp(catch_up::Message::Committed(HEIGHT)),
         Message::Forward(vec![33]),
     ];
     let statements = [

@@ -1,0 +1,86 @@
+//! Downloads a newer snapshot beside the running state, which it replaces only once it is verified.
+//!
+//! A snapshot needs a checkpoint, and a checkpoint may need this operator's share. An operator that
+//! stopped executing to wait for a snapshot could therefore stop checkpoints for ever.
+
+use vidalia_sync::{Action, Item, Message as SyncMessage, SyncClient};
+use vidalia_types::{Height, Now, OperatorId, Recipient};
+
+use super::{Rebuild, Running, RunningCompletion};
+use crate::{Message, host::Host};
+
+pub(crate) struct Download {
+    pub client: Box<SyncClient>,
+    /// The height of the offer that started the download, which ends if blocks reach it first.
+    height: Height,
+}
+
+impl Running {
+    pub(super) fn poll_download(&mut self, host: &mut Host, now: Now) {
+        // Only this state serves the uncommitted blocks for which the operator has voted.
+        let min_height = (self.summary.height.get_next()).max(host.log.safety.last_vote.height);
+        let Some(download) = &mut self.download else {
+            return self.poll_survey(host, now, min_height);
+        };
+        let staged_height = download.client.get_staged_height();
+        if staged_height.unwrap_or(download.height) < min_height {
+            self.download.take_if(|download| download.client.is_idle());
+        } else if staged_height.is_some() {
+            self.start_rebuild(host, Rebuild::Outdated);
+        } else {
+            for action in download.client.poll_actions(now) {
+                match action {
+                    Action::Send { to, message } => host.send_message(to, Message::Sync(message)),
+                    Action::Run(job) => self.run_job(host, job, RunningCompletion::Download),
+                    Action::AddPeers(peers) => host.add_peers(peers),
+                    _ => unreachable!("a staging client does not emit {action:?}"),
+                }
+            }
+        }
+    }
+
+    fn poll_survey(&mut self, host: &mut Host, now: Now, min_height: Height) {
+        // Both would remove the files of a download.
+        if host.sync_client.is_some() || self.snapshot.is_some() {
+            return;
+        }
+        for peer in self.survey.poll_requests(
+            now.monotonic_ms,
+            self.catch_up.get_claims(),
+            &self.governance.get_rules().parameters,
+            (self.summary.height, min_height),
+        ) {
+            host.send_message(
+                Recipient::Operator(peer),
+                Message::Sync(SyncMessage::ListOffers),
+            );
+        }
+        if let Some(height) = self.survey.try_select_height(now.monotonic_ms) {
+            tracing::info!(%height, "a peer offers a newer snapshot");
+            let mut client = host.create_sync_client(now, min_height);
+            client.enable_staging();
+            self.download = Some(Download { client, height });
+        }
+    }
+
+    pub(super) fn handle_sync_message(&mut self, now: Now, from: OperatorId, message: SyncMessage) {
+        let is_for_download = matches!(
+            message,
+            SyncMessage::Offers(_)
+                | SyncMessage::Peers(_)
+                | SyncMessage::Response {
+                    item: Item::Manifest(_) | Item::Terms { .. } | Item::Chunk(_),
+                    ..
+                }
+        );
+        match (message, &mut self.download) {
+            (message, Some(download)) if is_for_download => {
+                download.client.handle_message(now, from, message)
+            }
+            (SyncMessage::Offers(offers), _) => {
+                self.survey.record_offers(now.monotonic_ms, from, offers)
+            }
+            (message, _) => self.repair.handle_message(now, from, message),
+        }
+    }
+}

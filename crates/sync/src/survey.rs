@@ -1,0 +1,106 @@
+//! Decides when an operator that has a state also downloads a snapshot.
+//!
+//! One signed offer suffices, so the decision needs no knowledge of the current committee. It is
+//! safe because nothing is given up: the operator goes on to vote and to fetch blocks until the
+//! snapshot is complete and verified.
+
+use std::sync::Arc;
+
+use vidalia_crypto::SignatureScheme;
+use vidalia_types::{BlsPublicKey, Committee, Genesis, Height, OperatorId, Parameters};
+
+use crate::{Offer, catch_up::HeightClaims, offers::OfferTable};
+
+/// Time over which the progress of block catch-up is measured, and between requests for offers.
+const SURVEY_INTERVAL_MS: u64 = 2_000;
+/// A longer time between two polls counts as this, because the process was not running.
+const MAX_POLL_GAP_MS: u64 = 100;
+/// Interval at which received offers are evaluated, which can cost a pairing.
+const SELECTION_INTERVAL_MS: u64 = 250;
+/// Snapshot intervals by which a snapshot must be ahead to be quicker than blocks that do arrive.
+const MIN_LEAD_INTERVALS: u64 = 3;
+
+/// Asks the peers that are ahead for their snapshots.
+pub struct SnapshotSurvey {
+    offers: OfferTable,
+    /// The executed height at the start of the current interval, and the time since then.
+    interval: (Height, u64),
+    /// Whether the previous interval executed fewer blocks than a chain commits in that time.
+    is_stalled: bool,
+    last_poll_ms: u64,
+    next_request_ms: u64,
+    next_selection_ms: u64,
+}
+
+impl SnapshotSurvey {
+    pub fn new(genesis: Arc<Genesis>, scheme: Arc<dyn SignatureScheme>) -> Self {
+        Self {
+            offers: OfferTable::new(genesis, scheme, Height(u64::MAX)),
+            interval: (Height(0), 0),
+            is_stalled: false,
+            last_poll_ms: 0,
+            next_request_ms: 0,
+            next_selection_ms: 0,
+        }
+    }
+
+    /// Without a `group_key`, only an offer of `f + 1` members of `committee` counts.
+    pub fn set_committee(&mut self, committee: &Committee, group_key: Option<BlsPublicKey>) {
+        self.offers.try_set_committee(committee, group_key);
+    }
+
+    /// Returns the peers to ask for offers now. A snapshot below `min_height` is never chosen.
+    pub fn poll_requests(
+        &mut self,
+        now_ms: u64,
+        claims: &HeightClaims,
+        parameters: &Parameters,
+        (executed, min_height): (Height, Height),
+    ) -> Vec<OperatorId> {
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.last_poll_ms, now_ms);
+        self.interval.1 += elapsed_ms.min(MAX_POLL_GAP_MS);
+        if (claims.iterate_holders(now_ms, executed.get_next()).next()).is_none() {
+            (self.interval, self.is_stalled) = ((executed, 0), false);
+        } else if self.interval.1 >= SURVEY_INTERVAL_MS {
+            let min_block_count = (SURVEY_INTERVAL_MS / parameters.round_interval_ms).max(1);
+            self.is_stalled = executed.0 < self.interval.0.0 + min_block_count;
+            self.interval = (executed, 0);
+        }
+        let lead_intervals = if self.is_stalled {
+            0
+        } else {
+            MIN_LEAD_INTERVALS
+        };
+        let lead_blocks =
+            (parameters.get_snapshot_interval_blocks()).saturating_mul(lead_intervals);
+        let min_height = min_height.max(Height(executed.0.saturating_add(lead_blocks)).get_next());
+        self.offers.min_height = min_height;
+        if now_ms < self.next_request_ms {
+            return Vec::new();
+        }
+        let peers = Vec::from_iter(claims.iterate_holders(now_ms, min_height));
+        if !peers.is_empty() {
+            self.next_request_ms = now_ms + SURVEY_INTERVAL_MS;
+        }
+        peers
+    }
+
+    /// Records the `offers` of `peer`, if offers were requested in the current interval.
+    pub fn record_offers(&mut self, now_ms: u64, peer: OperatorId, offers: Vec<Offer>) {
+        if now_ms < self.next_request_ms {
+            self.offers.set_offers(now_ms, peer, offers);
+        }
+    }
+
+    /// Returns the height of a verified offer that is worth a download.
+    pub fn try_select_height(&mut self, now_ms: u64) -> Option<Height> {
+        if !(self.next_selection_ms..self.next_request_ms).contains(&now_ms) {
+            return None;
+        }
+        self.next_selection_ms = now_ms + SELECTION_INTERVAL_MS;
+        self.offers.expire_offers(now_ms);
+        let offer = self.offers.select_agreed_offer(now_ms);
+        let offer = offer.or_else(|| self.offers.select_signed_offer(now_ms));
+        offer.map(|offer| offer.summary.height)
+    }
+}
