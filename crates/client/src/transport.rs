@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use reqwest::{Url, header, redirect};
+use reqwest::{NoProxy, Proxy, Url, header, redirect};
 use serde::de::DeserializeOwned;
 use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, ErrorResponse},
@@ -79,6 +79,8 @@ impl Transport {
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
             builder = builder.tls_certs_only([]);
+        } else if let Some(url) = find_https_proxy() {
+            builder = builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_env()));
         }
         let http = builder.build()?;
         let api_urls = RwLock::new(api_urls);
@@ -146,6 +148,12 @@ impl Transport {
             date_ms,
         })
     }
+}
+
+/// Plain HTTP is for local networks, and never uses a proxy.
+fn find_https_proxy() -> Option<String> {
+    (["HTTPS_PROXY", "https_proxy"].iter())
+        .find_map(|name| std::env::var(name).ok().filter(|url| !url.is_empty()))
 }
 
 /// Returns `url` without a trailing slash, if it is valid and not one of `other_urls`.

@@ -48,10 +48,19 @@ export async function fetchJson(
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
   const dateMs = Date.parse(response.headers.get("date") ?? "");
   if (!Number.isNaN(dateMs)) recordDate?.(dateMs);
-  const value = parseJson(await readBody(response));
-  if (response.ok) return value;
-  const [code, message] = [getField(value, "code"), getField(value, "message")];
-  if (typeof code === "string" && typeof message === "string")
-    throw new OperatorError(code, message);
-  throw new Error(`HTTP status ${response.status}`);
+  const content = await readBody(response);
+  if (response.ok) return parseJson(content);
+  throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
+}
+
+/** Returns `undefined` for any other content, such as the error page of a proxy. */
+function parseError(content: Uint8Array): OperatorError | undefined {
+  try {
+    const value = parseJson(content);
+    const [code, message] = [getField(value, "code"), getField(value, "message")];
+    const isError = typeof code === "string" && typeof message === "string";
+    return isError ? new OperatorError(code, message) : undefined;
+  } catch {
+    return undefined;
+  }
 }

@@ -169,6 +169,11 @@ test("report a refusal only from more operators than can be faulty", async (cont
   await assert.rejects(client.fetchProof({ receipt: 9 }), { name: "UnavailableError" });
 });
 
+test("report the status of a proxy's error page", async (context) => {
+  const client = await createClient(context, [() => [502, "<html>Bad Gateway</html>"]], 300);
+  await assert.rejects(client.fetchRegistryId(), /HTTP status 502/);
+});
+
 test("take the registry id from more operators than can be faulty", async (context) => {
   const stateId = (id: string) => respondWith(`{"registry_id":"${id.repeat(32)}"}`);
   const honest = [1, 2, 3].map(() => failOnce(stateId("01")));

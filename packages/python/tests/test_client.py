@@ -260,6 +260,11 @@ def test_report_refusal_only_from_more_operators_than_can_be_faulty(
         create_client(refusal, failure, failure, failure, timeout_s=1.5).fetch_proof(9)
 
 
+def test_report_status_of_error_page_of_proxy(create_client: ClientFactory) -> None:
+    with pytest.raises(UnavailableError, match="HTTP status 502"):
+        create_client([(502, "<html>Bad Gateway</html>")], timeout_s=0.5).fetch_registry_id()
+
+
 def test_take_registry_id_from_more_operators_than_can_be_faulty(
     create_client: ClientFactory,
 ) -> None:

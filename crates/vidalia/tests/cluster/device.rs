@@ -1,17 +1,21 @@
-//! A client's own faults: a wrong clock and an interrupted write.
+//! A client's own environment: a wrong clock, an interrupted write and a proxy.
 
-use std::process::Stdio;
+use std::{
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    process::Stdio,
+};
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use vidalia_client::{Client, ClientOptions, ProofTarget, ReadError, get_unix_ms};
-use vidalia_crypto::derive_test_account_key;
+use vidalia_crypto::{BlsSecretKey, Scalar, derive_test_account_key};
 use vidalia_node::files::write_json;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 
 use crate::{
     faulty_operator::{SUBMISSION_PATH, start_proxy},
-    harness::{EXECUTABLE, TIMEOUT, TestCluster, wait_until},
+    harness::{EXECUTABLE, TIMEOUT, TestCluster, Workspace, wait_until},
 };
 
 fn get_wrong_time<const ERROR_MS: i64>() -> u64 {
@@ -67,6 +71,38 @@ async fn write_with_fast_clock_and_name_its_offset_in_reads() {
         panic!("expected WrongClock, got {result:?}");
     };
     assert!((-48_000..=-45_000).contains(&offset.0), "{offset}");
+}
+
+#[test]
+fn reach_https_operator_through_proxy_of_environment() {
+    let workspace = Workspace::create();
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [proxy, operator] = listeners
+        .each_ref()
+        .map(|listener| listener.local_addr().unwrap());
+    let registry = json!({
+        "group_public_key": BlsSecretKey::from_scalar(Scalar::from_u64(1)).get_public_key(),
+        "operators": [{"api_url": format!("https://{operator}")}],
+    });
+    write_json(&workspace.get_path("registry.json"), &registry).unwrap();
+    let arguments = "prove --registry registry.json --receipt 1 --period 1 --output proof.json --timeout-seconds 1";
+    let certificate = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/root-certificate.pem"
+    );
+    let output = std::process::Command::new(EXECUTABLE)
+        .args(arguments.split(' '))
+        .current_dir(workspace.get_path(""))
+        .env_clear()
+        .env("SSL_CERT_FILE", certificate)
+        .env("HTTPS_PROXY", format!("http://{proxy}"))
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    listeners[0].set_nonblocking(true).unwrap();
+    let (socket, _) = listeners[0].accept().expect("the proxy has a connection");
+    let request_line = BufReader::new(socket).lines().next().unwrap().unwrap();
+    assert_eq!(request_line, format!("CONNECT {operator} HTTP/1.1"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ from threading import Event
 
 import httpx
 
-from vidalia.errors import VidaliaError
+from vidalia.errors import VerifyError, VidaliaError
 from vidalia.json_text import MAX_DOCUMENT_BYTES, get_field, parse_json
 
 WAIT_MS = 5_000
@@ -50,9 +50,11 @@ def fetch_json(
             content += chunk
             if len(content) > MAX_DOCUMENT_BYTES or cancellation.is_set():
                 raise OperatorError(None, f"abandoned a response after {len(content)} bytes")
-    value = parse_json(bytes(content))
     if response.is_success:
-        return value
-    code = get_field(value, "code")
-    # `repr` escapes the control characters of the operator's text.
-    raise OperatorError(code if isinstance(code, str) else None, repr(get_field(value, "message")))
+        return parse_json(bytes(content))
+    with suppress(VerifyError):  # The error page of a proxy is not JSON.
+        value = parse_json(bytes(content))
+        if isinstance(code := get_field(value, "code"), str):
+            # `repr` escapes the control characters of the operator's text.
+            raise OperatorError(code, repr(get_field(value, "message")))
+    raise OperatorError(None, f"HTTP status {response.status_code}")
