@@ -31,7 +31,8 @@ impl FileError {
     }
 }
 
-/// Returns the content of `path`, which is UTF-8 of at most `MAX_TEXT_BYTES`.
+/// Returns the content of `path`, which is UTF-8 of at most `MAX_TEXT_BYTES`, without a
+/// byte-order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
     let mut text = String::new();
     let result =
@@ -41,6 +42,9 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
             path,
             format!("expected at most {MAX_TEXT_BYTES} bytes"),
         ));
+    }
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
     }
     Ok(text)
 }

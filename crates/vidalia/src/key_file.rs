@@ -79,7 +79,13 @@ pub fn save_key(
     account: Option<AccountId>,
     key: &SigningKey,
 ) -> Result<(), FileError> {
-    if let Ok((existing_account, existing_key)) = load_key(path) {
+    if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+        let (existing_account, existing_key) = load_key(path).map_err(|_| {
+            FileError::new(
+                path,
+                "the file exists and may be a damaged key; remove it first",
+            )
+        })?;
         let test_key =
             existing_account.map(|account| derive_test_account_key(account).get_public_key());
         if ![test_key, Some(key.get_public_key())].contains(&Some(existing_key.get_public_key())) {
@@ -137,6 +143,21 @@ mod tests {
         assert_eq!(
             (loaded.account, loaded.key.get_public_key()),
             (real.account, real.key.get_public_key())
+        );
+    }
+
+    #[test]
+    fn read_key_with_byte_order_mark_and_never_replace_damaged_key() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [key, other] = [1, 2].map(|byte| SigningKey::from_seed(&[byte; 32]));
+        save_key(file.path(), None, &key).unwrap();
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(&file, format!("{text},")).unwrap();
+        assert!(save_key(file.path(), None, &other).is_err());
+        fs::write(&file, format!("\u{feff}{text}")).unwrap();
+        assert_eq!(
+            load_key(file.path()).unwrap().1.get_public_key(),
+            key.get_public_key()
         );
     }
 

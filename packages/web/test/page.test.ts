@@ -26,7 +26,7 @@ const serveHonestly: Behavior = (url) => {
 };
 const serveForgery = respondWith(PROOF.replace('"holder":42', '"holder":43'));
 
-/** Opens the page on a phone, just before the end of the vectors' period. */
+/** Opens the page on a phone, at the last time at which the vectors' period is the current one. */
 async function openPage(context: TestContext, isPinned = true) {
   const behaviors = [serveForgery, serveHonestly, serveHonestly, refuseWith("not_ready")];
   const registry = await startOperators(context, behaviors);
@@ -38,7 +38,7 @@ async function openPage(context: TestContext, isPinned = true) {
     await page.close();
     assert.deepEqual(errors, []);
   });
-  await page.clock.setFixedTime(VECTORS.now_ms - 1);
+  await page.clock.setFixedTime(VECTORS.now_ms - 501);
   await page.goto(await startServer(context, respondWith(html)));
   return { page, registry };
 }
