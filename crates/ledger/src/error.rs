@@ -26,13 +26,10 @@ pub enum LedgerError {
     },
     #[error("genesis site {index} is refused with the outcome {outcome:?}")]
     GenesisSite { index: usize, outcome: Outcome },
-    #[error("test_state.{field} is {actual}, expected {minimum} to {maximum}")]
-    TestState {
-        field: &'static str,
-        actual: u64,
-        minimum: u64,
-        maximum: u64,
-    },
+    #[error("the genesis names generated records, which `vidalia genesis-state` writes")]
+    GeneratedRecords,
+    #[error("cannot read a snapshot: {0}; install a newer release and start the operator again")]
+    UnsupportedSnapshot(UnsupportedVersion),
     #[error("the snapshot belongs to registry {actual}, expected {expected}")]
     ForeignSnapshot {
         expected: RegistryId,

@@ -45,8 +45,9 @@ impl Execution<'_> {
     /// Returns the outcome of each request of `batches`; `None` for a skipped one.
     pub(crate) fn execute_batches(mut self, batches: &[Arc<ParsedBatch>]) -> Vec<Option<Outcome>> {
         let request_count = batches.iter().map(|batch| batch.get_request_count()).sum();
+        self.tables.rules = *self.governance.get_rules();
         self.window
-            .begin_block(self.block.timestamp_ms, request_count);
+            .begin_block(&self.tables.rules, self.block.timestamp_ms, request_count);
         let mut outcomes = Vec::with_capacity(request_count);
         let mut requests = batches.iter().flat_map(|batch| {
             std::iter::repeat(batch.get_batch().header.lane).zip(batch.iterate_requests())

@@ -1,37 +1,48 @@
 //! The state at height 0.
 
+use std::{ops::Range, sync::Arc};
+
 use vidalia_governance::{Governance, SiteTable};
-use vidalia_merkle::{Frontier, Levels};
-use vidalia_storage::TermsStore;
-use vidalia_types::{BlockHash, ChainPosition, TestState};
+use vidalia_merkle::{
+    Frontier, Levels, LogTree, Record, RecordTree, hash_groups, hash_leaves, try_map_tasks,
+};
+use vidalia_storage::{SEGMENT_TERMS, TermsChunk, TermsStore, write_terms_segment};
+use vidalia_types::{
+    AccountId, BlockHash, ChainPosition, Genesis, PublicKey, Receipt, ReceiptId, Site, StateSummary,
+};
 
 use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
+    error::require,
+    records::{AccountRecord, ReceiptRecord},
     snapshot::SnapshotWriter,
     state::{GovernanceTree, SystemState},
-    tables::{Tables, get_receipt_capacity},
+    tables::Tables,
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
-    test_state::TestStateGenerator,
     window::ResultWindow,
 };
 
-/// A real registry starts without generated records.
-const NO_TEST_STATE: TestState = TestState {
-    receipt_count: 0,
-    account_count: 0,
-    terms_bytes: 0,
-    has_incompressible_terms: false,
-};
+/// Tasks of about 10 ms: `2^15` receipts, or `2^9` accounts.
+const RECEIPT_TASK_LEVEL: u32 = 15;
+const ACCOUNT_TASK_LEVEL: u32 = 9;
 
-/// Writes the snapshot and the terms of height 0, replacing any stored terms.
-/// `report_progress(done, total)` counts generated records and may be called from any thread.
-pub fn write_genesis_state(
-    context: &LedgerContext,
-    report_progress: impl Fn(u64, u64) + Sync,
-) -> LedgerResult<()> {
-    let genesis = &context.genesis;
+/// The records with which a registry starts. Receipt `i` has the terms at index `i`. The methods
+/// are called from several threads.
+pub trait GenesisRecords: Sync {
+    fn get_account_count(&self) -> u32;
+    fn get_receipt_count(&self) -> u64;
+    fn build_sites(&self) -> Vec<Site>;
+    fn build_account_key(&self, id: AccountId) -> PublicKey;
+    fn build_receipt(&self, id: ReceiptId) -> Receipt;
+    /// Returns the terms of one segment.
+    fn build_terms(&self, indexes: Range<u64>) -> TermsChunk;
+    /// Takes the number of accounts, receipts or terms that a task has completed.
+    fn add_progress(&self, record_count: usize);
+}
+
+fn build_system_state(genesis: &Genesis) -> LedgerResult<SystemState> {
     let registry_id = genesis.compute_registry_id();
-    let system = SystemState {
+    Ok(SystemState {
         registry_id,
         position: ChainPosition {
             block_hash: BlockHash(registry_id.0),
@@ -39,36 +50,101 @@ pub fn write_genesis_state(
         },
         blocks: Frontier::default(),
         governance: GovernanceTree::new(Governance::from_genesis(genesis)?),
-    };
-    let test_state = genesis.test_state.unwrap_or(NO_TEST_STATE);
-    let generator = TestStateGenerator::new(genesis, test_state, &report_progress);
-    let sites = genesis
-        .test_state
-        .map(|_| generator.build_site())
-        .transpose()?;
+    })
+}
 
-    TermsStore::open(context.bulk.clone())?.truncate(0)?;
-    let terms_groups = generator.write_terms(&*context.bulk)?;
-    let terms_store = TermsStore::open(context.bulk.clone())?;
-    let max_terms_count = get_receipt_capacity(genesis) as usize;
-    let terms_levels = Levels::new(TERMS_GROUP_LEVEL, &terms_groups, max_terms_count);
+/// Returns the tables with the sites of `genesis`, which must name no generated records.
+fn build_tables(genesis: &Arc<Genesis>) -> LedgerResult<Tables> {
+    require(genesis.test_state.is_none(), LedgerError::GeneratedRecords)?;
+    let terms = LogTree::new(Levels::new(TERMS_GROUP_LEVEL, &[], 0), 0, Vec::new());
     let mut tables = Tables::new(
         genesis.clone(),
-        open_terms_tree(
-            &terms_store.get_reader(),
-            terms_levels,
-            test_state.receipt_count,
-        )?,
-        Vec::from_iter(sites),
-        generator.build_accounts()?,
-        generator.build_receipts()?,
+        terms.expect("an empty tree has no tail"),
+        Vec::new(),
+        RecordTree::build(0, genesis.sites.len(), ACCOUNT_TASK_LEVEL, |_, _| {
+            LedgerResult::Ok(())
+        })?,
+        RecordTree::build(0, 0, RECEIPT_TASK_LEVEL, |_, _| LedgerResult::Ok(()))?,
     );
     for (index, site) in genesis.sites.iter().enumerate() {
         (tables.add_site(site)).map_err(|outcome| LedgerError::GenesisSite { index, outcome })?;
     }
     tables.commit();
+    Ok(tables)
+}
 
-    let window = ResultWindow::new(&genesis.parameters, Frontier::default());
+/// Returns the summary of the state that `write_genesis_state` writes.
+pub fn compute_genesis_summary(genesis: &Arc<Genesis>) -> LedgerResult<StateSummary> {
+    let tables = build_tables(genesis)?;
+    Ok(build_system_state(genesis)?.build_summary(&tables, 0))
+}
+
+/// Writes the snapshot of height 0 and removes any stored terms. If the genesis names generated
+/// records, it returns `GeneratedRecords` and changes nothing.
+pub fn write_genesis_state(context: &LedgerContext) -> LedgerResult<()> {
+    let tables = build_tables(&context.genesis)?;
+    let system = build_system_state(&context.genesis)?;
+    let mut terms_store = TermsStore::open(context.bulk.clone())?;
+    terms_store.truncate(0)?;
+    write_snapshot(context, system, tables, terms_store)
+}
+
+/// Writes the snapshot and the terms of height 0 from `records`, replacing any stored terms.
+pub fn write_generated_state(
+    context: &LedgerContext,
+    records: &impl GenesisRecords,
+) -> LedgerResult<()> {
+    let system = build_system_state(&context.genesis)?;
+    let receipt_count = records.get_receipt_count();
+    TermsStore::open(context.bulk.clone())?.truncate(0)?;
+    let groups = try_map_tasks(0..receipt_count.div_ceil(SEGMENT_TERMS), |_, segment| {
+        let start = segment * SEGMENT_TERMS;
+        let chunk = records.build_terms(start..receipt_count.min(start + SEGMENT_TERMS));
+        let leaf_hashes = hash_leaves(chunk.iterate_leaves());
+        write_terms_segment(&*context.bulk, segment, &[chunk])?;
+        records.add_progress(leaf_hashes.len());
+        LedgerResult::Ok(hash_groups(leaf_hashes, TERMS_GROUP_LEVEL))
+    })?;
+    let terms_levels = Levels::new(TERMS_GROUP_LEVEL, &groups.concat(), receipt_count as usize);
+    let terms_store = TermsStore::open(context.bulk.clone())?;
+    let build_account =
+        |index| AccountRecord::new(records.build_account_key(AccountId(index as u32)), None);
+    let build_receipt =
+        |index| ReceiptRecord::from_receipt(&records.build_receipt(ReceiptId(index)));
+    let account_count = records.get_account_count().into();
+    let tables = Tables::new(
+        context.genesis.clone(),
+        open_terms_tree(&terms_store.get_reader(), terms_levels, receipt_count)?,
+        records.build_sites(),
+        build_tree(records, account_count, ACCOUNT_TASK_LEVEL, build_account)?,
+        build_tree(records, receipt_count, RECEIPT_TASK_LEVEL, build_receipt)?,
+    );
+    write_snapshot(context, system, tables, terms_store)
+}
+
+fn build_tree<R: Record>(
+    source: &impl GenesisRecords,
+    record_count: u64,
+    task_level: u32,
+    build_record: impl Fn(u64) -> R + Sync,
+) -> LedgerResult<RecordTree<R>> {
+    let record_count = record_count as usize;
+    RecordTree::build(record_count, record_count, task_level, |task, records| {
+        for (record, index) in records.iter_mut().zip((task as u64) << task_level..) {
+            *record = build_record(index);
+        }
+        source.add_progress(records.len());
+        Ok(())
+    })
+}
+
+fn write_snapshot(
+    context: &LedgerContext,
+    system: SystemState,
+    tables: Tables,
+    terms_store: TermsStore,
+) -> LedgerResult<()> {
+    let window = ResultWindow::new(Frontier::default());
     let ledger = Ledger::from_parts(context, system, tables, window, terms_store, None);
     SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None)
         .write_all_steps()

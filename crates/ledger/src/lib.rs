@@ -22,6 +22,7 @@ mod seen_ids;
 mod signer_keys;
 mod sites;
 mod snapshot;
+mod splits;
 mod state;
 mod tables;
 mod terms;
@@ -30,7 +31,7 @@ mod views;
 mod window;
 
 pub use error::{LedgerError, LedgerResult};
-pub use genesis::write_genesis_state;
+pub use genesis::{GenesisRecords, compute_genesis_summary, write_generated_state};
 pub use ledger::{Ledger, LedgerContext};
 pub use queries::MAX_LISTING_LENGTH;
 pub use reader::LedgerReader;
@@ -40,3 +41,4 @@ pub use snapshot::{
     decode_governance, discard_snapshots, read_manifests, read_served_manifests, verify_chunk,
 };
 pub use terms::TERMS_PER_CHUNK;
+pub use test_state::write_genesis_state;

@@ -3,8 +3,8 @@
 //! caller rolls back.
 
 use vidalia_types::{
-    Account, AccountId, Issuance, Operation, Outcome, PublicKey, Receipt, ReceiptStatus, Terms,
-    VersionedReceipt,
+    Account, AccountId, Issuance, Operation, Outcome, ProtocolVersion, PublicKey, Receipt,
+    ReceiptStatus, Terms, VersionedReceipt,
     limits::{MAX_QUANTITY, MAX_SPLIT_PARTS, MAX_TERMS_BYTES},
 };
 
@@ -13,8 +13,13 @@ use crate::{
     keys::check_account_keys,
     records::{AccountRecord, ReceiptRecord},
     sites::{add_outstanding, charge_receipt_quota, subtract_outstanding},
+    splits::check_split_limits,
     tables::Tables,
 };
+
+/// From protocol version 2, the last receipt version that a transfer or pledge consumes. The later
+/// ones suffice to end a pledge and then to split or cancel the receipt, so no version wraps.
+const MAX_TRADED_VERSION: u32 = u32::MAX - 3;
 
 /// What the signer of an operation must be to its receipt.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,12 +44,12 @@ impl Tables {
         let id = signer.id;
         match operation {
             Operation::Transfer { receipt, to } => {
-                let mut receipt = self.authorize_receipt(receipt, id, Role::Holder)?;
+                let mut receipt = self.authorize_trade(receipt, id)?;
                 receipt.holder = self.check_account(*to)?;
                 self.update_receipt(receipt);
             }
             Operation::Pledge { receipt, to } => {
-                let mut receipt = self.authorize_receipt(receipt, id, Role::Holder)?;
+                let mut receipt = self.authorize_trade(receipt, id)?;
                 receipt.pledgee = Some(self.check_account(*to)?);
                 self.update_receipt(receipt);
             }
@@ -122,13 +127,28 @@ impl Tables {
         Ok(receipt)
     }
 
+    /// Like `authorize_receipt`, for a transfer or a pledge.
+    #[inline]
+    fn authorize_trade(
+        &self,
+        target: &VersionedReceipt,
+        signer: AccountId,
+    ) -> Result<Receipt, Outcome> {
+        let receipt = self.authorize_receipt(target, signer, Role::Holder)?;
+        require(
+            receipt.version <= MAX_TRADED_VERSION || !self.rules.has_version(ProtocolVersion::V2),
+            Outcome::QuotaExceeded,
+        )?;
+        Ok(receipt)
+    }
+
     #[inline]
     fn check_account(&self, id: AccountId) -> Result<AccountId, Outcome> {
         require(id < self.get_next_account_id(), Outcome::UnknownAccount).map(|()| id)
     }
 
-    /// Stores `receipt` with the next version. A version may wrap, because a request expires long
-    /// before `2^32` further operations.
+    /// Stores `receipt` with the next version. Only a version that a trade under protocol
+    /// version 1 has taken beyond `MAX_TRADED_VERSION` can wrap.
     #[inline]
     fn update_receipt(&mut self, mut receipt: Receipt) {
         receipt.version = receipt.version.wrapping_add(1);
@@ -146,7 +166,13 @@ impl Tables {
             !quantities.contains(&0) && sum == receipt.quantity.into(),
             Outcome::InvalidQuantity,
         )?;
-        charge_receipt_quota(self.sites.edit_site(receipt.site)?, quantities.len())?;
+        let site = self.sites.edit_site(receipt.site)?;
+        charge_receipt_quota(site, quantities.len())?;
+        let issue = self.splits.add_parts(&receipt, quantities.len());
+        if self.rules.has_version(ProtocolVersion::V2) {
+            let min_quantity = quantities.iter().copied().fold(u64::MAX, u64::min);
+            check_split_limits(site, issue, min_quantity, receipt.unit)?;
+        }
         for &quantity in quantities {
             let part = Receipt {
                 quantity,

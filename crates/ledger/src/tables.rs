@@ -5,8 +5,8 @@ use std::sync::Arc;
 use vidalia_governance::SiteTable;
 use vidalia_merkle::{LogTree, RecordTree, hash_leaves};
 use vidalia_types::{
-    Account, AccountId, Genesis, Outcome, PublicKey, Receipt, ReceiptId, Site, SiteDefinition,
-    SiteId, SiteLimits, Terms, encode,
+    Account, AccountId, Genesis, Outcome, Parameters, PublicKey, Receipt, ReceiptId, Rules, Site,
+    SiteDefinition, SiteId, SiteLimits, Terms, encode,
     limits::{MAX_SITE_NAME_BYTES, MAX_SITES},
 };
 
@@ -16,27 +16,31 @@ use crate::{
     queries::{Holdings, SiteIndex},
     records::{AccountRecord, ReceiptRecord},
     sites::SiteTree,
+    splits::SplitIndex,
 };
 
 /// Returns the bound of the sum of all receipt quotas. A terms index has 32 bits.
-pub(crate) fn get_receipt_capacity(genesis: &Genesis) -> u64 {
-    genesis.parameters.receipt_capacity.min(u32::MAX.into())
+pub(crate) fn get_receipt_capacity(parameters: &Parameters) -> u64 {
+    parameters.receipt_capacity.min(u32::MAX.into())
 }
 
 /// Returns the bound of the sum of all account quotas. It leaves ids below `NO_PLEDGEE` for the
 /// warehouses.
-pub(crate) fn get_account_capacity(genesis: &Genesis) -> u32 {
-    (genesis.parameters.account_capacity).min(u32::MAX - MAX_SITES as u32)
+pub(crate) fn get_account_capacity(parameters: &Parameters) -> u32 {
+    (parameters.account_capacity).min(u32::MAX - MAX_SITES as u32)
 }
 
 pub(crate) struct Tables {
     pub(crate) genesis: Arc<Genesis>,
+    /// The rules of the block in execution.
+    pub(crate) rules: Rules,
     pub(crate) receipts: RecordTree<ReceiptRecord>,
     pub(crate) accounts: RecordTree<AccountRecord>,
     pub(crate) sites: SiteTree,
     pub(crate) terms: LogTree,
     /// Terms issued since the last commit.
     pub(crate) new_terms: Vec<Terms>,
+    pub(crate) splits: SplitIndex,
     pub(crate) site_index: SiteIndex,
     pub(crate) holdings: Holdings,
 }
@@ -51,6 +55,8 @@ impl Tables {
         receipts: RecordTree<ReceiptRecord>,
     ) -> Self {
         Self {
+            rules: genesis.get_initial_rules(),
+            splits: SplitIndex::from_receipts(receipts.get_records()),
             genesis,
             receipts,
             accounts,
@@ -113,10 +119,12 @@ impl Tables {
         let accounts = self.accounts.create_savepoint();
         let new_terms_count = self.new_terms.len();
         self.sites.begin_request();
+        self.splits.begin_request();
         apply(self).inspect_err(|_| {
             self.receipts.roll_back(receipts);
             self.accounts.roll_back(accounts);
             self.sites.roll_back();
+            self.splits.roll_back();
             self.new_terms.truncate(new_terms_count);
         })
     }
@@ -144,8 +152,8 @@ impl Tables {
             )
         });
         require(
-            receipt_quota <= get_receipt_capacity(&self.genesis)
-                && account_quota <= get_account_capacity(&self.genesis),
+            receipt_quota <= get_receipt_capacity(&self.rules.parameters)
+                && account_quota <= get_account_capacity(&self.rules.parameters),
             Outcome::CapacityExceeded,
         )
     }

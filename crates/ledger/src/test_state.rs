@@ -3,27 +3,24 @@
 
 use std::{
     io::Write,
-    ops::RangeInclusive,
+    ops::Range,
     sync::atomic::{AtomicU64, Ordering},
 };
 
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
-use vidalia_merkle::{RecordTree, hash_groups, hash_leaves, try_map_tasks};
-use vidalia_storage::{FileSystem, SEGMENT_TERMS, TermsChunk, write_terms_segment};
+use vidalia_crypto::derive_test_account_key;
+use vidalia_storage::TermsChunk;
 use vidalia_types::{
-    AccountId, ByteString, CommodityId, Genesis, Hash, OutstandingTotal, Receipt, ReceiptId,
-    ReceiptStatus, Site, SiteId, SiteLimits, Terms, TestState, Unit,
-    limits::{MAX_QUANTITY, MAX_SITES, MAX_TERMS_BYTES},
+    AccountId, ByteString, CommodityId, OutstandingTotal, Parameters, PublicKey, Receipt,
+    ReceiptId, ReceiptStatus, Site, SiteId, SiteLimits, Terms, TestState, Unit,
+    limits::MAX_QUANTITY,
 };
 
 use crate::{
-    LedgerError, LedgerResult,
-    error::require,
-    keys::derive_test_public_key,
-    records::{AccountRecord, ReceiptRecord},
+    GenesisRecords, LedgerContext, LedgerResult,
     tables::{get_account_capacity, get_receipt_capacity},
-    terms::TERMS_GROUP_LEVEL,
+    write_generated_state,
 };
 
 /// The name and grade of commodities 0 to 3.
@@ -35,12 +32,27 @@ const COMMODITIES: [(&str, &str); 4] = [
 ];
 const NOTES: &str = "Received for storage in apparent good order, commingled with grain of like \
     kind and grade, and deliverable to the holder on payment of all lawful charges. ";
-/// Tasks of about 10 ms: `2^15` receipts, or `2^9` accounts.
-const RECEIPT_TASK_LEVEL: u32 = 15;
-const ACCOUNT_TASK_LEVEL: u32 = 9;
 
-pub(crate) struct TestStateGenerator<'a> {
-    genesis: &'a Genesis,
+/// Writes the state of height 0 with the records that `test_state` of the genesis names, if any.
+/// `report_progress(done, total)` counts generated records and may be called from any thread.
+pub fn write_genesis_state(
+    context: &LedgerContext,
+    report_progress: impl Fn(u64, u64) + Sync,
+) -> LedgerResult<()> {
+    let Some(test_state) = context.genesis.test_state else {
+        return crate::genesis::write_genesis_state(context);
+    };
+    let generator = TestStateGenerator {
+        parameters: context.genesis.parameters,
+        test_state,
+        report_progress: &report_progress,
+        generated_count: AtomicU64::new(0),
+    };
+    write_generated_state(context, &generator)
+}
+
+struct TestStateGenerator<'a> {
+    parameters: Parameters,
     test_state: TestState,
     report_progress: &'a (dyn Fn(u64, u64) + Sync),
     generated_count: AtomicU64,
@@ -60,31 +72,13 @@ fn get_quantity_kg(index: u64) -> u64 {
     20_000 + mix_index(index) % 10_000
 }
 
-fn check_range(field: &'static str, actual: u64, range: RangeInclusive<u64>) -> LedgerResult<()> {
-    let (minimum, maximum) = (*range.start(), *range.end());
-    require(
-        range.contains(&actual),
-        LedgerError::TestState {
-            field,
-            actual,
-            minimum,
-            maximum,
-        },
-    )
-}
+impl GenesisRecords for TestStateGenerator<'_> {
+    fn get_account_count(&self) -> u32 {
+        self.test_state.account_count
+    }
 
-impl<'a> TestStateGenerator<'a> {
-    pub(crate) fn new(
-        genesis: &'a Genesis,
-        test_state: TestState,
-        report_progress: &'a (dyn Fn(u64, u64) + Sync),
-    ) -> Self {
-        Self {
-            genesis,
-            test_state,
-            report_progress,
-            generated_count: AtomicU64::new(0),
-        }
+    fn get_receipt_count(&self) -> u64 {
+        self.test_state.receipt_count
     }
 
     fn add_progress(&self, record_count: usize) {
@@ -96,27 +90,11 @@ impl<'a> TestStateGenerator<'a> {
         (self.report_progress)(previous + record_count, total);
     }
 
-    /// Validates the test state and returns site 0, which gets half of the unused capacity.
-    pub(crate) fn build_site(&self) -> LedgerResult<Site> {
-        let TestState {
-            receipt_count,
-            account_count,
-            terms_bytes,
-            ..
-        } = self.test_state;
-        let receipt_capacity = get_receipt_capacity(self.genesis);
-        let account_capacity = get_account_capacity(self.genesis);
-        check_range("receipt_count", receipt_count, 0..=receipt_capacity)?;
-        check_range(
-            "account_count",
-            account_count.into(),
-            1..=account_capacity.into(),
-        )?;
-        check_range(
-            "terms_bytes",
-            terms_bytes.into(),
-            0..=MAX_TERMS_BYTES as u64,
-        )?;
+    /// Returns site 0, which gets half of the unused capacity.
+    fn build_sites(&self) -> Vec<Site> {
+        let (receipt_count, account_count) = (self.get_receipt_count(), self.get_account_count());
+        let receipt_capacity = get_receipt_capacity(&self.parameters);
+        let account_capacity = get_account_capacity(&self.parameters);
         let mut quantities = [0; COMMODITIES.len()];
         for index in 0..receipt_count {
             quantities[get_commodity_index(index)] += 1_000 * get_quantity_kg(index);
@@ -128,7 +106,7 @@ impl<'a> TestStateGenerator<'a> {
                 unit: Unit::Gram,
                 quantity,
             });
-        Ok(Site {
+        vec![Site {
             id: SiteId(0),
             name: "Test elevator".to_owned(),
             warehouse: AccountId(0),
@@ -142,85 +120,39 @@ impl<'a> TestStateGenerator<'a> {
             receipt_count,
             account_count: account_count - 1,
             totals: totals.filter(|total| total.quantity > 0).collect(),
-        })
+        }]
     }
 
-    pub(crate) fn build_receipts(&self) -> LedgerResult<RecordTree<ReceiptRecord>> {
-        let receipt_count = self.test_state.receipt_count as usize;
-        RecordTree::build(
-            receipt_count,
-            receipt_count,
-            RECEIPT_TASK_LEVEL,
-            |task, records| {
-                for (record, index) in records
-                    .iter_mut()
-                    .zip((task as u64) << RECEIPT_TASK_LEVEL..)
-                {
-                    *record = ReceiptRecord::from_receipt(&Receipt {
-                        id: ReceiptId(index),
-                        holder: AccountId(index as u32 % self.test_state.account_count),
-                        pledgee: None,
-                        quantity: 1_000 * get_quantity_kg(index),
-                        version: 0,
-                        terms_index: index as u32,
-                        site: SiteId(0),
-                        commodity: CommodityId(get_commodity_index(index) as u16),
-                        unit: Unit::Gram,
-                        status: ReceiptStatus::Active,
-                    });
-                }
-                self.add_progress(records.len());
-                Ok(())
-            },
-        )
+    fn build_account_key(&self, id: AccountId) -> PublicKey {
+        derive_test_account_key(id).get_public_key()
     }
 
-    pub(crate) fn build_accounts(&self) -> LedgerResult<RecordTree<AccountRecord>> {
-        let account_count = self.test_state.account_count as usize;
-        let max_count = account_count + MAX_SITES;
-        RecordTree::build(
-            account_count,
-            max_count,
-            ACCOUNT_TASK_LEVEL,
-            |task, records| {
-                for (record, index) in records
-                    .iter_mut()
-                    .zip((task as u32) << ACCOUNT_TASK_LEVEL..)
-                {
-                    *record = AccountRecord::new(derive_test_public_key(AccountId(index)), None);
-                }
-                self.add_progress(records.len());
-                Ok(())
-            },
-        )
+    fn build_receipt(&self, id: ReceiptId) -> Receipt {
+        Receipt {
+            id,
+            holder: AccountId(id.0 as u32 % self.test_state.account_count),
+            pledgee: None,
+            quantity: 1_000 * get_quantity_kg(id.0),
+            version: 0,
+            terms_index: id.0 as u32,
+            site: SiteId(0),
+            commodity: CommodityId(get_commodity_index(id.0) as u16),
+            unit: Unit::Gram,
+            status: ReceiptStatus::Active,
+        }
     }
 
-    /// Writes all terms segments, and returns the nodes of `TERMS_GROUP_LEVEL`.
-    pub(crate) fn write_terms(&self, bulk: &dyn FileSystem) -> LedgerResult<Vec<Hash>> {
-        let terms_count = self.test_state.receipt_count;
-        let groups = try_map_tasks(0..terms_count.div_ceil(SEGMENT_TERMS), |_, segment| {
-            let first_index = segment * SEGMENT_TERMS;
-            let chunk =
-                self.generate_segment(first_index, terms_count.min(first_index + SEGMENT_TERMS));
-            let leaf_hashes = hash_leaves(chunk.iterate_leaves());
-            write_terms_segment(bulk, segment, &[chunk])?;
-            self.add_progress(leaf_hashes.len());
-            LedgerResult::Ok(hash_groups(leaf_hashes, TERMS_GROUP_LEVEL))
-        })?;
-        Ok(groups.concat())
-    }
-
-    fn generate_segment(&self, first_index: u64, end_index: u64) -> TermsChunk {
+    fn build_terms(&self, indexes: Range<u64>) -> TermsChunk {
         let text_length = self.test_state.terms_bytes as usize;
-        let mut chunk = TermsChunk::new(first_index);
-        let mut rng = ChaCha8Rng::seed_from_u64(first_index);
+        let mut chunk = TermsChunk::new(indexes.start);
+        let mut rng = ChaCha8Rng::seed_from_u64(indexes.start);
         let mut terms = Terms {
             index: 0,
             site: SiteId(0),
             serial: 0,
             text: ByteString::default(),
         };
-        for index in first_index..end_index {
+        for index in indexes {
             (terms.index, terms.serial) = (index as u32, index);
             if self.test_state.has_incompressible_terms {
                 terms.text.0.resize(text_length, 0);

@@ -7,9 +7,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_merkle::{Frontier, Levels, append_path, hash_groups, hash_records};
 use vidalia_types::{
-    Acknowledgment, BlockDigest, BlockRecord, BlsSignature, Hash, Outcome, Parameters, RequestId,
-    TreeHead, encode, hash_leaf,
-    limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
+    Acknowledgment, BlockDigest, BlockRecord, BlsSignature, Hash, Outcome, ProtocolVersion,
+    RequestId, Rules, TreeHead, encode, hash_leaf,
+    limits::{FORMAT_VERSION, MAX_BATCH_BYTES, MAX_EXPIRY_MS},
 };
 
 use crate::{records::ResultRecord, seen_ids::SeenIds};
@@ -19,6 +19,12 @@ const BASE_LEVEL: u32 = 3;
 /// The window holds this many times the results of `max_requests_per_second`, plus `BURST_RESULTS`.
 const RATE_MARGIN: u64 = 2;
 const BURST_RESULTS: u64 = 1 << 17;
+/// From version 2 it holds this many more for each of its blocks: over one batch of the shortest
+/// requests, by which a block may exceed the ordering rate. No valid chain then fills the window.
+const BLOCK_EXCESS_RESULTS: u64 = 2_304;
+/// Length prefix, key, signature, and a body with an operator as signer and no operation.
+const MIN_REQUEST_BYTES: usize = 4 + 32 + 64 + 20;
+const _: () = assert!((MAX_BATCH_BYTES / MIN_REQUEST_BYTES) as u64 <= BLOCK_EXCESS_RESULTS);
 /// Keeps the sequence numbers of one `SeenIds` table within `2^32` of each other.
 const MAX_RESULTS: u64 = 1 << 30;
 
@@ -116,11 +122,7 @@ pub(crate) struct ResultWindow {
 
 impl ResultWindow {
     /// Returns an empty window that follows the blocks of `earlier`.
-    pub(crate) fn new(parameters: &Parameters, earlier: Frontier) -> Self {
-        let max_result_count = (parameters.max_requests_per_second)
-            .saturating_mul(RATE_MARGIN * MAX_EXPIRY_MS / 1_000)
-            .saturating_add(BURST_RESULTS)
-            .min(MAX_RESULTS);
+    pub(crate) fn new(earlier: Frontier) -> Self {
         Self {
             recent: RecentBlocks {
                 earlier,
@@ -130,7 +132,7 @@ impl ResultWindow {
             pending: Vec::new(),
             pending_sequence: 0,
             first_sequence: 0,
-            max_result_count,
+            max_result_count: 0,
         }
     }
 
@@ -139,7 +141,7 @@ impl ResultWindow {
     }
 
     /// Evicts the blocks that are at least `MAX_EXPIRY_MS` older than `timestamp_ms`.
-    pub(crate) fn begin_block(&mut self, timestamp_ms: u64, request_count: usize) {
+    pub(crate) fn begin_block(&mut self, rules: &Rules, timestamp_ms: u64, request_count: usize) {
         let is_expired = |block: &mut Arc<WindowBlock>| {
             timestamp_ms.saturating_sub(block.digest.record.timestamp_ms) >= MAX_EXPIRY_MS
         };
@@ -151,6 +153,15 @@ impl ResultWindow {
         }
         self.seen_ids.evict_below(self.first_sequence);
         self.pending.reserve_exact(request_count);
+        let block_count = self.recent.blocks.len() as u64 + 1;
+        let excess_count = match rules.has_version(ProtocolVersion::V2) {
+            true => block_count * BLOCK_EXCESS_RESULTS,
+            false => 0,
+        };
+        self.max_result_count = (rules.parameters.max_requests_per_second)
+            .saturating_mul(RATE_MARGIN * MAX_EXPIRY_MS / 1_000)
+            .saturating_add(BURST_RESULTS + excess_count)
+            .min(MAX_RESULTS);
     }
 
     /// Returns whether `id` is new and the window has room. If so, `push_result` must follow.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_governance::Governance;
+use vidalia_governance::{Governance, LeavesError};
 use vidalia_merkle::{Record, compute_root, hash_leaves, hash_records};
 use vidalia_types::{Genesis, Hash, decode};
 use zerocopy::FromBytes;
@@ -76,11 +76,13 @@ pub fn decode_governance(
         .iter()
         .map(|bytes| decode_leaves(bytes.as_ref()))
         .collect();
-    (leaves.and_then(|leaves| Governance::from_leaves(genesis, &leaves.concat()).ok())).ok_or(
-        LedgerError::InvalidSnapshot {
+    match leaves.map(|leaves| Governance::from_leaves(genesis, &leaves.concat())) {
+        Some(Ok(governance)) => Ok(governance),
+        Some(Err(LeavesError::Version(cause))) => Err(LedgerError::UnsupportedSnapshot(cause)),
+        _ => Err(LedgerError::InvalidSnapshot {
             part: "the governance state",
-        },
-    )
+        }),
+    }
 }
 
 /// Decodes a chunk of the `TermsHashes` section.

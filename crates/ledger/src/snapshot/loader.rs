@@ -101,8 +101,8 @@ impl<'a> Loader<'a> {
 
     fn load_tables(&self, terms_reader: &TermsReader) -> LedgerResult<Tables> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
-        let receipt_capacity = get_receipt_capacity(self.genesis) as usize;
-        let account_capacity = get_account_capacity(self.genesis) as usize + MAX_SITES;
+        let receipt_capacity = get_receipt_capacity(&self.genesis.parameters) as usize;
+        let account_capacity = get_account_capacity(&self.genesis.parameters) as usize + MAX_SITES;
         let groups = self
             .file
             .read_section(manifest, Section::TermsHashes, decode_hashes)?;
@@ -148,7 +148,7 @@ impl<'a> Loader<'a> {
     fn load_window(&self, earlier_blocks: Frontier) -> LedgerResult<ResultWindow> {
         let (records, summary) = (&self.manifest.window_blocks, &self.manifest.summary);
         let later_roots = records.iter().skip(1).map(|next| next.parent_state_root);
-        let mut window = ResultWindow::new(&self.genesis.parameters, earlier_blocks);
+        let mut window = ResultWindow::new(earlier_blocks);
         for (record, state_root) in records
             .iter()
             .zip(later_roots.chain([summary.compute_root()]))

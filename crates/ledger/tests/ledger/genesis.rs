@@ -113,10 +113,7 @@ fn refuse_a_test_state_outside_the_limits() {
             account_count,
             terms_bytes,
         ));
-        assert!(matches!(
-            result,
-            Err(LedgerError::TestState { .. } | LedgerError::Genesis(_))
-        ));
+        assert!(matches!(result, Err(LedgerError::Genesis(_))));
     }
 }
 

@@ -9,6 +9,8 @@ mod operations;
 mod proofs;
 mod queries;
 mod snapshots;
+mod splits;
 mod sync;
+mod versions;
 mod window;
 mod workload;

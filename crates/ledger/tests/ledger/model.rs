@@ -275,6 +275,7 @@ impl Tables {
                         ..receipt
                     })?;
                 }
+                self.check_parts(&receipt, *quantities.iter().min().unwrap())?;
                 receipt.status = ReceiptStatus::Split;
             }
             _ => receipt.status = ReceiptStatus::Cancelled,
@@ -283,6 +284,26 @@ impl Tables {
         self.receipts[target.id.0 as usize] = receipt;
         self.recompute_totals(receipt.site);
         Ok(())
+    }
+
+    /// Checks the limits of splits after the parts of `receipt` have been added.
+    fn check_parts(&self, receipt: &Receipt, min_quantity: u64) -> Result<(), Outcome> {
+        let receipts = self.receipts.iter();
+        let issue =
+            Vec::from_iter(receipts.filter(|other| other.terms_index == receipt.terms_index));
+        let site = &self.sites[receipt.site.0 as usize];
+        let (quota, issued_count) = (site.limits.receipt_quota, site.next_serial);
+        let min_grams = site.limits.capacity_tonnes.saturating_mul(4_000_000) / quota;
+        let is_small = min_quantity < issue[0].quantity / 32
+            && Mass::from_quantity(min_quantity, receipt.unit)
+                < Mass::from_quantity(min_grams, Unit::Gram);
+        reject_first([
+            (
+                site.receipt_count - issued_count > (quota - issued_count) / 2,
+                QuotaExceeded,
+            ),
+            (issue.len() > 1 + 64 && is_small, QuotaExceeded),
+        ])
     }
 
     fn is_unknown(&self, account: AccountId) -> bool {

@@ -1,6 +1,8 @@
 //! One outcome for each request, for ever.
 
-use vidalia_types::{Height, Operation, Outcome::*, RequestBody};
+use vidalia_types::{
+    Height, Operation, Outcome::*, ProtocolVersion, RequestBody, limits::MAX_BATCH_BYTES,
+};
 
 use crate::{
     blocks::{build_test_genesis, encode_request},
@@ -94,11 +96,16 @@ fn remember_an_id_until_the_longest_expiry_and_then_forget_it() {
 
 #[test]
 fn skip_requests_while_the_window_is_full_also_after_a_restart() {
-    let mut genesis = build_test_genesis(8, 8, 0);
+    check_window_limit(ProtocolVersion::V1, 120_000 + (1 << 17), 0);
+    check_window_limit(ProtocolVersion::V2, 120_000 + (1 << 17) + 2_304, 2_304);
+}
+
+/// The limit is `max_result_count` in the first block, and grows by `growth` in the second.
+fn check_window_limit(version: ProtocolVersion, max_result_count: usize, growth: usize) {
+    let mut genesis = build_test_genesis(8, 8, 0).with_protocol_version(version);
     genesis.parameters.max_requests_per_second = 1_000;
-    let max_result_count = 120_000 + (1 << 17);
     let (mut harness, key) = (Harness::from_genesis(genesis), derive_key(1));
-    let requests: Vec<_> = (0..=max_result_count)
+    let requests: Vec<_> = (0..=max_result_count + growth)
         .map(|_| encode_request(&key, &harness.build_body(1, Vec::new())))
         .collect();
     let outcomes = harness.execute_block(&requests).outcomes;
@@ -114,7 +121,10 @@ fn skip_requests_while_the_window_is_full_also_after_a_restart() {
             .step_by(997)
             .all(|request| harness.find_result(request).is_some())
     );
-    assert_eq!(harness.execute_request(&requests[max_result_count]), None);
+    let outcomes = harness
+        .execute_block(&requests[max_result_count..])
+        .outcomes;
+    assert_eq!(outcomes.iter().position(Option::is_none), Some(growth));
     harness.now_ms += 60_000;
     harness.expect_outcome(1, build_transfer(1, 0, 2), Committed);
 }
@@ -243,4 +253,26 @@ fn execute_other_rotations_after_flood_from_one_key() {
         harness.execute_block(&requests).outcomes[299..],
         [None, Some(WrongKey), Some(Committed), Some(Committed)]
     );
+}
+
+/// Voters let the last batch of each block exceed the ordering rate.
+#[test]
+fn execute_requests_while_leader_adds_largest_batch_to_every_block() {
+    let mut genesis = build_test_genesis(8, 8, 0);
+    genesis.parameters.max_requests_per_second = 100;
+    let (mut harness, key) = (Harness::from_genesis(genesis), derive_key(2));
+    let shortest_bytes = size_of::<u32>() + harness.build_request(2, Vec::new()).len();
+    for version in 0..100 {
+        let mut requests: Vec<_> = (0..MAX_BATCH_BYTES / shortest_bytes)
+            .map(|_| encode_request(&key, &harness.build_body(2, Vec::new())))
+            .collect();
+        requests.push(harness.build_request(1, vec![build_transfer(1, version, 1)]));
+        let outcomes = harness.execute_block(&requests).outcomes;
+        assert_eq!(
+            outcomes.last(),
+            Some(&Some(Committed)),
+            "transfer {version}"
+        );
+        harness.now_ms += 33;
+    }
 }

@@ -1,0 +1,130 @@
+//! Splits leave quota for issuing and for other holders' splits.
+
+use vidalia_governance::Change;
+use vidalia_types::{Outcome::*, *};
+
+use crate::{blocks::build_test_genesis, harness::*};
+
+const TONNE: u64 = 1_000_000;
+
+/// Returns a registry in which receipt `i` has `quantities[i]` grams and the holder `i + 1`.
+fn start_site(version: ProtocolVersion, receipt_quota: u64, quantities: &[u64]) -> Harness {
+    let genesis = build_test_genesis(0, 8, 0).with_protocol_version(version);
+    let mut harness = Harness::from_genesis(genesis);
+    let limits = SiteLimits {
+        receipt_quota,
+        account_quota: 8,
+        capacity_tonnes: 50_000,
+        is_active: true,
+    };
+    let change = Change::SiteLimits {
+        site: SiteId(0),
+        limits,
+    };
+    assert_eq!(harness.approve_change(change), Committed);
+    for (serial, &quantity) in (0..).zip(quantities) {
+        let issuance = Issuance {
+            holder: AccountId(serial as u32 + 1),
+            quantity,
+            ..build_issuance(serial)
+        };
+        harness.expect_outcome(0, Operation::Issue(Box::new(issuance)), Committed);
+    }
+    harness
+}
+
+/// Returns the split of receipt `id` into `count` parts of `quantity` and a last part with the rest.
+fn build_split(harness: &Harness, id: u64, count: u64, quantity: u64) -> Operation {
+    let receipt = harness.get_receipt(id);
+    let mut quantities = vec![quantity; count as usize];
+    quantities.push(receipt.quantity.saturating_sub(count * quantity));
+    let receipt = name_receipt(id, receipt.version);
+    Operation::Split {
+        receipt,
+        quantities,
+    }
+}
+
+/// Repeats `build_split` on the rest until a rejection. Returns the rest and the outcome.
+fn split_repeatedly(
+    harness: &mut Harness,
+    mut id: u64,
+    count: u64,
+    quantity: u64,
+) -> (u64, Outcome) {
+    loop {
+        let split = build_split(harness, id, count, quantity);
+        let result = harness.submit_operations(harness.get_receipt(id).holder.0, vec![split]);
+        if result.outcome != Committed {
+            return (id, result.outcome);
+        }
+        id = result.first_receipt.0 + count;
+    }
+}
+
+fn get_receipt_count(harness: &Harness) -> u64 {
+    harness.ledger.get_summary().receipts.size
+}
+
+#[test]
+fn issue_and_split_after_one_holder_has_split_all_it_can() {
+    for (version, expected) in [
+        (ProtocolVersion::V1, QuotaExceeded),
+        (ProtocolVersion::V2, Committed),
+    ] {
+        let mut harness = start_site(version, 25_000, &[15 * TONNE; 2]);
+        harness.expect_outcome(1, build_split(&harness, 0, 1, 5 * TONNE), Committed);
+        harness.expect_outcome(1, build_transfer(2, 0, 3), Committed);
+        let (rest, _) = split_repeatedly(&mut harness, 3, 63, 1);
+        assert_eq!(split_repeatedly(&mut harness, rest, 1, 1).1, QuotaExceeded);
+
+        harness.expect_outcome(0, build_issue(2), expected);
+        harness.expect_outcome(2, build_split(&harness, 1, 63, 1), expected);
+        // The buyer holds a part of the same issue.
+        harness.expect_outcome(3, build_split(&harness, 2, 9, TONNE / 2), expected);
+    }
+}
+
+#[test]
+fn split_large_receipt_down_to_minimum_of_site() {
+    let mut harness = start_site(ProtocolVersion::V2, 25_000, &[4_000 * TONNE; 2]);
+    assert_eq!(
+        split_repeatedly(&mut harness, 0, 1, 8 * TONNE).1,
+        InvalidQuantity
+    );
+    assert_eq!(get_receipt_count(&harness), 2 + 2 * 499);
+    assert_eq!(
+        split_repeatedly(&mut harness, 1, 1, 8 * TONNE - 1).1,
+        QuotaExceeded
+    );
+    assert_eq!(get_receipt_count(&harness), 2 + 2 * 499 + 64);
+}
+
+#[test]
+fn leave_half_of_unissued_quota_when_all_holders_split() {
+    let mut harness = start_site(ProtocolVersion::V2, 204, &[15 * TONNE; 4]);
+    for id in 0..4 {
+        split_repeatedly(&mut harness, id, 1, 1);
+    }
+    let issues = (4..104).map(build_issue).collect();
+    assert_eq!(harness.submit_operations(0, issues).outcome, Committed);
+    harness.expect_outcome(0, build_issue(104), QuotaExceeded);
+}
+
+#[test]
+fn count_parts_of_version_1_and_no_rejected_ones_also_after_restart() {
+    let mut harness = start_site(ProtocolVersion::V1, 25_000, &[32 * TONNE]);
+    let split = build_split(&harness, 0, 61, 1);
+    let result = harness.submit_operations(1, vec![split.clone(), split.clone()]);
+    assert_eq!(result.outcome, ReceiptRetired);
+    harness.expect_outcome(1, split, Committed);
+    harness.activate_version_2();
+    harness.write_snapshot();
+    for mut harness in [harness.restart(), harness] {
+        assert_eq!(
+            split_repeatedly(&mut harness, 62, 1, TONNE - 1),
+            (64, QuotaExceeded)
+        );
+        harness.expect_outcome(1, build_split(&harness, 64, 1, TONNE), Committed);
+    }
+}
