@@ -5,10 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use vidalia_crypto::verify_signature;
-use vidalia_types::{Epoch, OperatorId, ProtocolVersion, Rules, UnsupportedVersion};
+use vidalia_types::{Epoch, OperatorId, ProtocolVersion, Rules, Signature, UnsupportedVersion};
 
-use crate::{ACTIVATION_NAMESPACE, Activation, ActivationStatement, Governance, GovernanceError};
+use crate::{Activation, ActivationStatement, Governance, GovernanceError};
 
 /// The members whose signature this process has found valid in an `Activation`. It is not part of
 /// the replicated state, and decides only the order in which signatures are verified.
@@ -65,6 +64,13 @@ impl Governance {
         })
     }
 
+    /// Returns whether `signature` is that of the member `signer` on `build_activation_statement`.
+    pub fn verify_version_approval(&self, signer: OperatorId, signature: &Signature) -> bool {
+        (self.build_activation_statement())
+            .zip(self.get_committee().find_member(signer))
+            .is_some_and(|(statement, member)| statement.is_signed_by(member, signature))
+    }
+
     /// Schedules version 2 if a quorum of the committee signed `activation`. Otherwise it has the
     /// effect of a payload that does not decode, so it cannot use up a rate limit.
     ///
@@ -86,19 +92,11 @@ impl Governance {
         }
         let mut signatures = signatures.clone();
         signatures.sort_by_key(|(signer, _)| known.operators.contains(signer));
-        let message = statement.build_message();
         for (signer, signature) in signatures {
-            (committee.find_member(signer))
-                .filter(|member| {
-                    verify_signature(
-                        &member.identity_key,
-                        ACTIVATION_NAMESPACE,
-                        &message,
-                        &signature,
-                    )
-                })
-                .ok_or(GovernanceError::Malformed)?;
-            known.operators.insert(signer);
+            if !self.verify_version_approval(signer, &signature) {
+                return Err(GovernanceError::Malformed);
+            }
+            self.known_approvers.operators.insert(signer);
         }
         self.schedule_version(statement.version);
         Ok(())

@@ -4,6 +4,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use vidalia_crypto::{SigningKey, verify_signature};
 use vidalia_types::{
     ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId, OperatorIdentity,
     ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer, SiteDefinition,
@@ -78,7 +79,7 @@ impl Change {
 }
 
 /// Ed25519 namespace of an identity key's signature on an `ActivationStatement`.
-pub const ACTIVATION_NAMESPACE: &[u8] = b"vidalia/activation/v1";
+const ACTIVATION_NAMESPACE: &[u8] = b"vidalia/activation/v1";
 
 /// What a member signs to approve the step from version 1, which has no proposal for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,8 +90,17 @@ pub struct ActivationStatement {
 }
 
 impl ActivationStatement {
-    pub fn build_message(&self) -> Vec<u8> {
-        encode(self)
+    pub fn sign_with(&self, identity_key: &SigningKey) -> Signature {
+        identity_key.sign(ACTIVATION_NAMESPACE, &encode(self))
+    }
+
+    pub(crate) fn is_signed_by(&self, member: &OperatorIdentity, signature: &Signature) -> bool {
+        verify_signature(
+            &member.identity_key,
+            ACTIVATION_NAMESPACE,
+            &encode(self),
+            signature,
+        )
     }
 }
 

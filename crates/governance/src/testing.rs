@@ -10,8 +10,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    ACTIVATION_NAMESPACE, Activation, ActivationStatement, Change, Governance, GovernanceError,
-    GovernanceOperation, Proposal, SiteTable, sign_identity,
+    Activation, ActivationStatement, Change, Governance, GovernanceError, GovernanceOperation,
+    Proposal, SiteTable, sign_identity,
 };
 
 /// Returns the secret key that `label` and `index` determine.
@@ -99,13 +99,7 @@ pub fn sign_activation(
     statement: &ActivationStatement,
     signers: impl IntoIterator<Item = OperatorId>,
 ) -> Activation {
-    let message = statement.build_message();
-    let sign_message = |signer| {
-        (
-            signer,
-            derive_identity_key(signer).sign(ACTIVATION_NAMESPACE, &message),
-        )
-    };
+    let sign_message = |signer| (signer, statement.sign_with(&derive_identity_key(signer)));
     Activation {
         signatures: signers.into_iter().map(sign_message).collect(),
     }

@@ -1,3 +1,4 @@
+mod activation;
 mod authority;
 mod ceremony;
 mod epochs;
