@@ -61,6 +61,7 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
     let (change, signatures) = arguments.change.load_change()?;
     let summary = source.fetch_summary().await?;
     let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
+    check_concurrent_removal(&summary, &proposal)?;
     check_proposal(&source, &proposal).await?;
     let id = proposal.compute_id();
     submit_approval(
@@ -83,6 +84,7 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
         return report_proposal(&summary, id, output);
     }
     check_identities(&listed.proposal, &arguments.identity_files)?;
+    check_concurrent_removal(&summary, &listed.proposal)?;
     check_proposal(&source, &listed.proposal).await?;
     submit_approval(
         &source,
@@ -142,6 +144,31 @@ fn check_identities(proposal: &Proposal, identity_files: &[PathBuf]) -> Result<(
         );
     }
     Ok(())
+}
+
+/// Under protocol version 1, approvals outlive a change of the roster. If one of two open membership
+/// changes lowers the quorum, a single member could then complete the other.
+fn check_concurrent_removal(
+    summary: &GovernanceSummary,
+    proposal: &Proposal,
+) -> Result<(), UsageError> {
+    let is_shrinking = |proposal: &Proposal| match &proposal.change {
+        Change::Membership { added, removed } if proposal.binding.is_none() => {
+            Some(added.len() < removed.len())
+        }
+        _ => None,
+    };
+    let conflict = summary.proposals.iter().find(|other| {
+        other.status == ProposalStatus::Open
+            && other.proposal != *proposal
+            && is_shrinking(proposal)
+                .zip(is_shrinking(&other.proposal))
+                .is_some_and(|(first, second)| first || second)
+    });
+    conflict.map_or(Ok(()), |other| Err(UsageError(format!(
+        "membership proposal {} is open too, and both could apply; let it close first, or activate protocol version 2",
+        other.id
+    ))))
 }
 
 /// Gives the reason for which the ledger would refuse `proposal`; an outcome names none.

@@ -152,3 +152,16 @@ async fn list_fingerprints_and_count_only_current_approvals() {
         "is removed from the roster",
     );
 }
+
+#[tokio::test]
+async fn refuse_concurrent_removals_under_version_1() {
+    let consortium = Consortium::found_with_version(ProtocolVersion::V1).await;
+    let listed =
+        consortium.run_command("governance propose --config 0/config.toml membership --remove 1");
+    let id = listed["id"].as_str().unwrap();
+    consortium.run_command(&format!("governance approve --config 1/config.toml {id}"));
+    let second = "governance propose --config 1/config.toml membership --remove 2";
+    consortium
+        .workspace
+        .check_failure(second, 2, "activate protocol version 2");
+}
