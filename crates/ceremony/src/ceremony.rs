@@ -6,16 +6,17 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::{EntropySource, EpochKeys};
 use vidalia_governance::{CeremonySummary, Governance, GovernanceOperation};
 use vidalia_storage::FileSystem;
-use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, RegistryId};
+use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, Queue, RegistryId};
 
 use crate::{
     CeremonyError, Completion, OperatorSecrets,
     attempt::Attempt,
+    identity_file::IdentityFile,
     jobs::JobResult,
     key_ring::access_secrets,
     key_store::{KeyFileStatus, KeyStore},
     outbox::{Outbox, Subject},
-    own_entry::OwnEntry,
+    own_entry::{has_foreign_entry, is_own_entry},
     shares::Shares,
 };
 
@@ -113,7 +114,7 @@ pub struct Ceremony {
     can_report: bool,
     entropy: EntropySource,
     outbox: Outbox,
-    own_entry: OwnEntry,
+    has_foreign_entry: bool,
     shares: Shares,
     /// For the running ceremony, if the operator is one of its dealers.
     attempt: Option<Attempt>,
@@ -137,15 +138,12 @@ impl Ceremony {
                 actual: secrets.identity.id,
             });
         }
-        let store =
-            access_secrets(|| KeyStore::open(secrets_directory.clone(), &secrets.identity))?;
-        let own_entry = OwnEntry::new(secrets.identity, secrets_directory);
-        if let Some(founder) = genesis
-            .operators
-            .iter()
-            .find(|founder| founder.id == operator)
-        {
-            own_entry.check_entry(founder, store.get_ring())?;
+        let identity_file = IdentityFile::read_from(&*secrets_directory)?;
+        let store = access_secrets(|| KeyStore::open(secrets_directory, identity_file))?;
+        if genesis.operators.iter().any(|founder| {
+            founder.id == operator && !is_own_entry(founder, &secrets.identity, store.get_ring())
+        }) {
+            return Err(CeremonyError::ForeignEntry(operator));
         }
         let registry_id = genesis.compute_registry_id();
         Ok(Self {
@@ -157,7 +155,7 @@ impl Ceremony {
             can_report: true,
             entropy,
             outbox: Outbox::new(registry_id, operator, secrets.identity_key),
-            own_entry,
+            has_foreign_entry: false,
             shares: Shares::new(store),
             attempt: None,
             leader_seed: None,
@@ -175,10 +173,9 @@ impl Ceremony {
         if revision == Some(governance.get_revision()) && is_caught_up == self.is_caught_up {
             return;
         }
-        if !self
-            .own_entry
-            .accept_governance(&governance, self.shares.store.get_ring())
-        {
+        let store = &self.shares.store;
+        if has_foreign_entry(&governance, store.get_identity(), store.get_ring()) {
+            self.has_foreign_entry = true;
             return;
         }
         access_secrets(|| self.shares.update_keys(&governance, self.operator));
@@ -227,7 +224,7 @@ impl Ceremony {
                 access_secrets(|| self.shares.store.finish_job(result))?;
                 self.update_keys();
             }
-            (JobResult::OwnEntry(result), _) => result?,
+            (JobResult::ForeignEntry, _) => return Err(CeremonyError::ForeignEntry(self.operator)),
             (JobResult::InvalidRecipients(error), _) => return Err(error.into()),
             (JobResult::Decrypted(id, result), _) => {
                 access_secrets(|| self.shares.record_decryption(id, result));
@@ -267,10 +264,9 @@ impl Ceremony {
                 .store
                 .try_start_job(now.monotonic_ms)
                 .map(|job| job.map(JobResult::Stored)),
-            self.own_entry
-                .due_job
-                .take()
-                .map(|job| job.map(JobResult::OwnEntry)),
+            // Only a completion can end the process.
+            std::mem::take(&mut self.has_foreign_entry)
+                .then(|| Job::new(Queue::Transfer, "refuse_entry", || JobResult::ForeignEntry)),
         ];
         actions.extend(
             jobs.into_iter()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vidalia_dealing::DealingError;
 use vidalia_governance::IdentityError;
 use vidalia_storage::StorageError;
-use vidalia_types::{Hash, OperatorId};
+use vidalia_types::OperatorId;
 
 /// A fault that the operator cannot continue after. No variant contains a secret.
 #[derive(Debug, thiserror::Error)]
@@ -26,12 +26,9 @@ pub enum CeremonyError {
     #[error("the secrets of operator {0} do not match its keys in the registry")]
     WrongKeys(OperatorId),
     #[error(
-        "the registry's entry for operator {operator}, with fingerprint {fingerprint}, has a key that this operator did not create; tell the other administrators, because the owner of that key can obtain its share"
+        "the registry gives the id {0} to keys that this operator did not create; compare the fingerprints of `vidalia governance list` and `sign-identity`, and if a proposer replaced a key, tell the other administrators"
     )]
-    ForeignEntry {
-        operator: OperatorId,
-        fingerprint: Hash,
-    },
+    ForeignEntry(OperatorId),
     #[error(transparent)]
     Identity(#[from] IdentityError),
     #[error("the ceremony on the ledger has invalid recipients: {0}")]

@@ -14,7 +14,7 @@ use vidalia_governance::{CeremonyId, CeremonyState, DealingEntry, Governance};
 use vidalia_storage::StorageResult;
 use vidalia_types::{Job, OperatorId, PublicSharing, Queue, RegistryId};
 
-use crate::{CeremonyError, key_store::DiskReport};
+use crate::key_store::DiskReport;
 
 /// Exceeds the stack use of every job.
 pub(crate) const JOB_STACK_BYTES: usize = 512 * 1024;
@@ -31,7 +31,7 @@ impl fmt::Debug for Completion {
 
 pub(crate) enum JobResult {
     Stored(StorageResult<DiskReport>),
-    OwnEntry(Result<(), CeremonyError>),
+    ForeignEntry,
     InvalidRecipients(Arc<DealingError>),
     Dealt(CeremonyId, Vec<u8>),
     Verified(CeremonyId, OperatorId, Result<(), DealingError>),

@@ -16,7 +16,7 @@ use crate::key_ring::{KeyRing, access_secrets};
 /// The copies, in the order in which they are written.
 pub const KEY_FILES: [&str; 2] = ["epoch.secret", "epoch-copy.secret"];
 const QUARANTINED_PREFIX: &str = "epoch-quarantined-";
-const FOREIGN_PREFIX: &str = "epoch-foreign-";
+pub(crate) const FOREIGN_PREFIX: &str = "epoch-foreign-";
 const FORMAT_VERSION: u32 = 2;
 /// The format that holds only a `KeyRing`.
 pub(crate) const BARE_FORMAT_VERSION: u32 = 1;
@@ -49,9 +49,7 @@ enum StoredCopy {
 impl StoredCopy {
     /// Reads `name` from the disk, bypassing the page cache. Only a newer format is an error.
     fn read_from(directory: &dyn FileSystem, name: &str, owner: Owner) -> StorageResult<Self> {
-        if let Ok(Some(file)) = directory.open_file(name) {
-            file.evict_cached_pages();
-        }
+        evict_cached_pages(directory, name);
         let result = access_secrets(|| match read_atomic_file(directory, name, FORMAT_VERSION) {
             Err(StorageError::Version {
                 actual: BARE_FORMAT_VERSION,
@@ -167,7 +165,11 @@ fn list_files_with_prefix(directory: &dyn FileSystem, prefix: &str) -> StorageRe
     Ok(names)
 }
 
-fn rename_with_prefix(directory: &dyn FileSystem, name: &str, prefix: &str) -> StorageResult<()> {
+pub(crate) fn rename_with_prefix(
+    directory: &dyn FileSystem,
+    name: &str,
+    prefix: &str,
+) -> StorageResult<()> {
     let used_names = list_files_with_prefix(directory, prefix)?;
     let new_name = (0..=used_names.len())
         .map(|index| format!("{prefix}{index}.secret"))
@@ -175,6 +177,13 @@ fn rename_with_prefix(directory: &dyn FileSystem, name: &str, prefix: &str) -> S
         .expect("the candidates outnumber used_names");
     directory.rename_file(name, &new_name)?;
     directory.sync_directory()
+}
+
+/// Makes the next read of `name` come from the disk. That read reports any error.
+pub(crate) fn evict_cached_pages(directory: &dyn FileSystem, name: &str) {
+    if let Ok(Some(file)) = directory.open_file(name) {
+        file.evict_cached_pages();
+    }
 }
 
 /// The blocks of a removed file would otherwise keep secrets until the file system reuses them.

@@ -10,6 +10,7 @@ use vidalia_storage::{FileSystem, StorageResult};
 use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue};
 
 use crate::{
+    identity_file::IdentityFile,
     key_files::{KeyFile, erase_file, list_foreign_files, list_quarantined_files},
     key_ring::{KeyRing, access_secrets},
     salvage::MissingSecrets,
@@ -55,6 +56,7 @@ enum JobKind {
 
 pub(crate) struct KeyStore {
     directory: Arc<dyn FileSystem>,
+    identity_file: IdentityFile,
     file: KeyFile,
     has_unwritten_changes: bool,
     running_job: Option<JobKind>,
@@ -64,13 +66,15 @@ pub(crate) struct KeyStore {
     status: KeyFileStatus,
 }
 
-/// Stores `file`, and takes the step that `quarantine` names.
+/// Stores `file` and `identity_file`, and takes the step that `quarantine` names.
 fn run_disk_job(
     directory: &dyn FileSystem,
+    identity_file: &IdentityFile,
     file: &KeyFile,
     quarantine: Option<Quarantine>,
 ) -> StorageResult<DiskReport> {
     let (quarantined_count, mut salvaged) = (file.store_copies(directory)?, KeyRing::default());
+    identity_file.store_file(directory)?;
     let names = list_quarantined_files(directory)?;
     let quarantine = match quarantine {
         _ if quarantined_count > 0 => Some(Quarantine::Unsearched),
@@ -104,12 +108,13 @@ impl KeyStore {
     /// Reads the newest copy and makes the other equal to it, which completes an interrupted erasure.
     pub fn open(
         directory: Arc<dyn FileSystem>,
-        identity: &OperatorIdentity,
+        identity_file: IdentityFile,
     ) -> StorageResult<Self> {
         // A killed process may have renamed a file without making the rename durable.
         directory.sync_directory()?;
         let mut store = Self {
-            file: KeyFile::read_newest(&*directory, identity)?,
+            file: KeyFile::read_newest(&*directory, &identity_file.identity)?,
+            identity_file,
             directory,
             has_unwritten_changes: false,
             running_job: None,
@@ -117,8 +122,17 @@ impl KeyStore {
             quarantine: Quarantine::Unsearched,
             status: KeyFileStatus::default(),
         };
-        store.apply_report(run_disk_job(&*store.directory, &store.file, None)?);
+        store.apply_report(run_disk_job(
+            &*store.directory,
+            &store.identity_file,
+            &store.file,
+            None,
+        )?);
         Ok(store)
+    }
+
+    pub fn get_identity(&self) -> &OperatorIdentity {
+        &self.identity_file.identity
     }
 
     pub fn get_ring(&self) -> &KeyRing {
@@ -136,8 +150,11 @@ impl KeyStore {
 
     pub fn erase_obsolete(&mut self, governance: &Governance, operator: OperatorId) {
         self.has_unwritten_changes |= self.file.ring.erase_obsolete(governance, operator);
-        if governance.is_retired(operator) && !matches!(self.quarantine, Quarantine::Empty) {
-            self.quarantine = Quarantine::ErasureDue;
+        if governance.is_retired(operator) {
+            self.has_unwritten_changes |= self.identity_file.erase_vote_key();
+            if !matches!(self.quarantine, Quarantine::Empty) {
+                self.quarantine = Quarantine::ErasureDue;
+            }
         }
     }
 
@@ -192,9 +209,10 @@ impl KeyStore {
         };
         (self.running_job, self.next_check_ms) = (Some(kind), Some(now_ms + CHECK_INTERVAL_MS));
         let step = next_quarantine.map(|next| std::mem::replace(&mut self.quarantine, next));
+        let identity_file = self.identity_file.clone();
         let (directory, file) = (self.directory.clone(), self.file.clone());
         Some(Job::new(Queue::Transfer, name, move || {
-            access_secrets(|| run_disk_job(&*directory, &file, step))
+            access_secrets(|| run_disk_job(&*directory, &identity_file, &file, step))
         }))
     }
 

@@ -13,6 +13,7 @@
 mod attempt;
 mod ceremony;
 mod error;
+mod identity_file;
 mod jobs;
 mod key_files;
 mod key_ring;

@@ -1,28 +1,18 @@
 //! The secrets that an operator keeps for its whole life.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
-use vidalia_crypto::{BlsSecretKey, Scalar, SigningKey, prove_possession};
+use vidalia_crypto::{BlsSecretKey, SigningKey, prove_possession};
 use vidalia_dealing::DecryptionKey;
 use vidalia_governance::{sign_identity, validate_identity};
-use vidalia_storage::{FileSystem, read_atomic_file, write_atomic_file};
+use vidalia_storage::FileSystem;
 use vidalia_types::{Epoch, FileVersion, OperatorId, OperatorIdentity, Signature};
 
 use crate::{
     CeremonyError,
-    key_files::{KEY_FILES, KeyFile, replace_secret_file},
+    identity_file::{IDENTITY_FILE, IdentityFile},
+    key_files::{KEY_FILES, KeyFile},
     key_ring::{KeyRing, Secret},
 };
-
-pub(crate) const IDENTITY_FILE: &str = "identity.secret";
-const IDENTITY_FILE_VERSION: u32 = 1;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct IdentityFile {
-    identity: OperatorIdentity,
-    identity_seed: Secret,
-    vote_key: Secret,
-}
 
 /// An operator's identity and vote keys. They never change, so they can be backed up once.
 pub struct OperatorSecrets {
@@ -73,40 +63,18 @@ impl OperatorSecrets {
             identity_seed: Secret::new(&identity_key.get_seed()),
             vote_key: Secret::new(&vote_key.to_bytes()),
         };
-        write_atomic_file(directory, IDENTITY_FILE, IDENTITY_FILE_VERSION, &file)?;
+        file.store_file(directory)?;
         Ok(file.identity)
     }
 
     pub fn load(directory: &dyn FileSystem) -> Result<Self, CeremonyError> {
-        let file: IdentityFile = read_atomic_file(directory, IDENTITY_FILE, IDENTITY_FILE_VERSION)?
-            .ok_or_else(|| CeremonyError::MissingSecrets(directory.get_location()))?;
+        let file = IdentityFile::read_from(directory)?;
         Ok(Self {
             identity: file.identity,
             identity_key: SigningKey::from_seed(file.identity_seed.get_bytes()),
             vote_key: BlsSecretKey::from_bytes(file.vote_key.get_bytes())
                 .ok_or_else(|| CeremonyError::InvalidSecret(directory.get_location()))?,
         })
-    }
-
-    /// Replaces the stored vote key with a public constant, so that the disk of an operator that has
-    /// left cannot certify blocks of its past epochs.
-    pub(crate) fn erase_vote_key(directory: &dyn FileSystem) -> Result<(), CeremonyError> {
-        let secrets = Self::load(directory)?;
-        let constant = Scalar::from_u64(1);
-        if *secrets.vote_key.get_scalar() == constant {
-            return Ok(());
-        }
-        let file = IdentityFile {
-            identity: secrets.identity,
-            identity_seed: Secret::new(&secrets.identity_key.get_seed()),
-            vote_key: Secret::new(&constant.to_bytes()),
-        };
-        Ok(replace_secret_file(
-            directory,
-            IDENTITY_FILE,
-            IDENTITY_FILE_VERSION,
-            &file,
-        )?)
     }
 
     pub fn sign_identity(&self) -> Signature {

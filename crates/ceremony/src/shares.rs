@@ -87,10 +87,10 @@ impl Shares {
         if is_same_epoch && self.get_current_share().is_some() {
             return;
         }
-        let mut share = self.store.get_ring().find_share(ceremony.id);
         let public_share = committee
             .find_index(operator)
             .map(|index| sharing.public_shares[index]);
+        let mut share = public_share.and_then(|_| self.store.get_ring().find_share(ceremony.id));
         if share
             .take_if(|share| Some(access_secrets(|| share.get_public_key())) != public_share)
             .is_some()

@@ -342,6 +342,11 @@ impl Governance {
         self.state.roster.is_id_used(operator) && !self.state.operators.contains_key(&operator)
     }
 
+    /// Returns whether the id, the identity key and the vote key of `identity` were ever approved.
+    pub fn was_approved(&self, identity: &OperatorIdentity) -> bool {
+        self.state.roster.was_approved(identity)
+    }
+
     /// Returns a counter that increases with every change of the state.
     pub fn get_revision(&self) -> u64 {
         self.state.revision

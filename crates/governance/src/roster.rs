@@ -104,6 +104,12 @@ impl Roster {
         self.members.iter().any(|member| member.id == operator)
     }
 
+    pub fn was_approved(&self, identity: &OperatorIdentity) -> bool {
+        compute_unique_hashes(identity)
+            .iter()
+            .all(|hash| self.used_hashes.contains(hash))
+    }
+
     pub fn is_id_used(&self, operator: OperatorId) -> bool {
         self.used_hashes.contains(&hash_operator_id(operator))
     }

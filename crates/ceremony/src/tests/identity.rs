@@ -90,3 +90,22 @@ fn erase_vote_key_after_retirement_but_not_before() {
     assert_eq!(list_vote_key_holders(&cluster), [1, 2, 3, 4]);
     assert!(cluster.operators[&0].ceremony.is_some());
 }
+
+#[test]
+fn erase_nothing_because_of_the_state_of_another_registry() {
+    let mut own = Cluster::create_keyed(0, 7);
+    let mut other = Cluster::create_keyed(1, 4);
+    for (added, removed) in [(&[4][..], &[][..]), (&[], &[4])] {
+        other.replace_operators(added, removed);
+        other.chain.block.timestamp_ms += 1_000;
+    }
+    // The other registry has retired the id 4, and has never used the id 5.
+    for id in [4, 5] {
+        own.stop_operator(id);
+        let directory = own.operators[&id].directory.clone();
+        let expected = read_key_file(&directory);
+        other.start_operator(id, directory.clone());
+        other.run_steps(5);
+        assert!(read_key_file(&directory) == expected, "operator {id}");
+    }
+}

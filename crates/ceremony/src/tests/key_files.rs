@@ -9,7 +9,8 @@ use vidalia_storage::{
 
 use super::cluster::{Cluster, STEP_MS, read_key_file};
 use crate::{
-    KEY_FILES, OperatorSecrets,
+    KEY_FILES,
+    identity_file::{IDENTITY_FILE, IdentityFile},
     key_files::{BARE_FORMAT_VERSION, list_quarantined_files},
     key_store::{CHECK_INTERVAL_MS, KeyStore},
 };
@@ -37,10 +38,10 @@ fn read_files(directory: &MemoryFileSystem) -> Vec<(Vec<u8>, String)> {
 }
 
 fn open_store(directory: &MemoryFileSystem) -> Result<KeyStore, StorageError> {
-    let identity = OperatorSecrets::load(&directory.copy_files())
-        .unwrap()
-        .identity;
-    KeyStore::open(Arc::new(directory.clone()), &identity)
+    KeyStore::open(
+        Arc::new(directory.clone()),
+        IdentityFile::read_from(&directory.copy_files()).unwrap(),
+    )
 }
 
 /// Leaves the one file that release 0.1.0 wrote.
@@ -278,4 +279,21 @@ fn refuse_and_keep_copy_of_newer_format() {
         Err(StorageError::Version { actual: 3, .. })
     ));
     assert!(read_files(&directory) == expected);
+}
+
+#[test]
+fn rewrite_identity_file_from_memory() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let directory = cluster.operators[&0].directory.clone();
+    let expected = read_files(&directory);
+    assert!(directory.flip_bit(IDENTITY_FILE, 999));
+    cluster.run_steps(CHECK_STEPS);
+    assert!(read_files(&directory) == expected);
+
+    let foreign = read_file(&cluster.operators[&1].directory, IDENTITY_FILE);
+    write_file(&directory, IDENTITY_FILE, &foreign);
+    cluster.run_steps(CHECK_STEPS);
+    cluster.restart_operator(0);
+    let names = cluster.get_ceremony(0).get_status().key_files.foreign_files;
+    assert!(read_file(&directory, &names[0]) == foreign);
 }

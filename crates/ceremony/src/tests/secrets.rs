@@ -13,7 +13,7 @@ use vidalia_types::OperatorId;
 use super::cluster::{Cluster, create_secrets, read_key_file};
 use crate::{
     Ceremony, CeremonyError, KEY_FILES, OperatorSecrets, build_dealing_context,
-    jobs::JOB_STACK_BYTES, operator_secrets::IDENTITY_FILE,
+    identity_file::IDENTITY_FILE, jobs::JOB_STACK_BYTES,
 };
 
 fn is_secret_stored(cluster: &Cluster, id: u16, secret: &[u8; 32]) -> bool {
