@@ -42,6 +42,14 @@ groups:
         for: 2h
         labels: {severity: warning}
         annotations: {summary: "A key ceremony does not finish; vidalia status names the missing operators"}
+      - alert: VidaliaSecretsUnwritable
+        expr: vidalia_secrets_unwritable == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot repair its secrets; keep it running and run vidalia status"}
+      - alert: VidaliaSecretsRepaired
+        expr: delta(vidalia_secret_copies_repaired[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a damaged copy of its secrets; check the disk"}
       - alert: VidaliaCoreSaturated
         expr: rate(vidalia_turn_duration_seconds_sum[5m]) > 0.6
         for: 5m
