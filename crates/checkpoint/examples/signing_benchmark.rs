@@ -40,7 +40,7 @@ fn run_scenario(name: &str, filter: fn(usize, usize, &mut Message) -> bool) {
             .filter(|late| *late < BLOCK_COUNT)
         {
             network.update_signers(0..OPERATOR_COUNT, |signer, now| {
-                signer.request_block_signature(now, Height(late))
+                signer.request_signature(now, vidalia_checkpoint::Subject::Height(Height(late)))
             });
         }
         network.run_for(BLOCK_INTERVAL_MS);

@@ -4,6 +4,7 @@
 //! 2. It sends its share of a block digest to the leader, which combines and broadcasts.
 //! 3. While it lacks a checkpoint, or a block signature for which a client waits, it sends
 //!    requests. A peer answers with the group signature, or else resends its share.
+//! 4. A requested statement that has left the memory is read from the log again.
 //!
 //! Invariants: a share is released only for a statement that the caller passed in, and for one
 //! root per subject. A signature is reported only after verification, and only if it matches the
@@ -17,6 +18,7 @@
 
 mod delegation;
 mod leader_monitor;
+mod load_queue;
 mod message;
 mod peers;
 mod schedule;
@@ -27,5 +29,5 @@ mod store;
 
 pub use delegation::Delegate;
 pub use message::*;
-pub use signer::ThresholdSigner;
+pub use signer::{REQUEST_RETENTION_MS, ThresholdSigner};
 pub use statistics::{OperatorStatistics, Statistics};

@@ -84,6 +84,13 @@ pub struct GroupSignature {
     pub signature: BlsSignature,
 }
 
+/// An old statement from the local log, with its group signature if the log has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredStatement {
+    pub statement: Statement,
+    pub signature: Option<BlsSignature>,
+}
+
 /// Asks for the group signature on `subject`, or else for the receiver's share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignatureRequest {

@@ -12,6 +12,7 @@ use crate::{
     Action, GroupSignature, Message, SignatureRequest, Statement, Statistics, Subject,
     delegation::Delegation,
     leader_monitor::LeaderMonitor,
+    load_queue::LoadQueue,
     peers::Peers,
     schedule::Schedule,
     slot::{Collection, Slot},
@@ -20,7 +21,10 @@ use crate::{
 };
 
 mod inbound;
+mod loading;
 mod outbound;
+
+pub use loading::REQUEST_RETENTION_MS;
 
 /// Most recent unsigned heights whose shares go to the combiner unrequested.
 const MAX_EAGER_HEIGHTS: usize = 16;
@@ -48,6 +52,9 @@ pub struct ThresholdSigner {
     store: Store,
     peers: Peers,
     schedule: Schedule,
+    load_queue: LoadQueue,
+    /// The subjects that this operator has requested and that are queued or being read.
+    own_loads: BTreeSet<Subject>,
     leader_monitor: LeaderMonitor,
     delegation: Delegation,
     faults: FaultLog,
@@ -82,6 +89,8 @@ impl ThresholdSigner {
             store: Store::default(),
             peers: Peers::default(),
             schedule: Schedule::default(),
+            load_queue: LoadQueue::default(),
+            own_loads: BTreeSet::new(),
             leader_monitor: LeaderMonitor::default(),
             delegation: Delegation::default(),
             faults: FaultLog::default(),
@@ -136,7 +145,7 @@ impl ThresholdSigner {
         } = sealed;
         let oldest = first.0.max(last.0.saturating_sub(MAX_BACKLOG_PERIODS - 1));
         for period in (oldest..=last.0).map(Period) {
-            if self.add_statement(Statement::Checkpoint { period, root }, height) {
+            if self.add_statement(now, Statement::Checkpoint { period, root }, height) {
                 self.schedule
                     .set_timer(Subject::Period(period), now.monotonic_ms);
             }
@@ -164,7 +173,8 @@ impl ThresholdSigner {
     /// Adds the `digest` of a committed block. One without results is signed only on request.
     pub fn handle_executed(&mut self, now: Now, digest: BlockDigest) {
         let height = digest.record.height;
-        if !self.add_statement(Statement::Block(digest), height) || digest.record.results.size == 0
+        if !self.add_statement(now, Statement::Block(digest), height)
+            || digest.record.results.size == 0
         {
             return;
         }
@@ -183,14 +193,6 @@ impl ThresholdSigner {
         {
             tracing::debug!(operator = %delegate.operator, "delegated block signatures");
             self.send_message(Recipient::All, Message::Delegation(Some(delegate)));
-        }
-    }
-
-    /// Asks all peers for the signature of `height`, for which a client waits, until it arrives.
-    pub fn request_block_signature(&mut self, now: Now, height: Height) {
-        let subject = Subject::Height(height);
-        if self.store.is_pending(subject) {
-            self.schedule.expedite_timer(subject, now.monotonic_ms);
         }
     }
 
@@ -264,7 +266,7 @@ impl ThresholdSigner {
     }
 
     /// Stores `statement`, and returns whether it is new and unsigned.
-    fn add_statement(&mut self, statement: Statement, height: Height) -> bool {
+    fn add_statement(&mut self, now: Now, statement: Statement, height: Height) -> bool {
         let subject = statement.get_subject();
         let previous = self.store.slots.get(&subject).map(|slot| slot.statement);
         if self.has_diverged || previous == Some(statement) {
@@ -280,7 +282,7 @@ impl ThresholdSigner {
         let known = self
             .store
             .insert_slot(Slot::new(statement, height, previous.is_none()));
-        self.store.remove_expired(&statement);
+        self.store.remove_expired(now.monotonic_ms, subject);
         self.has_new_subjects = true;
         known
             .inspect(|known| self.accept_signature(*known))
@@ -300,7 +302,10 @@ impl ThresholdSigner {
         if self.has_diverged {
             return;
         }
-        if slot.statement != statement {
+        if slot.statement != statement && slot.is_loaded {
+            tracing::error!(stored = ?slot.statement, signed = ?statement, "the log differs from a signed statement");
+            slot.statement = statement;
+        } else if slot.statement != statement {
             let (height, local, certified) =
                 (slot.height, slot.statement.get_root(), statement.get_root());
             tracing::error!(%height, %local, %certified, "the local state differs from the signed state");
@@ -316,6 +321,10 @@ impl ThresholdSigner {
             return;
         }
         slot.collection.shares = Default::default();
+        if !slot.is_loaded {
+            // The caller forgets the signature at the end of the window, and then requests it again.
+            slot.retained_until_ms = 0;
+        }
         let conflicting_senders = slot.collection.conflicting_senders;
         self.record_faults(Fault::InvalidShare, conflicting_senders);
         self.schedule.cancel_timer(subject);

@@ -21,10 +21,14 @@ pub(crate) struct Collection {
 /// A statement that local execution produced.
 pub(crate) struct Slot {
     pub(crate) statement: Statement,
-    /// The height whose state the statement covers.
+    /// The height whose state the statement covers; unknown, and 0, if `is_loaded`.
     pub(crate) height: Height,
     /// False if execution produced two statements about the subject: the first may be signed.
     pub(crate) is_signable: bool,
+    /// Whether the statement was read from the log. If it is wrong, the current state need not be.
+    pub(crate) is_loaded: bool,
+    /// The slot is kept until this time, even outside the retention window.
+    pub(crate) retained_until_ms: u64,
     /// The verified group signature.
     pub(crate) signature: Option<BlsSignature>,
     pub(crate) collection: Collection,
@@ -36,6 +40,8 @@ impl Slot {
             statement,
             height,
             is_signable,
+            is_loaded: false,
+            retained_until_ms: 0,
             signature: None,
             collection: Collection::default(),
         }

@@ -97,6 +97,12 @@ impl Store {
             && self.find_signature(subject).is_none()
     }
 
+    /// Returns whether `subject` has no slot although a later one of its kind has.
+    pub(crate) fn is_evicted(&self, subject: Subject) -> bool {
+        let mut slots = self.slots.range(subject..=*get_kind_range(subject).end());
+        slots.next().is_some_and(|(first, _)| *first != subject)
+    }
+
     pub(crate) fn list_unsigned_periods(&self) -> Vec<Subject> {
         let slots = self.slots.range(ALL_PERIODS);
         slots
@@ -139,12 +145,19 @@ impl Store {
         self.unmatched.remove(&subject).or(reported)
     }
 
-    /// Removes the slots that `newest` moves out of the retention window.
-    pub(crate) fn remove_expired(&mut self, newest: &Statement) {
-        let subjects = get_kind_range(newest.get_subject());
-        while let Some((&subject, slot)) = self.slots.range(subjects.clone()).next()
-            && is_expired(&slot.statement, newest)
-        {
+    /// Removes the slots of the same kind as `subject` that are outside the retention window and
+    /// no longer retained for a request.
+    pub(crate) fn remove_expired(&mut self, now_ms: u64, subject: Subject) {
+        let subjects = get_kind_range(subject);
+        let Some(newest) = self.find_newest(subjects.clone()) else {
+            return;
+        };
+        let expired: Vec<Subject> = (self.slots.range(subjects))
+            .take_while(|(_, slot)| is_expired(&slot.statement, &newest.statement))
+            .filter(|(_, slot)| slot.retained_until_ms <= now_ms)
+            .map(|(subject, _)| *subject)
+            .collect();
+        for subject in expired {
             self.slots.remove(&subject);
         }
     }

@@ -8,7 +8,7 @@ use vidalia_types::{Height, OperatorId};
 
 fn request_signature(network: &mut Network, index: usize, height: u64) {
     network.update_signers(index..index + 1, |signer, now| {
-        signer.request_block_signature(now, Height(height))
+        signer.request_signature(now, vidalia_checkpoint::Subject::Height(Height(height)))
     });
 }
 

@@ -12,6 +12,7 @@
     clippy::unwrap_used
 )]
 
+mod acknowledgment;
 mod block;
 mod entry;
 mod error;
@@ -23,6 +24,7 @@ mod requests;
 mod results;
 mod run;
 
+pub use acknowledgment::read_acknowledgment;
 pub use error::{HistoryError, HistoryResult};
 pub use feed::read_changes;
 pub use index::{HistoryIndex, IndexSettings};

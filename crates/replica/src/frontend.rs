@@ -1,7 +1,7 @@
 //! Everything that clients can do, from any thread and without entering the core.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -27,6 +27,8 @@ use crate::{
 
 /// How long, in block time, a block's digest and signature stay in memory.
 const RECENT_BLOCKS_MS: u64 = MAX_EXPIRY_MS + 30_000;
+/// Most signatures of older blocks in memory; more than the signer retains at its highest rate.
+const MAX_OLD_SIGNATURES: usize = 8_192;
 
 /// What an operator knows about the outcome of a request.
 #[derive(Debug)]
@@ -75,6 +77,8 @@ struct Published {
     governance: Option<Arc<Governance>>,
     checkpoints: BTreeMap<Period, Checkpoint>,
     blocks: BTreeMap<Height, (BlockDigest, Option<BlsSignature>)>,
+    /// Requested signatures of earlier blocks, in the order of their arrival.
+    old_signatures: VecDeque<(Height, BlsSignature)>,
 }
 
 /// A handle for serving clients.
@@ -118,13 +122,7 @@ impl Frontend {
         else {
             return AcknowledgmentLookup::Unknown;
         };
-        let Some(signature) = self
-            .published
-            .read()
-            .blocks
-            .get(&height)
-            .and_then(|(_, signature)| *signature)
-        else {
+        let Some(signature) = self.get_block_signature(height) else {
             return AcknowledgmentLookup::Unsigned(height);
         };
         ledger
@@ -132,6 +130,18 @@ impl Frontend {
             .map_or(AcknowledgmentLookup::Unknown, |acknowledgment| {
                 AcknowledgmentLookup::Ready(Box::new(acknowledgment))
             })
+    }
+
+    /// Returns the signature of the block at `height` if it is in memory. For a block of any age in
+    /// the log, `Input::RequestBlockSignature` fetches it.
+    pub fn get_block_signature(&self, height: Height) -> Option<BlsSignature> {
+        let published = self.published.read();
+        match published.blocks.get(&height) {
+            Some((_, signature)) => *signature,
+            None => (published.old_signatures.iter())
+                .rfind(|(other, _)| *other == height)
+                .map(|(_, signature)| *signature),
+        }
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
@@ -277,8 +287,14 @@ impl Frontend {
     }
 
     pub(crate) fn publish_block_signature(&self, height: Height, signature: BlsSignature) {
-        if let Some((_, slot)) = self.published.write().blocks.get_mut(&height) {
+        let mut published = self.published.write();
+        if let Some((_, slot)) = published.blocks.get_mut(&height) {
             *slot = Some(signature);
+            return;
+        }
+        published.old_signatures.push_back((height, signature));
+        if published.old_signatures.len() > MAX_OLD_SIGNATURES {
+            published.old_signatures.pop_front();
         }
     }
 

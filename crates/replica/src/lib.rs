@@ -17,6 +17,7 @@ mod host;
 mod interface;
 mod known_committee;
 mod log_writer;
+mod old_statements;
 mod peer_directory;
 mod peer_server;
 mod replica;

@@ -16,6 +16,8 @@ use vidalia_types::{
 const MAX_BLOCK_AGE_MS: u64 = 5_000;
 /// Time from the end of the newest signed period after which the next checkpoint is overdue.
 const MAX_CHECKPOINT_AGE_MS: u64 = PERIOD_MS + MAX_CHECKPOINT_LAG_MS;
+/// The same time after which clients are refused, because their results would stay unsigned.
+const MAX_SIGNING_LAG_MS: u64 = 2 * MAX_CHECKPOINT_AGE_MS;
 
 /// Something that an operator does only in a suitable state. Data that verifies under the group
 /// key, and whose period or height the caller names, needs no capability.
@@ -79,6 +81,8 @@ pub enum Restriction {
     AwaitingCheckpoint,
     #[error("the newest signed period ended over {MAX_CHECKPOINT_AGE_MS} ms ago")]
     CheckpointOverdue,
+    #[error("no period has been signed for {MAX_SIGNING_LAG_MS} ms")]
+    SigningOutage,
     #[error("the newest signed period ends over {MAX_CHECKPOINT_AGE_MS} ms after the local time")]
     CheckpointInFuture,
 }
@@ -108,6 +112,7 @@ impl Restriction {
                 ReadLatestCheckpoint | ProveLatest | PassHealthCheck
             ),
             Self::CheckpointOverdue => matches!(capability, ProveLatest | PassHealthCheck),
+            Self::SigningOutage => capability == AdmitClients,
             // The local clock cannot measure the age of the state.
             Self::CheckpointInFuture => {
                 matches!(capability, ReadState | ProveLatest | PassHealthCheck)
@@ -209,6 +214,11 @@ impl ServingConditions {
                 }
                 if latest_period.is_some_and(|period| period < *min_period) {
                     state.restrictions.push(Restriction::AwaitingCheckpoint);
+                }
+                let lag_ms =
+                    latest_period.map(|period| unix_ms.saturating_sub(period.get_end_ms()));
+                if lag_ms > Some(MAX_SIGNING_LAG_MS) {
+                    state.restrictions.push(Restriction::SigningOutage);
                 }
                 state.restrictions.sort();
                 state

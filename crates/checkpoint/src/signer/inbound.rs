@@ -75,7 +75,7 @@ impl ThresholdSigner {
             (Some(active), Some(slot)) if share.epoch == active.keys.committee.epoch => {
                 (active, slot)
             }
-            _ => return self.peers.get_peer(from).buffer_share(share),
+            _ => return self.peers.buffer_share(from, share),
         };
         let Some(index) = active.keys.committee.find_index(from) else {
             return;
@@ -126,11 +126,10 @@ impl ThresholdSigner {
     }
 
     fn verify_signature(&mut self, now: Now, from: OperatorId, signed: GroupSignature) {
-        let peer = self.peers.get_peer(from);
         let Some(active) = self
             .active
             .as_ref()
-            .filter(|_| !peer.is_penalized(now.monotonic_ms))
+            .filter(|_| !self.peers.score.is_banned(now.monotonic_ms, from))
         else {
             return;
         };
@@ -144,7 +143,7 @@ impl ThresholdSigner {
                 is_restored: false,
             });
         } else {
-            peer.start_penalty(now.monotonic_ms);
+            self.peers.score.ban_peer(now.monotonic_ms, from);
             let sender = self.find_index(from).map_or(0, |index| 1 << index);
             self.record_faults(Fault::InvalidSignature, sender);
         }
@@ -153,8 +152,7 @@ impl ThresholdSigner {
     fn answer_requests(&mut self, now: Now, from: OperatorId, requests: &[SignatureRequest]) {
         if !self
             .peers
-            .get_peer(from)
-            .try_charge_requests(now.monotonic_ms, requests.len())
+            .try_charge_requests(now.monotonic_ms, from, requests.len())
         {
             return;
         }
@@ -163,6 +161,9 @@ impl ThresholdSigner {
         for request in requests {
             if let Some(signed) = self.store.find_signature(request.subject) {
                 signatures.push(signed);
+            } else if self.store.is_evicted(request.subject) {
+                // The requester repeats its request.
+                self.load_queue.push_subject(from, request.subject);
             } else if let Some(share) = self.try_sign(request.subject)
                 && (share.epoch > request.epoch
                     || (share.epoch == request.epoch && request.held_shares & own_bit == 0))

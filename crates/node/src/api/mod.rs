@@ -1,6 +1,7 @@
 //! The public HTTP API of an operator (`docs/http-api.md`).
 
 mod holdings;
+mod old_acknowledgments;
 mod queries;
 mod reads;
 mod requests;

@@ -45,7 +45,7 @@ paths:
   /v1/requests/{id}:
     get:
       operationId: getRequest
-      summary: The acknowledgment of a request that executed in the last 60 seconds
+      summary: The acknowledgment of an executed request of any age
       parameters: [{name: id, in: path, required: true, schema: *hex}, *wait]
       responses: *request_responses
   /v1/checkpoints/latest:

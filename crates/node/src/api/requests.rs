@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use tokio::time::{Instant, timeout_at};
 use vidalia_replica::{AcknowledgmentLookup, Input, Refusal};
 use vidalia_types::{
-    Height, RequestId,
+    Height, RawRequest, RequestId,
     api::{
         BatchRequest, BatchResponse, DEFAULT_SUBMIT_WAIT_MS, ErrorCode, ErrorResponse,
         MAX_SUBMITTED_REQUESTS, RequestStatus, SubmitRequest, WaitQuery,
@@ -20,7 +20,10 @@ use vidalia_types::{
     split_payload,
 };
 
-use super::Api;
+use super::{
+    Api,
+    old_acknowledgments::{find_result_height, wait_for_old_acknowledgment},
+};
 use crate::http::{
     ApiError, ApiResult, Body, Format, NO_STORE, Path, Query, Reservation, check_count, limit_wait,
 };
@@ -45,6 +48,18 @@ pub async fn submit_request(
     let SubmitRequest { request } = body.parse_json()?;
     drop(body);
     let mut statuses = admit_requests(&api, &[&request.0]);
+    // A retry gets the first outcome, also after the request has expired.
+    if matches!(&statuses[0], RequestStatus::Refused { error } if error.code == ErrorCode::InvalidExpiry)
+        && let Ok(request) = RawRequest::parse(&request.0)
+    {
+        let deadline = Instant::now() + get_submit_wait(query);
+        let id = request.compute_id(&api.registry_id);
+        if let Some(height) = find_result_height(&api, id).await? {
+            return build_status_response(
+                wait_for_old_acknowledgment(&api, id, height, deadline).await?,
+            );
+        }
+    }
     wait_for_acknowledgments(&api, &mut statuses, get_submit_wait(query)).await;
     build_status_response(statuses.remove(0))
 }
@@ -77,20 +92,32 @@ pub async fn get_request(
     Path(request_id): Path<RequestId>,
     Query(query): Query<WaitQuery>,
 ) -> ApiResult<Response> {
+    let timeout = limit_wait(query.wait_ms);
+    let deadline = Instant::now() + timeout;
     let mut statuses = [RequestStatus::Pending { request_id }];
-    wait_for_acknowledgments(&api, &mut statuses, limit_wait(query.wait_ms)).await;
-    let [status] = statuses;
-    if matches!(status, RequestStatus::Pending { .. }) {
+    let mut old_height = tokio::select! {
+        biased;
+        () = wait_for_acknowledgments(&api, &mut statuses, timeout) => None,
+        Ok(Some(height)) = find_result_height(&api, request_id) => Some(height),
+    };
+    let [mut status] = statuses;
+    if matches!(status, RequestStatus::Pending { .. }) && old_height.is_none() {
         match api.core.frontend.get_acknowledgment(&request_id) {
             AcknowledgmentLookup::Unknown => {
                 api.get_ledger()?;
-                let message = format!("no recent block has a result for request {request_id}");
-                return Err(ApiError::new(ErrorCode::NotFound, message));
+                let height = find_result_height(&api, request_id).await?.ok_or_else(|| {
+                    let message = format!("this operator has no result for request {request_id}");
+                    ApiError::new(ErrorCode::NotFound, message)
+                });
+                old_height = Some(height?);
             }
             // Without this, a client that polls with a short `wait_ms` would never cause a signature.
             AcknowledgmentLookup::Unsigned(height) => request_signature(&api, height),
             AcknowledgmentLookup::Ready(_) => {}
         }
+    }
+    if let Some(height) = old_height {
+        status = wait_for_old_acknowledgment(&api, request_id, height, deadline).await?;
     }
     build_status_response(status)
 }

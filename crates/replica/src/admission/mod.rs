@@ -39,6 +39,14 @@ pub enum Refusal {
         "expires_at_ms is {expires_at_ms}, expected at most {MAX_EXPIRY_MS} ms after the operator's time {now_ms}"
     )]
     InvalidExpiry { expires_at_ms: u64, now_ms: u64 },
+    #[error(
+        "the request has expired: expires_at_ms is {expires_at_ms}, and the operator's time is {now_ms}; if it was submitted before, GET /v1/requests/{id} gives its outcome"
+    )]
+    Expired {
+        id: RequestId,
+        expires_at_ms: u64,
+        now_ms: u64,
+    },
     #[error("the operator's lane is full")]
     Overloaded,
     #[error(
@@ -61,7 +69,7 @@ impl Refusal {
             }
             Self::Length(_) | Self::Malformed(_) | Self::Version(_) => ErrorCode::MalformedRequest,
             Self::InvalidSignature => ErrorCode::InvalidSignature,
-            Self::InvalidExpiry { .. } => ErrorCode::InvalidExpiry,
+            Self::InvalidExpiry { .. } | Self::Expired { .. } => ErrorCode::InvalidExpiry,
             Self::Overloaded | Self::UnknownKeyRate | Self::SignerRate => ErrorCode::Overloaded,
             Self::NotReady(_) => ErrorCode::NotReady,
         }
@@ -149,12 +157,6 @@ fn has_valid_signature(id: &RequestId, request: &RawRequest) -> bool {
         &id.0,
         &request.get_signature(),
     )
-}
-
-/// Returns whether the encoded `request` may be put into a lane of the registry `registry_id`.
-pub(crate) fn is_validly_signed(registry_id: &RegistryId, request: &[u8]) -> bool {
-    RawRequest::parse(request)
-        .is_ok_and(|request| has_valid_signature(&request.compute_id(registry_id), &request))
 }
 
 impl Admission {
@@ -293,7 +295,14 @@ impl Admission {
             Signer::Account(_) => Capability::AdmitClients,
             Signer::Operator(_) => Capability::AdmitGovernance,
         })?;
-        if expires_at_ms <= now.unix_ms || expires_at_ms > now.unix_ms + MAX_EXPIRY_MS {
+        if expires_at_ms <= now.unix_ms {
+            return Err(Refusal::Expired {
+                id,
+                expires_at_ms,
+                now_ms: now.unix_ms,
+            });
+        }
+        if expires_at_ms > now.unix_ms + MAX_EXPIRY_MS {
             return Err(Refusal::InvalidExpiry {
                 expires_at_ms,
                 now_ms: now.unix_ms,

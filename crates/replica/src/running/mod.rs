@@ -3,27 +3,28 @@
 mod catch_up;
 mod download;
 mod execution;
+mod forwarding;
+mod old_statements;
 mod repair;
 mod restrictions;
 mod signing;
 mod snapshots;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use rand::RngExt;
-use vidalia_checkpoint::ThresholdSigner;
+use vidalia_checkpoint::{Subject, ThresholdSigner};
 use vidalia_consensus::{Consensus, VerifiedBatches, VotedBlock};
 use vidalia_crypto::EntropySource;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader, LedgerResult, SnapshotWriter};
-use vidalia_storage::{Record, Recovered};
+use vidalia_storage::{Record, Recovered, StorageResult};
 use vidalia_sync::{
     RepairClient, SnapshotSurvey,
     catch_up::{CatchUpClient, FetchedBatches},
 };
 use vidalia_types::{
-    Checkpoint, Height, Job, Now, OperatorId, Recipient, SealedPeriods, StateSummary, TokenBucket,
-    split_payload,
+    Checkpoint, Height, Job, Now, OperatorId, Recipient, SealedPeriods, StateSummary, split_payload,
 };
 
 use crate::{
@@ -32,6 +33,7 @@ use crate::{
     host::Host,
     known_committee::KnownEpoch,
     log_writer::Effect,
+    old_statements::{BacklogPage, BacklogScan},
 };
 
 pub(crate) enum RunningCompletion {
@@ -41,6 +43,8 @@ pub(crate) enum RunningCompletion {
     SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
     Repair(vidalia_sync::Completion),
     Download(vidalia_sync::Completion),
+    BacklogPage(StorageResult<BacklogPage>),
+    Statements(StorageResult<old_statements::LoadedStatements>),
 }
 
 /// Why the ledger must be replaced by a snapshot from the peers.
@@ -65,6 +69,9 @@ pub(crate) struct Running {
     known_epoch: Option<KnownEpoch>,
     executor: Executor,
     signer: ThresholdSigner,
+    backlog: BacklogScan,
+    /// The earliest time at which old statements are read for the signer again.
+    next_load_ms: u64,
     repair: RepairClient,
     pub reader: LedgerReader,
     /// The state after the last executed block.
@@ -79,7 +86,7 @@ pub(crate) struct Running {
     unpublished_checkpoints: Vec<Checkpoint>,
     /// The height of the latest snapshot, whose root is certified.
     snapshot_height: Height,
-    forward_budgets: BTreeMap<OperatorId, TokenBucket>,
+    forward_limiter: forwarding::ForwardLimiter,
     /// As of the start of the current poll.
     serving_state: ServingState,
     recovery: restrictions::RecoveryProgress,
@@ -143,6 +150,8 @@ impl Running {
             known_epoch: None,
             executor: Executor::new(ledger, host.frontend.get_log(), host.local.registry_id),
             signer,
+            backlog: BacklogScan::default(),
+            next_load_ms: 0,
             repair,
             reader,
             summary,
@@ -152,7 +161,7 @@ impl Running {
             snapshot: None,
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
-            forward_budgets: BTreeMap::new(),
+            forward_limiter: forwarding::ForwardLimiter::default(),
             serving_state: ServingState::default(),
             recovery: restrictions::RecoveryProgress::default(),
             executed_request_count: 0,
@@ -207,7 +216,7 @@ impl Running {
     }
 
     pub fn request_block_signature(&mut self, now: Now, height: Height) {
-        self.signer.request_block_signature(now, height);
+        self.signer.request_signature(now, Subject::Height(height));
     }
 
     pub fn handle_completion(
@@ -238,6 +247,10 @@ impl Running {
             RunningCompletion::Repair(completion) => {
                 self.repair.handle_completion(now, completion)?
             }
+            RunningCompletion::BacklogPage(page) => {
+                self.backlog.handle_page(now, page?, &mut self.signer)
+            }
+            RunningCompletion::Statements(loaded) => self.finish_statement_load(now, loaded?),
             RunningCompletion::SnapshotStep(result) => {
                 self.finish_snapshot_step(host, now, result)?
             }
@@ -287,6 +300,8 @@ impl Running {
         self.poll_catch_up(host, now);
         self.poll_signer(host, now);
         self.publish_checkpoints(host);
+        self.poll_backlog(host, now);
+        self.poll_statement_loads(host, now);
         self.poll_snapshot(host, now);
         self.poll_repair(host, now);
         let consensus = self.consensus.as_ref()?;

@@ -1,24 +1,14 @@
 //! Connects the key ceremony and the threshold signer to consensus, the log and the frontend.
 
-use rand::seq::IndexedRandom;
-use vidalia_ceremony::MAX_RECIPIENT_REQUEST_BYTES;
 use vidalia_storage::Record;
-use vidalia_types::{Now, OperatorId, Recipient, TokenBucket};
+use vidalia_types::Now;
 
 use super::{Rebuild, Running};
-use crate::{
-    Action, Capability, CompletionKind, Message, admission::is_validly_signed, host::Host,
-};
-
-/// Members to which a future member forwards each of its requests; the ceremony repeats them.
-const FORWARD_PEER_COUNT: usize = 3;
-/// Rate and burst at which a member accepts the requests of one future member.
-const FORWARD_BYTES_PER_SECOND: u64 = 8_192;
+use crate::{Action, Capability, CompletionKind, Message, host::Host};
 
 impl Running {
     pub(super) fn poll_ceremony(&mut self, host: &mut Host, now: Now) {
-        let (Some(governance), Some(consensus)) = (&self.durable_governance, &mut self.consensus)
-        else {
+        let Some(governance) = &self.durable_governance else {
             return;
         };
         host.ceremony
@@ -29,43 +19,15 @@ impl Running {
             self.serving_state.has_capability(Capability::Maintain),
         );
         let committee = self.governance.get_committee();
+        let is_member = committee.find_index(host.local.id).is_some();
         for action in host.ceremony.poll_actions(now) {
             match action {
                 vidalia_ceremony::Action::Run(job) => host.run_job(job, CompletionKind::Ceremony),
-                vidalia_ceremony::Action::Submit(request)
-                    if committee.find_index(host.local.id).is_some() =>
-                {
-                    consensus.submit_request(&request)
-                }
-                vidalia_ceremony::Action::Submit(request) => {
-                    for member in committee.members.sample(&mut host.rng, FORWARD_PEER_COUNT) {
-                        host.send_message(
-                            Recipient::Operator(member.id),
-                            Message::Forward(request.clone()),
-                        );
-                    }
-                }
+                vidalia_ceremony::Action::Submit(request) => match &mut self.consensus {
+                    Some(consensus) if is_member => consensus.submit_request(&request),
+                    _ => self.forward_request(host, &request),
+                },
             }
-        }
-    }
-
-    pub(super) fn handle_forwarded_request(
-        &mut self,
-        host: &Host,
-        now: Now,
-        from: OperatorId,
-        request: &[u8],
-    ) {
-        let budget = self.forward_budgets.entry(from).or_insert_with(|| {
-            TokenBucket::new(FORWARD_BYTES_PER_SECOND, FORWARD_BYTES_PER_SECOND)
-        });
-        if let Some(consensus) = &mut self.consensus
-            && self.governance.get_committee().find_index(from).is_none()
-            && request.len() <= MAX_RECIPIENT_REQUEST_BYTES
-            && budget.try_take(now.monotonic_ms, request.len())
-            && is_validly_signed(&host.local.registry_id, request)
-        {
-            consensus.submit_request(request);
         }
     }
 

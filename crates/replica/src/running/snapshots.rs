@@ -68,10 +68,13 @@ impl Running {
         let archive = host.frontend.get_log().get_archive();
         let staged_terms = StagedTerms::new(host.context.bulk.clone());
         let should_prune = host.settings.should_prune_history;
+        let scanned_height = self.backlog.get_scanned_height();
         let job = Job::new(Queue::Background, "write_snapshot", move || {
             match writer.write_step()? {
                 None => return Ok(Some(writer)),
-                Some(older_height) if should_prune => archive.prune_below(older_height)?,
+                Some(older_height) if should_prune => {
+                    archive.prune_below(older_height.min(scanned_height))?
+                }
                 Some(older_height) => archive.move_below(older_height)?,
             }
             staged_terms.remove_segments()?;

@@ -14,7 +14,7 @@ use crate::harness::{Reply, TestCluster, create_http_client, send_request, wait_
 const OPERATOR: OperatorId = OperatorId(0);
 
 /// Returns the first transfer of receipt `index`, which account `index` holds.
-fn sign_transfer(cluster: &TestCluster, index: u32, expires_at_ms: u64) -> SignedRequest {
+pub fn sign_transfer(cluster: &TestCluster, index: u32, expires_at_ms: u64) -> SignedRequest {
     let receipt = VersionedReceipt {
         id: ReceiptId(index.into()),
         version: 0,
@@ -36,11 +36,16 @@ fn sign_transfer(cluster: &TestCluster, index: u32, expires_at_ms: u64) -> Signe
     )
 }
 
-fn encode_hex(request: &SignedRequest) -> String {
+pub fn encode_hex(request: &SignedRequest) -> String {
     ByteString(request.bytes.clone()).to_string()
 }
 
-async fn post_json(cluster: &TestCluster, operator: OperatorId, path: &str, body: Value) -> Reply {
+pub async fn post_json(
+    cluster: &TestCluster,
+    operator: OperatorId,
+    path: &str,
+    body: Value,
+) -> Reply {
     send_request(
         Method::POST,
         &cluster.get_url(operator, path),

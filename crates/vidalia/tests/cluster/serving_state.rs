@@ -1,13 +1,15 @@
 //! What an operator and a mirror answer while they are not current.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use reqwest::Method;
 use rustix::process::Signal;
-use vidalia_node::config::Config;
-use vidalia_types::OperatorId;
+use serde_json::json;
+use vidalia_client::get_unix_ms;
+use vidalia_types::{Acknowledgment, OperatorId, Outcome, limits::MAX_EXPIRY_MS};
 
 use crate::harness::{TestCluster, send_request, wait_for_success, wait_until};
+use crate::http_api::{encode_hex, post_json, sign_transfer};
 
 const TARGET: OperatorId = OperatorId(3);
 const PEERS: [OperatorId; 3] = [OperatorId(0), OperatorId(1), OperatorId(2)];
@@ -35,21 +37,31 @@ async fn assert_statuses(base_url: &str, paths: &[&str], expected_status: u16) {
 }
 
 /// Restarts `operators` without the secrets of their key epoch, so that they vote but cannot sign.
-fn restart_without_shares(cluster: &mut TestCluster, operators: &[OperatorId]) {
+/// Returns the removed files.
+fn restart_without_shares(
+    cluster: &mut TestCluster,
+    operators: &[OperatorId],
+) -> Vec<(PathBuf, Vec<u8>)> {
     cluster.processes.kill_operators(operators).unwrap();
+    let mut files = Vec::new();
     for operator in operators {
-        let config_file = &cluster.registry.operators[usize::from(operator.0)].config_file;
-        let config = Config::load_file(config_file.as_ref().unwrap()).unwrap();
+        let config = cluster
+            .processes
+            .get_layout()
+            .load_config(*operator)
+            .unwrap();
         for entry in std::fs::read_dir(config.secrets_directory)
             .unwrap()
             .flatten()
         {
             if entry.file_name().to_string_lossy().starts_with("epoch") {
+                files.push((entry.path(), std::fs::read(entry.path()).unwrap()));
                 std::fs::remove_file(entry.path()).unwrap();
             }
         }
         cluster.processes.start_operator(*operator).unwrap();
     }
+    files
 }
 
 #[tokio::test]
@@ -143,4 +155,49 @@ async fn fail_health_checks_while_blocks_commit_and_nothing_is_signed() {
     ] {
         assert!(metrics.contains(line), "{line}: {metrics}");
     }
+}
+
+#[tokio::test]
+async fn acknowledge_transfer_after_signing_outage_that_outlasts_the_result_window() {
+    let mut cluster = TestCluster::start().await;
+    let files = restart_without_shares(&mut cluster, &PEERS[..2]);
+    let request = sign_transfer(&cluster, 1, get_unix_ms() + 50_000);
+    let body = json!({"request": encode_hex(&request)});
+    let reply = post_json(&cluster, TARGET, "/v1/requests?wait_ms=0", body.clone()).await;
+    assert_eq!(reply.status, 202, "{reply:?}");
+    wait_until("the transfer has executed", async || {
+        let receipt = cluster.get_path(TARGET, "/v1/receipts/1").await.json;
+        (receipt["version"] == 1).then_some(())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_millis(MAX_EXPIRY_MS + 2_000)).await;
+    let path = format!("/v1/requests/{}", request.id);
+    assert_eq!(cluster.get_path(TARGET, &path).await.status, 202);
+    let other = json!({"request": encode_hex(&sign_transfer(&cluster, 2, get_unix_ms() + 50_000))});
+    let reply = post_json(&cluster, TARGET, "/v1/requests", other).await;
+    assert_eq!(reply.status, 503, "{reply:?}");
+
+    let operators = [&PEERS[..], &[TARGET]].concat();
+    cluster.processes.kill_operators(&operators).unwrap();
+    for (path, bytes) in files {
+        std::fs::write(path, bytes).unwrap();
+    }
+    for operator in operators {
+        cluster.processes.start_operator(operator).unwrap();
+    }
+    cluster.wait_until_signing().await;
+    let reply = wait_until("the transfer is acknowledged", async || {
+        Some(cluster.get_path(TARGET, &path).await).filter(|reply| reply.status == 200)
+    })
+    .await;
+    let acknowledgment: Acknowledgment =
+        serde_json::from_value(reply.json["acknowledgment"].clone()).unwrap();
+    let client = cluster.create_client();
+    client
+        .get_verifier()
+        .verify_acknowledgment(&acknowledgment, &request.id)
+        .unwrap();
+    assert_eq!(acknowledgment.result.outcome, Outcome::Committed);
+    let retry = post_json(&cluster, PEERS[0], "/v1/requests?wait_ms=30000", body).await;
+    assert_eq!(retry.json, reply.json);
 }

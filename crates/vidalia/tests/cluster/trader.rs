@@ -4,11 +4,11 @@ use std::fs;
 
 use serde_json::{Value, json};
 use vidalia_client::{ReadError, RequestLookup, get_unix_ms};
-use vidalia_types::{AccountId, OperatorId, ReceiptId, RequestId, api::ErrorCode};
-
-use crate::harness::{
-    RECEIPT_COUNT, TestCluster, Workspace, send_request, wait_for_success, wait_until,
+use vidalia_types::{
+    AccountId, OperatorId, ReceiptId, RequestId, api::ErrorCode, limits::MAX_EXPIRY_MS,
 };
+
+use crate::harness::{RECEIPT_COUNT, TestCluster, Workspace, send_request, wait_for_success};
 
 #[track_caller]
 fn check_query(workspace: &Workspace, arguments: &str, expected_status: i32) -> Value {
@@ -181,26 +181,21 @@ async fn find_request_before_and_after_result_window() {
     let expired = format!("{absent} --expires-at-ms {}", get_unix_ms() - 10_000);
     assert_eq!(check_query(workspace, &expired, 1)["outcome"], "expired");
 
-    let has_left_window = async || {
-        for operator in (0..4).map(OperatorId) {
-            (cluster
-                .get_path(operator, &format!("/v1/requests/{id}"))
-                .await
-                .status
-                == 404)
-                .then_some(())?;
-        }
-        Some(())
-    };
-    wait_until("the result has left the window", has_left_window).await;
+    tokio::time::sleep(std::time::Duration::from_millis(MAX_EXPIRY_MS + 2_000)).await;
     assert!(matches!(
         client.find_request(&id, None).await,
-        Ok(RequestLookup::Executed(_))
+        Ok(RequestLookup::Acknowledged(_))
     ));
-    let found = check_query(workspace, &format!("request --id {id}"), 0);
+    let url = cluster.get_url(OperatorId(0), &format!("/v1/requests/{id}/history"));
     assert_eq!(
-        (&found["height"], &found["first_receipt"]),
-        (&written["height"], &json!(RECEIPT_COUNT))
+        wait_for_success(&url).await.json["result"]["height"],
+        written["height"]
+    );
+    let found = check_query(workspace, &format!("request --id {id}"), 0);
+    assert_eq!(found["acknowledgment"], written["acknowledgment"]);
+    assert_eq!(
+        found["acknowledgment"]["result"]["first_receipt"],
+        json!(RECEIPT_COUNT)
     );
 }
 

@@ -1,0 +1,169 @@
+//! Finds the periods that have a block and no checkpoint, and has them signed, newest first.
+//!
+//! Each pass covers the periods since the previous one; the first covers the whole log. Passes run
+//! only while new periods are signed, because no older one could be otherwise.
+
+use std::ops::Range;
+
+use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
+use vidalia_storage::{LogReader, StorageResult};
+use vidalia_types::{Height, Job, Now, Period, Queue, limits::PERIOD_MS};
+
+use super::reads::find_last_block;
+
+/// Most checkpoints that one page covers.
+const MAX_SIGNED_PER_PAGE: usize = 256;
+/// Least time between two pages.
+const PAGE_INTERVAL_MS: u64 = 100;
+/// Time after which the unsigned periods of a page are skipped: too few operators hold their blocks.
+const PAGE_TIMEOUT_MS: u64 = REQUEST_RETENTION_MS * 2 / 3;
+/// Time after which skipped periods, and those below a gap of the log, are scanned again.
+const RETRY_INTERVAL_MS: u64 = 120_000;
+
+/// The result of reading the end of a range of periods.
+pub(crate) struct BacklogPage {
+    unsigned: Vec<Period>,
+    /// The first period that the page covers.
+    first: Period,
+    /// Whether the log has a gap, below which periods were not examined.
+    has_gap: bool,
+}
+
+fn read_page(log: &LogReader, periods: Range<Period>) -> StorageResult<BacklogPage> {
+    let has_gap = log.get_history_range().start > Height(1);
+    let signed = log.list_signed_periods(periods.clone(), MAX_SIGNED_PER_PAGE)?;
+    let first = signed
+        .get(MAX_SIGNED_PER_PAGE - 1)
+        .copied()
+        .unwrap_or(periods.start);
+    let (mut unsigned, mut end) = (Vec::new(), periods.end);
+    while first < end && unsigned.len() < MAX_MESSAGE_ITEMS {
+        let previous = signed.iter().copied().find(|period| *period < end);
+        let hole = previous.map_or(first, Period::get_next)..end;
+        let block = if hole.is_empty() {
+            None
+        } else {
+            find_last_block(log, hole)?
+        };
+        let period = block.map(|(_, period)| period);
+        unsigned.extend(period);
+        end = period.or(previous).unwrap_or(first);
+    }
+    Ok(BacklogPage {
+        unsigned,
+        first: end,
+        has_gap,
+    })
+}
+
+struct Pass {
+    /// The periods that no page has covered yet.
+    remaining: Range<Period>,
+    end: Period,
+    /// A height whose period is at most `end`.
+    certified_height: Height,
+    /// The periods of the last page that are still unsigned, and when that page was read.
+    requested: Vec<Period>,
+    page_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct BacklogScan {
+    pass: Option<Pass>,
+    /// The first period of the next pass, and its earliest time.
+    next_first: Period,
+    next_pass_ms: u64,
+    /// The first period to scan again, and when.
+    retry: Option<(Period, u64)>,
+    scanned_height: Height,
+    is_reading: bool,
+}
+
+impl BacklogScan {
+    /// Returns the height below which no unsigned period waits for its blocks.
+    pub fn get_scanned_height(&self) -> Height {
+        self.scanned_height
+    }
+
+    /// Abandons the current pass, so that the next one starts with the periods of this outage.
+    pub fn handle_outage(&mut self) {
+        self.pass = None;
+    }
+
+    /// Returns the job that reads the next page, if one is due. `latest_period` is the newest
+    /// signed period, and `certified_height` is not above the height of its state.
+    pub fn try_start_read(
+        &mut self,
+        now_ms: u64,
+        log: &LogReader,
+        signer: &ThresholdSigner,
+        (latest_period, certified_height): (Period, Height),
+    ) -> Option<Job<StorageResult<BacklogPage>>> {
+        if self.is_reading || now_ms < self.next_pass_ms {
+            return None;
+        }
+        let pass = self.pass.get_or_insert_with(|| {
+            if let Some((first, _)) = self.retry.take_if(|(_, due_ms)| now_ms >= *due_ms) {
+                self.next_first = self.next_first.min(first);
+            }
+            Pass {
+                remaining: self.next_first..latest_period,
+                end: latest_period,
+                certified_height,
+                requested: Vec::new(),
+                page_ms: 0,
+            }
+        });
+        pass.requested
+            .retain(|period| signer.is_request_pending(Subject::Period(*period)));
+        let delay_ms = if pass.requested.is_empty() {
+            PAGE_INTERVAL_MS
+        } else {
+            PAGE_TIMEOUT_MS
+        };
+        if now_ms < pass.page_ms + delay_ms {
+            return None;
+        }
+        if let Some(period) = std::mem::take(&mut pass.requested).pop() {
+            tracing::warn!(%period, "too few operators sign an old period; retrying later");
+            self.schedule_retry(now_ms, period);
+            return None;
+        }
+        if pass.remaining.is_empty() {
+            (self.next_first, self.scanned_height) = (pass.end, pass.certified_height);
+            (self.pass, self.next_pass_ms) = (None, now_ms + PERIOD_MS);
+            return None;
+        }
+        self.is_reading = true;
+        let (log, periods) = (log.clone(), pass.remaining.clone());
+        Some(Job::new(
+            Queue::Transfer,
+            "find_unsigned_periods",
+            move || read_page(&log, periods),
+        ))
+    }
+
+    /// Requests the signatures that `page` lacks.
+    pub fn handle_page(&mut self, now: Now, page: BacklogPage, signer: &mut ThresholdSigner) {
+        self.is_reading = false;
+        let Some(pass) = &mut self.pass else {
+            return;
+        };
+        for period in &page.unsigned {
+            signer.request_signature(now, Subject::Period(*period));
+        }
+        let first = pass.remaining.start;
+        (pass.remaining.end, pass.requested, pass.page_ms) =
+            (page.first, page.unsigned, now.monotonic_ms);
+        if page.has_gap {
+            self.schedule_retry(now.monotonic_ms, first);
+        }
+    }
+
+    fn schedule_retry(&mut self, now_ms: u64, period: Period) {
+        let (first, _) = self
+            .retry
+            .get_or_insert((period, now_ms + RETRY_INTERVAL_MS));
+        *first = period.min(*first);
+    }
+}

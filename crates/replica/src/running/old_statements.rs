@@ -1,0 +1,74 @@
+//! Runs the reads with which the signer reaches periods and blocks of any age.
+
+use vidalia_checkpoint::{StoredStatement, Subject};
+use vidalia_storage::StorageResult;
+use vidalia_types::{Job, Now, Queue};
+
+use super::{Running, RunningCompletion};
+use crate::{Capability, host::Host, old_statements::read_statement};
+
+/// With `MIN_LOAD_PAUSE_MS`, at most 80 old statements a second are read and signed.
+const MAX_STATEMENTS_PER_JOB: usize = 8;
+const MIN_LOAD_PAUSE_MS: u64 = 100;
+/// A pause lasts this many times as long as the job before it, which bounds the use of a slow disk.
+const LOAD_PAUSE_FACTOR: u64 = 3;
+
+pub(crate) struct LoadedStatements {
+    start_ms: u64,
+    statements: Vec<(Subject, Option<StoredStatement>)>,
+}
+
+impl Running {
+    pub(super) fn poll_backlog(&mut self, host: &mut Host, now: Now) {
+        let is_on_time = self
+            .serving_state
+            .has_capability(Capability::PassHealthCheck);
+        let Some(latest) = host.frontend.get_latest_checkpoint().filter(|_| is_on_time) else {
+            return self.backlog.handle_outage();
+        };
+        let (log, signed) = (
+            host.frontend.get_log(),
+            (latest.period, self.snapshot_height),
+        );
+        if let Some(job) = self
+            .backlog
+            .try_start_read(now.monotonic_ms, &log, &self.signer, signed)
+        {
+            self.run_job(host, job, RunningCompletion::BacklogPage);
+        }
+    }
+
+    pub(super) fn poll_statement_loads(&mut self, host: &mut Host, now: Now) {
+        let start_ms = now.monotonic_ms;
+        if start_ms < self.next_load_ms {
+            return;
+        }
+        let subjects = self.signer.take_subjects_to_load(MAX_STATEMENTS_PER_JOB);
+        if subjects.is_empty() {
+            return;
+        }
+        self.next_load_ms = u64::MAX;
+        let log = host.frontend.get_log();
+        let job = Job::new(Queue::Transfer, "read_statements", move || {
+            let read = |subject| Ok((subject, read_statement(&log, subject)?));
+            let statements = subjects
+                .into_iter()
+                .map(read)
+                .collect::<StorageResult<_>>()?;
+            Ok(LoadedStatements {
+                start_ms,
+                statements,
+            })
+        });
+        self.run_job(host, job, RunningCompletion::Statements);
+    }
+
+    pub(super) fn finish_statement_load(&mut self, now: Now, loaded: LoadedStatements) {
+        let duration_ms = now.monotonic_ms - loaded.start_ms;
+        self.next_load_ms =
+            now.monotonic_ms + MIN_LOAD_PAUSE_MS.max(LOAD_PAUSE_FACTOR * duration_ms);
+        for (subject, stored) in loaded.statements {
+            self.signer.handle_loaded(now, subject, stored);
+        }
+    }
+}
