@@ -45,6 +45,6 @@ pub use freshness::ProofTarget;
 pub use health::Statistics;
 pub use listings::{HoldingsPage, ListingCursor};
 pub use request_status::RequestLookup;
-pub use signing::SignedRequest;
+pub use signing::{SignedRequest, UnsignedRequest};
 pub use submission::SubmitResult;
 pub use title::{ChainOfTitle, TitleOrigin};

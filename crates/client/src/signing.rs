@@ -2,9 +2,9 @@
 
 use vidalia_crypto::{SigningKey, sign_request, verify_signature};
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, REQUEST_NAMESPACE, RawRequest, Receipt,
-    ReceiptId, RegistryId, RequestBody, RequestId, Signer, VersionedReceipt,
-    limits::FORMAT_VERSION,
+    AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, RawRequest,
+    Receipt, ReceiptId, RegistryId, RequestBody, RequestId, Signature, Signer, VersionedReceipt,
+    compute_request_id, encode, limits::FORMAT_VERSION,
 };
 
 use crate::{Client, ProofTarget, ReadError, SubmitError};
@@ -39,6 +39,35 @@ impl SignedRequest {
     }
 }
 
+/// A request for an external signer, such as a key service.
+#[derive(Clone, Debug)]
+pub struct UnsignedRequest {
+    id: RequestId,
+    public_key: PublicKey,
+    expires_at_ms: u64,
+    body: Vec<u8>,
+}
+
+impl UnsignedRequest {
+    /// Returns the bytes to sign with plain Ed25519.
+    pub fn build_message(&self) -> Vec<u8> {
+        [
+            &[REQUEST_NAMESPACE.len() as u8],
+            REQUEST_NAMESPACE,
+            &self.id.0,
+        ]
+        .concat()
+    }
+
+    pub fn attach_signature(self, signature: Signature) -> SignedRequest {
+        SignedRequest {
+            id: self.id,
+            expires_at_ms: self.expires_at_ms,
+            bytes: [&self.public_key.0[..], &signature.0, &self.body].concat(),
+        }
+    }
+}
+
 impl Client {
     /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`, by
     /// the operators' clocks.
@@ -48,6 +77,20 @@ impl Client {
         signer: Signer,
         operations: Vec<Operation>,
     ) -> Result<SignedRequest, ReadError> {
+        let request = self
+            .prepare_request(key.get_public_key(), signer, operations)
+            .await?;
+        let signature = key.sign(REQUEST_NAMESPACE, &request.id.0);
+        Ok(request.attach_signature(signature))
+    }
+
+    /// Like [`Client::sign_operations`], for a key that this process does not hold.
+    pub async fn prepare_request(
+        &self,
+        public_key: PublicKey,
+        signer: Signer,
+        operations: Vec<Operation>,
+    ) -> Result<UnsignedRequest, ReadError> {
         let registry_id = self.get_registry_id().await?;
         // A faulty operator could keep a request that is dated too late and submit it then, so the
         // clock is checked before signing instead of signing again after a refusal.
@@ -59,7 +102,13 @@ impl Client {
             nonce: rand::random(),
             operations,
         };
-        Ok(SignedRequest::sign_body(&registry_id, key, &body))
+        let (expires_at_ms, body) = (body.expires_at_ms, encode(&body));
+        Ok(UnsignedRequest {
+            id: compute_request_id(&registry_id, &public_key, &body),
+            public_key,
+            expires_at_ms,
+            body,
+        })
     }
 
     /// Applies the operation that `build_operation` returns for the current version of receipt

@@ -41,11 +41,12 @@ import { type RequestLookup, searchHistory } from "./history.js";
 import { getField } from "./json.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
-  type AccountKey,
+  type AccountSigner,
   type Operation,
   type SignedRequest,
   type VersionedReceipt,
   getExpiryMs,
+  prepareRequest,
 } from "./requests.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
@@ -193,13 +194,17 @@ export class Client {
   }
 
   /** Signs `operations`, which apply all or nothing, with an expiry by the operators' clocks. */
-  async signOperations(key: AccountKey, operations: readonly Operation[]): Promise<SignedRequest> {
+  async signOperations(
+    key: AccountSigner,
+    operations: readonly Operation[],
+  ): Promise<SignedRequest> {
     const [registryId, offsetMs] = [await this.fetchRegistryId(), await this.#clock.checkOffset()];
-    return key.signRequest(registryId, {
+    const { message, attachSignature } = prepareRequest(key, registryId, {
       expires_at_ms: BigInt(this.#clock.getTimeMs() + offsetMs + REQUEST_LIFETIME_MS),
       nonce: new DataView(randomBytes(4).buffer).getUint32(0),
       operations,
     });
+    return attachSignature(await key.signMessage(message));
   }
 
   /**
@@ -221,7 +226,7 @@ export class Client {
    * The version is first one operator's unproved statement, and after a conflict a proved one.
    */
   async writeReceipt(
-    key: AccountKey,
+    key: AccountSigner,
     receipt: Integer,
     buildOperation: (receipt: VersionedReceipt) => Operation,
   ): Promise<Acknowledgment> {
@@ -243,15 +248,15 @@ export class Client {
     }
   }
 
-  transferReceipt(key: AccountKey, id: Integer, to: number): Promise<Acknowledgment> {
+  transferReceipt(key: AccountSigner, id: Integer, to: number): Promise<Acknowledgment> {
     return this.writeReceipt(key, id, (receipt) => ({ transfer: { receipt, to } }));
   }
 
-  pledgeReceipt(key: AccountKey, id: Integer, to: number): Promise<Acknowledgment> {
+  pledgeReceipt(key: AccountSigner, id: Integer, to: number): Promise<Acknowledgment> {
     return this.writeReceipt(key, id, (receipt) => ({ pledge: { receipt, to } }));
   }
 
-  releaseReceipt(key: AccountKey, id: Integer): Promise<Acknowledgment> {
+  releaseReceipt(key: AccountSigner, id: Integer): Promise<Acknowledgment> {
     return this.writeReceipt(key, id, (receipt) => ({ release: { receipt } }));
   }
 

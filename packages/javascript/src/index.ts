@@ -40,6 +40,7 @@ export { MAX_DOCUMENT_BYTES, formatJson } from "./json.js";
 export { type Registry, parseRegistry } from "./registry.js";
 export {
   AccountKey,
+  type AccountSigner,
   type Operation,
   type RequestContent,
   type SignedRequest,

@@ -27,11 +27,14 @@ function parseValue(value: unknown): Registry {
   }
   const operators = getField(value, "operators");
   const apiUrls = Array.isArray(operators) ? operators.map(parseApiUrl) : [];
+  const ids = Array.isArray(operators)
+    ? operators.flatMap((entry) => getField(entry, "id") ?? [])
+    : [];
   // An operator that is listed twice would count twice toward an agreement.
   if (
     apiUrls.length === 0 ||
     apiUrls.length > MAX_OPERATORS ||
-    new Set(apiUrls).size < apiUrls.length
+    [apiUrls, ids].some((values) => new Set<unknown>(values).size < values.length)
   ) {
     throwMalformed("registry.operators", `1 to ${MAX_OPERATORS} distinct operators`);
   }

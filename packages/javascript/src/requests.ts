@@ -28,6 +28,7 @@ const KEY_FILE_VERSION = 1;
 const EXPIRY_OFFSET = 32 + 64 + 1 + 5;
 
 const SEED = defineHex(32);
+const SIGNATURE = defineHex(64);
 const KEY_FILE = defineStruct({ format_version: U8, account: U32, seed: SEED });
 const VERSIONED_RECEIPT = defineStruct({ id: U64, version: U32 });
 const ASSIGNMENT = defineStruct({ receipt: VERSIONED_RECEIPT, to: U32 });
@@ -80,8 +81,40 @@ export function getExpiryMs({ encoding }: SignedRequest): bigint {
   return bytesToNumberLE(hexToBytes(encoding.slice(2 * EXPIRY_OFFSET, 2 * (EXPIRY_OFFSET + 8))));
 }
 
+/** An account and whatever signs for it, such as a key service. */
+export interface AccountSigner {
+  readonly account: number;
+  /** The Ed25519 public key in hex. */
+  readonly publicKey: string;
+  /** Returns the plain Ed25519 signature of `message`. */
+  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** Returns the bytes to sign, and the function that completes the request with their signature. */
+export function prepareRequest(signer: AccountSigner, registryId: string, content: RequestContent) {
+  const fields = {
+    ...content,
+    format_version: FORMAT_VERSION,
+    signer: { account: signer.account },
+  };
+  const body = REQUEST_BODY.encodeValue(REQUEST_BODY.parseValue(fields, "request"));
+  const publicKey = PUBLIC_KEY.parseValue(signer.publicKey, "publicKey");
+  const registry = hexToBytes(HASH.parseValue(registryId, "registryId"));
+  const id = hashParts(REQUEST_NAMESPACE, registry, hexToBytes(publicKey), body);
+  const namespaceLength = Uint8Array.of(REQUEST_NAMESPACE.length);
+  const attachSignature = (signature: Uint8Array): SignedRequest => ({
+    id,
+    encoding:
+      publicKey + SIGNATURE.parseValue(bytesToHex(signature), "signature") + bytesToHex(body),
+  });
+  return {
+    message: concatBytes(namespaceLength, REQUEST_NAMESPACE, hexToBytes(id)),
+    attachSignature,
+  };
+}
+
 /** An account and its Ed25519 key. */
-export class AccountKey {
+export class AccountKey implements AccountSigner {
   readonly #seed: Uint8Array;
   readonly publicKey: string;
 
@@ -106,19 +139,12 @@ export class AccountKey {
     throw new VerifyError("malformed", message);
   }
 
+  signMessage(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+
   signRequest(registryId: string, content: RequestContent): SignedRequest {
-    const fields = {
-      ...content,
-      format_version: FORMAT_VERSION,
-      signer: { account: this.account },
-    };
-    const body = REQUEST_BODY.encodeValue(REQUEST_BODY.parseValue(fields, "request"));
-    const publicKey = hexToBytes(this.publicKey);
-    const registry = hexToBytes(HASH.parseValue(registryId, "registryId"));
-    const id = hashParts(REQUEST_NAMESPACE, registry, publicKey, body);
-    const namespaceLength = Uint8Array.of(REQUEST_NAMESPACE.length);
-    const message = concatBytes(namespaceLength, REQUEST_NAMESPACE, hexToBytes(id));
-    const signature = ed25519.sign(message, this.#seed);
-    return { id, encoding: bytesToHex(concatBytes(publicKey, signature, body)) };
+    const { message, attachSignature } = prepareRequest(this, registryId, content);
+    return attachSignature(this.signMessage(message));
   }
 }

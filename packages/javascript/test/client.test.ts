@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { type TestContext, test } from "node:test";
 
 import { AccountKey, Client } from "vidalia-client";
@@ -115,6 +116,24 @@ test("date a request by the time on which operators agree", async (context) => {
   }
 });
 
+test("sign the same bytes through an external signer as with a key", async (context) => {
+  const { privateKey } = generateKeyPairSync("ed25519");
+  const seed = Buffer.from(privateKey.export({ format: "jwk" }).d ?? "", "base64url");
+  const key = new AccountKey(5, seed.toString("hex"));
+  const signMessage = (message: Uint8Array) => Promise.resolve(sign(null, message, privateKey));
+  const info = respondWith(`{"registry_id":"${REQUEST.registry_id}"}`);
+  const client = await createClient(context, [
+    routeByPath({ "/v1/info": info, ...reportTime(NOW_MS) }),
+  ]);
+  const signer = { account: 5, publicKey: key.publicKey, signMessage };
+  const request = await client.signOperations(signer, []);
+  const nonce = Buffer.from(request.encoding, "hex").readUInt32LE(110);
+  const content = { expires_at_ms: BigInt(NOW_MS + 20_000), nonce, operations: [] };
+  assert.deepEqual(request, key.signRequest(REQUEST.registry_id, content));
+  const faultySigner = { ...signer, signMessage: () => new Uint8Array(70) };
+  await assert.rejects(client.signOperations(faultySigner, []), /signature: expected 64 bytes/);
+});
+
 test("resolve a request that has left the result window", async (context) => {
   const createWith = (result: string, lastTimestampMs: number) => {
     const history = `{"result":${result},"first_timestamp_ms":0,"last_timestamp_ms":${lastTimestampMs}}`;
@@ -213,6 +232,11 @@ test("refuse a registry with no, duplicate or non-HTTP operators", () => {
       code: "malformed",
     });
   }
+});
+
+test("refuse a registry that lists one operator under two URLs", () => {
+  const operators = [1, 2].map((port) => ({ id: 0, api_url: `http://127.0.0.1:${port}` }));
+  assert.throws(() => new Client({ group_public_key: VECTORS.group_key, operators }), /distinct/);
 });
 
 test("refuse a registry of another format version", () => {

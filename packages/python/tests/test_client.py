@@ -5,9 +5,11 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Event, Thread
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from vectors import TEXTS, VECTORS
 from vidalia import (
@@ -178,6 +180,20 @@ def test_date_request_by_agreed_time(create_client: ClientFactory, clock_error_m
     assert int.from_bytes(encoding[102:110], "little") == NOW_MS + 20_000
 
 
+def test_sign_same_bytes_through_external_signer(create_client: ClientFactory) -> None:
+    seed, registry_id = bytes(range(32)), b"\1" * 32
+    key, sign_message = AccountKey(5, seed), Ed25519PrivateKey.from_private_bytes(seed).sign
+    info: Routes = {"/v1/info": [(200, json.dumps({"registry_id": registry_id.hex()}))]}
+    client = create_client(info | report_time(NOW_MS))
+    signer = SimpleNamespace(account=5, public_key=key.public_key, sign_message=sign_message)
+    request = client.sign_operations(signer, [])
+    nonce = int.from_bytes(request.encoding[110:114], "little")
+    assert request == key.sign_request(registry_id, [], expires_at_ms=NOW_MS + 20_000, nonce=nonce)
+    signer.sign_message = lambda _: bytes(70)
+    with pytest.raises(VerifyError, match="expected signature length 64, got 70"):
+        client.sign_operations(signer, [])
+
+
 @pytest.mark.parametrize("role", ["holder", "pledgee"])
 def test_refuse_none_as_expected_account(create_client: ClientFactory, role: str) -> None:
     client = create_client([(200, PROOF)])
@@ -305,6 +321,12 @@ def test_distinguish_rejection_refusal_and_unknown_outcome(
 def test_refuse_registry_with_no_duplicate_or_non_http_operators(api_urls: list[str]) -> None:
     with pytest.raises(VerifyError, match="registry"):
         Client(build_registry(api_urls))
+
+
+def test_refuse_registry_that_lists_one_operator_under_two_urls() -> None:
+    operators = [{"id": 0, "api_url": f"http://127.0.0.1:{port}"} for port in [1, 2]]
+    with pytest.raises(VerifyError, match="distinct"):
+        Client({**build_registry([]), "operators": operators})
 
 
 def test_refuse_registry_of_another_format_version() -> None:

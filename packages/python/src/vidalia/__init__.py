@@ -39,13 +39,20 @@ from vidalia.operations import (
     Transfer,
     VersionedReceipt,
 )
-from vidalia.signing import AccountKey, RejectedError, SignedRequest, UnknownOutcomeError
+from vidalia.signing import (
+    AccountKey,
+    AccountSigner,
+    RejectedError,
+    SignedRequest,
+    UnknownOutcomeError,
+)
 from vidalia.verifier import Verifier
 
 __all__ = [
     "MAX_CHECKPOINT_AGE_MS",
     "AccountKey",
     "AccountProof",
+    "AccountSigner",
     "Acknowledgment",
     "Cancel",
     "Checkpoint",

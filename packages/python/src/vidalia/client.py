@@ -25,7 +25,13 @@ from vidalia.history import RequestLookup, search_history
 from vidalia.json_text import get_field
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.registry import parse_registry
-from vidalia.signing import AccountKey, RejectedError, SignedRequest, UnknownOutcomeError
+from vidalia.signing import (
+    AccountSigner,
+    RejectedError,
+    SignedRequest,
+    UnknownOutcomeError,
+    sign_request,
+)
 from vidalia.transport import WAIT_MS, OperatorError
 from vidalia.verifier import Verifier
 
@@ -167,10 +173,11 @@ class Client:
             )
         return self._registry_id
 
-    def sign_operations(self, key: AccountKey, operations: Sequence[Operation]) -> SignedRequest:
+    def sign_operations(self, key: AccountSigner, operations: Sequence[Operation]) -> SignedRequest:
         """Signs `operations`, which apply all or nothing, with an expiry by the operators' time."""
         registry_id, offset_ms = self.fetch_registry_id(), self._clock.check_offset()
-        return key.sign_request(
+        return sign_request(
+            key,
             registry_id,
             operations,
             expires_at_ms=self._clock.get_time_ms() + offset_ms + _REQUEST_LIFETIME_MS,
@@ -201,7 +208,7 @@ class Client:
 
     def write_receipt(
         self,
-        key: AccountKey,
+        key: AccountSigner,
         receipt: int,
         build_operation: Callable[[VersionedReceipt], Operation],
     ) -> Acknowledgment:
@@ -226,13 +233,13 @@ class Client:
                 version = self.fetch_proof(receipt, after=error.acknowledgment).receipt.version
         return submit_version(version)
 
-    def transfer_receipt(self, key: AccountKey, receipt: int, to: int) -> Acknowledgment:
+    def transfer_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Transfer(versioned, to))
 
-    def pledge_receipt(self, key: AccountKey, receipt: int, to: int) -> Acknowledgment:
+    def pledge_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Pledge(versioned, to))
 
-    def release_receipt(self, key: AccountKey, receipt: int) -> Acknowledgment:
+    def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
 
     def _resolve_failure(

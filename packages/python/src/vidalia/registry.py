@@ -34,9 +34,11 @@ def parse_registry(document: JsonInput) -> Registry:
     if get_field(value, "format_version") not in (None, 1):
         raise_malformed("registry.format_version", "1")
     operators = get_field(value, "operators")
-    api_urls = tuple(map(_parse_api_url, operators)) if isinstance(operators, list) else ()
+    entries = operators if isinstance(operators, list) else []
+    api_urls = tuple(map(_parse_api_url, entries))
+    ids = [repr(entry["id"]) for entry in entries if entry.get("id") is not None]
     # An operator that is listed twice would count twice toward an agreement.
-    if not 1 <= len(set(api_urls)) == len(api_urls) <= _MAX_OPERATORS:
+    if not 1 <= len(set(api_urls)) == len(api_urls) <= _MAX_OPERATORS or len(set(ids)) < len(ids):
         raise_malformed("registry.operators", f"1 to {_MAX_OPERATORS} distinct operators")
     group_key, registry_id = get_field(value, "group_public_key"), get_field(value, "registry_id")
     return Registry(

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from hashlib import sha256
-from typing import Self
+from typing import Protocol, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -50,6 +50,39 @@ class SignedRequest:
         return int.from_bytes(self.encoding[_EXPIRY_OFFSET : _EXPIRY_OFFSET + 8], "little")
 
 
+class AccountSigner(Protocol):
+    """An account and whatever signs for it, such as a key service."""
+
+    @property
+    def account(self) -> int: ...
+
+    @property
+    def public_key(self) -> bytes: ...
+
+    def sign_message(self, message: bytes) -> bytes:
+        """Returns the plain Ed25519 signature of `message`."""
+
+
+def sign_request(
+    signer: AccountSigner,
+    registry_id: bytes,
+    operations: Sequence[Operation],
+    expires_at_ms: int,
+    nonce: int,
+) -> SignedRequest:
+    account, public_key = signer.account, signer.public_key
+    check_equal("malformed", "public key length", 32, len(public_key))
+    header = _BodyHeader(
+        FORMAT_VERSION, _ACCOUNT_SIGNER_VARIANT, account, expires_at_ms, nonce, len(operations)
+    )
+    body = encode_struct(header) + b"".join(map(encode_operation, operations))
+    request_id = sha256(_REQUEST_NAMESPACE + registry_id + public_key + body).digest()
+    message = bytes([len(_REQUEST_NAMESPACE)]) + _REQUEST_NAMESPACE + request_id
+    signature = signer.sign_message(message)
+    check_equal("malformed", "signature length", 64, len(signature))
+    return SignedRequest(request_id, public_key + signature + body)
+
+
 class AccountKey:
     """An account and its Ed25519 key."""
 
@@ -65,24 +98,14 @@ class AccountKey:
         check_equal("malformed", "format_version", _KEY_FILE_VERSION, stored.format_version)
         return cls(stored.account, stored.seed)
 
+    def sign_message(self, message: bytes) -> bytes:
+        return self._key.sign(message)
+
     def sign_request(
         self, registry_id: bytes, operations: Sequence[Operation], *, expires_at_ms: int, nonce: int
     ) -> SignedRequest:
         """Signs `operations`. `nonce` distinguishes requests that are otherwise equal."""
-        header = _BodyHeader(
-            FORMAT_VERSION,
-            _ACCOUNT_SIGNER_VARIANT,
-            self.account,
-            expires_at_ms,
-            nonce,
-            len(operations),
-        )
-        body = encode_struct(header) + b"".join(map(encode_operation, operations))
-        request_id = sha256(_REQUEST_NAMESPACE + registry_id + self.public_key + body).digest()
-        signature = self._key.sign(
-            bytes([len(_REQUEST_NAMESPACE)]) + _REQUEST_NAMESPACE + request_id
-        )
-        return SignedRequest(request_id, self.public_key + signature + body)
+        return sign_request(self, registry_id, operations, expires_at_ms, nonce)
 
 
 class RejectedError(VidaliaError):
