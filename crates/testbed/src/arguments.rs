@@ -102,6 +102,9 @@ pub struct DriverArguments {
     /// Sign and send a write again after an unknown outcome, so that an overload lasts.
     #[arg(long, conflicts_with = "workload")]
     renew_expired: bool,
+    /// Exit with 0 although writes or proofs ended without a verified answer.
+    #[arg(long)]
+    pub allow_unknown: bool,
     /// Start no earlier than this Unix time, to align several drivers.
     #[arg(
         long,

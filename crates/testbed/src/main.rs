@@ -84,7 +84,7 @@ async fn drive_cluster(arguments: &LoadArguments, output: Output) -> Result<bool
     let (report, history) = tokio::spawn(load::run_load(registry, options, |_| async {})).await??;
     outputs.write_results(&report, &history)?;
     output.print_result(&report, &report);
-    Ok(report.is_success())
+    Ok(report.is_success(arguments.driver.allow_unknown))
 }
 
 async fn run_cluster(arguments: &RunArguments, output: Output) -> Result<bool> {
@@ -97,7 +97,7 @@ async fn run_cluster(arguments: &RunArguments, output: Output) -> Result<bool> {
         cluster::run::run_cluster(&arguments.cluster, fault_file, options).await?;
     outputs.write_results(&report, &history)?;
     output.print_result(&report, &report);
-    Ok(report.load.is_success())
+    Ok(report.load.is_success(arguments.driver.allow_unknown))
 }
 
 fn check_files(paths: &[PathBuf], output: Output) -> Result<bool> {

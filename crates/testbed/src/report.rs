@@ -108,6 +108,8 @@ pub struct Report {
     /// The first unexpected outcomes.
     pub unexpected_outcomes: Vec<String>,
     pub violations: Vec<Violation>,
+    /// A failed audit, and operators that ended by themselves or did not recover.
+    pub failures: Vec<String>,
     pub faults_not_run: Vec<String>,
     /// Indexes of the operators that led consensus during their leader fault.
     pub faulty_leaders: std::collections::BTreeSet<usize>,
@@ -121,8 +123,13 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn is_success(&self) -> bool {
-        self.violations.is_empty() && self.unexpected_outcome_count == 0
+    /// With `allows_unknown`, a write or a proof may have ended without a verified answer.
+    pub fn is_success(&self, allows_unknown: bool) -> bool {
+        self.violations.is_empty()
+            && self.unexpected_outcome_count == 0
+            && self.failures.is_empty()
+            && self.faults_not_run.is_empty()
+            && (allows_unknown || self.unknown_count + self.failed_proof_count == 0)
     }
 
     fn get_second(&mut self, time_ms: u64) -> &mut Second {
@@ -164,6 +171,9 @@ impl fmt::Display for Report {
         }
         for violation in &self.violations {
             writeln!(formatter, "{violation}")?;
+        }
+        for failure in &self.failures {
+            writeln!(formatter, "failure: {failure}")?;
         }
         for name in &self.faults_not_run {
             writeln!(formatter, "fault not run: {name}")?;
@@ -469,7 +479,7 @@ mod tests {
             report.duplicate_count,
         ];
         assert_eq!(counts, [11, 5, 5, 1]);
-        assert!(report.is_success());
+        assert!(report.is_success(false));
         assert_eq!(
             (report.acknowledgment_ms.p50, report.acknowledgment_ms.p99),
             (105, 110)

@@ -47,6 +47,18 @@ impl Fixture {
         serde_json::from_str(&stdout).unwrap_or_default()
     }
 
+    /// Runs a short load with `faults`, and checks its exit status.
+    #[track_caller]
+    fn run_faults(&self, faults: Value, options: &str, expected_status: i32) -> Value {
+        self.write_file("faults.json", json!({ "faults": faults }));
+        let arguments = format!(
+            "run --directory cluster --base-port {} --report report.json --faults faults.json \
+             --rate 10 --seconds 3 {options}",
+            self.ports.base_port
+        );
+        self.run_testbed(&arguments, expected_status)
+    }
+
     #[track_caller]
     fn run_cluster(&self, arguments: &str) -> Value {
         let base_port = self.ports.base_port;
@@ -106,13 +118,12 @@ fn commit_every_write_while_an_operator_lies_freezes_and_loses_its_disk() {
         {"at_ms": 0, "until_ms": 1000, "kind": "lying_to_clients", "mode": "false_rejection", "operators": "a"},
         {"at_ms": 1000, "until_ms": 2000, "kind": "pause", "operators": "a"},
         {"at_ms": 3000, "kind": "wipe", "operators": "a"},
-        {"at_ms": 0, "kind": "unheard_of", "operators": "a"},
     ]);
     fixture.write_file("faults.json", build_fault_file(faults));
     let report = fixture.run_cluster("--rate 100 --seconds 5 --faults faults.json");
     assert_eq!(report["committed_count"], 500);
     assert_eq!(report["submit_to_proof_ms"]["sample_count"], 25);
-    assert_eq!(report["faults_not_run"], json!(["unheard_of"]));
+    assert_eq!(report["faults_not_run"], json!([]));
     assert!(report["client"]["failure_count"].as_u64() > Some(0));
     assert!(
         report["operators"][1]["recovery_ms"][0].is_u64(),
@@ -229,11 +240,45 @@ fn renew_writes_that_expire_during_an_outage() {
         &format!(
             "run --directory cluster --receipts 10 --accounts 10 --base-port {} \
              --report report.json --faults faults.json --rate 10 --seconds 20 --timeout-ms 1000 \
-             --renew-expired",
+             --renew-expired --allow-unknown",
             fixture.ports.base_port
         ),
         0,
     );
     // Without renewal, the outage blocks every receipt, and at most 60 writes commit.
     assert!(report["committed_count"].as_u64() > Some(100), "{report}");
+}
+
+#[test]
+fn fail_after_unknown_outcomes_unless_they_are_allowed() {
+    let fixture = Fixture::new();
+    let faults = json!([{"kind": "pause", "operators": [0, 1], "at_ms": 0, "until_ms": 15_000}]);
+    for (option, expected_status) in [("", 1), ("--allow-unknown", 0)] {
+        let options = format!("--timeout-ms 8000 {option}");
+        let report = fixture.run_faults(faults.clone(), &options, expected_status);
+        assert!(report["unknown_count"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn fail_after_failed_audit() {
+    let faults = json!([{"kind": "pause", "operators": [0, 1], "at_ms": 0}]);
+    let report = Fixture::new().run_faults(faults, "--timeout-ms 1000 --allow-unknown", 1);
+    assert!(
+        report["failures"][0]
+            .as_str()
+            .unwrap()
+            .contains("final state")
+    );
+}
+
+#[test]
+fn fail_after_faults_that_did_not_run() {
+    let faults = json!([
+        {"kind": "unheard_of", "operators": [1], "at_ms": 0},
+        {"kind": "withheld_shares", "mode": "all_peers", "operators": [1], "at_ms": 60_000},
+    ]);
+    let report = Fixture::new().run_faults(faults, "", 1);
+    let expected = ["unheard_of", "the fault at 60000 ms starts after the load"];
+    assert_eq!(report["faults_not_run"], json!(expected));
 }

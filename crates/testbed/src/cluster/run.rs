@@ -61,23 +61,6 @@ impl fmt::Display for RunReport {
             formatter,
             "operators used {cpu_seconds:.1} s of CPU, and at most {memory_mb} MB each"
         )?;
-        for OperatorStatistics {
-            id,
-            recovery_ms,
-            unexpected_exits,
-            ..
-        } in &self.operators
-        {
-            if recovery_ms.last() == Some(&None) {
-                writeln!(
-                    formatter,
-                    "operator {id} was not signing after its last start"
-                )?;
-            }
-            for status in unexpected_exits {
-                writeln!(formatter, "operator {id} ended by itself with {status}")?;
-            }
-        }
         self.load.fmt(formatter)
     }
 }
@@ -101,6 +84,7 @@ struct Run {
     replacement: Option<Replacement>,
     replacement_ms: Vec<u64>,
     faults_not_run: Vec<String>,
+    failures: Vec<String>,
 }
 
 impl Processes for Run {
@@ -165,6 +149,8 @@ impl Run {
                 "operator {id} ended with {status}; {}",
                 self.cluster.read_log_tail(id)
             );
+            self.failures
+                .push(format!("operator {id} ended by itself with {status}"));
             self.statistics.record_exit(id, Some(status.to_string()));
         }
         for id in self.cluster.get_layout().list_operators()? {
@@ -272,6 +258,10 @@ impl Run {
             if (is_settled && elapsed_ms >= duration_ms)
                 || elapsed_ms >= duration_ms + SETTLE_TIMEOUT_MS
             {
+                if is_recovering {
+                    self.failures
+                        .push("a restarted operator does not sign; see recovery_ms".to_owned());
+                }
                 if is_replacing {
                     self.faults_not_run
                         .push("replace: the committee has not changed".to_owned());
@@ -335,6 +325,7 @@ pub async fn run_cluster(
         replacement: None,
         replacement_ms: Vec::new(),
         faults_not_run: Vec::new(),
+        failures: Vec::new(),
     };
 
     // The load has its own task, because faults block this one.
@@ -352,6 +343,7 @@ pub async fn run_cluster(
     let (mut load, history) = load.await??;
     run.sample_processes(false)?;
     load.faults_not_run.append(&mut run.faults_not_run);
+    load.failures.append(&mut run.failures);
     let operators = run.statistics.into_operators();
     Ok((
         RunReport {

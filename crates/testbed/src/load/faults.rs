@@ -67,9 +67,16 @@ pub fn has_leader_fault(plan: &FaultPlan, operator: usize) -> bool {
     })
 }
 
-/// Returns the faults that are not implemented, and the leader faults of which no operator is
-/// among `faulty_leaders`.
-pub fn list_faults_not_run(plan: &FaultPlan, faulty_leaders: &BTreeSet<usize>) -> Vec<String> {
+/// Returns the faults that are not implemented or start after `duration_ms`, and the leader faults
+/// of which no operator is among `faulty_leaders`.
+pub fn list_faults_not_run(
+    plan: &FaultPlan,
+    faulty_leaders: &BTreeSet<usize>,
+    duration_ms: u64,
+) -> Vec<String> {
+    let late = (plan.faults.iter())
+        .filter(|fault| fault.at_ms > duration_ms)
+        .map(|fault| format!("the fault at {} ms starts after the load", fault.at_ms));
     let unexercised = plan.faults.iter().filter(|fault| {
         matches!(fault.kind, FaultKind::SilentLeader(_))
             && !fault
@@ -86,6 +93,7 @@ pub fn list_faults_not_run(plan: &FaultPlan, faulty_leaders: &BTreeSet<usize>) -
     plan.faults_not_run
         .iter()
         .cloned()
+        .chain(late)
         .chain(unexercised.map(describe))
         .collect()
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::{JoinSet, block_in_place};
-use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
+use vidalia_client::{Client, ClientOptions, ProofTarget};
 use vidalia_simulator::FaultPlan;
 use vidalia_types::{
-    Period, ReceiptId, ReceiptStatus, StateSummary,
+    ReceiptId, ReceiptStatus, StateSummary,
     api::{InfoResponse, MAX_READ_RECEIPTS, RegistryFile},
 };
 
@@ -118,7 +118,7 @@ pub async fn run_load<F: Future<Output = ()>>(
     let driver_cpu_seconds = cpu_timer.get_elapsed_seconds();
     history.checkpoints = observer.await?;
     faults_ended.await;
-    let audited_receipt_count = audit_receipts(&client, &mut history).await;
+    let audit = audit_receipts(&client, &mut history).await;
     let (reports, faulty_leaders) = monitor.stop_polling();
     history.reports = reports;
 
@@ -127,28 +127,22 @@ pub async fn run_load<F: Future<Output = ()>>(
         records: &records,
         history: &history,
         exempt_intervals_ms: &plan.latency_exempt_intervals_ms,
-        fault_intervals_ms: plan
-            .faults
-            .iter()
+        fault_intervals_ms: (plan.faults.iter())
             .map(|fault| (fault.at_ms, fault.until_ms))
             .collect(),
         timeout_ms: options.timeout_ms,
     };
     let report = block_in_place(|| Report {
         violations: check_histories(std::slice::from_ref(&history)),
-        audited_receipt_count,
+        audited_receipt_count: *audit.as_ref().unwrap_or(&0),
+        failures: Vec::from_iter(audit.err()),
         client: client.get_statistics(),
         driver_cpu_seconds,
-        faults_not_run: list_faults_not_run(plan, &faulty_leaders),
+        faults_not_run: list_faults_not_run(plan, &faulty_leaders, duration_ms.into()),
         faulty_leaders,
         ..run.build_report()
     });
     Ok((report, history))
-}
-
-/// Returns the target of a checkpoint with every write that is acknowledged by now.
-fn get_current_target() -> ProofTarget {
-    ProofTarget::NotBefore(Period::from_timestamp(get_unix_ms()))
 }
 
 /// Returns the current state, and the number of generated receipts and accounts.
@@ -161,7 +155,9 @@ async fn fetch_registry_state(client: &Client) -> Result<(StateSummary, Registry
         account_count: test_state.account_count,
         operator_count: client.get_operator_count() as u32,
     };
-    let proof = client.fetch_proof(ReceiptId(0), get_current_target()).await;
+    let proof = client
+        .fetch_proof(ReceiptId(0), ProofTarget::get_current())
+        .await;
     Ok((proof.context("cannot prove receipt 0")?.state, size))
 }
 
@@ -224,18 +220,12 @@ async fn fetch_initial_states(client: &Client, ids: &[ReceiptId]) -> Result<Init
 
 /// Adds proofs of the final state of a sample of the receipts to `history`, so that the checker
 /// notices a lost write that no later step touched. Returns their number.
-async fn audit_receipts(client: &Client, history: &mut History) -> usize {
+async fn audit_receipts(client: &Client, history: &mut History) -> Result<usize, String> {
     // The receipts are in the arbitrary order of a hash map.
     let sample = history.receipts.iter().take(MAX_AUDITED_RECEIPTS);
     let ids: Vec<ReceiptId> = sample.map(|state| state.id).collect();
-    match client.fetch_proofs(&ids, get_current_target()).await {
-        Ok(proofs) => {
-            history.proofs.extend(proofs.iter().map(ProofRecord::from));
-            proofs.len()
-        }
-        Err(error) => {
-            eprintln!("cannot prove the final state: {error}");
-            0
-        }
-    }
+    let proofs = (client.fetch_proofs(&ids, ProofTarget::get_current()).await)
+        .map_err(|error| format!("cannot prove the final state: {error}"))?;
+    history.proofs.extend(proofs.iter().map(ProofRecord::from));
+    Ok(proofs.len())
 }
