@@ -26,6 +26,9 @@ pub(crate) enum Event {
     /// The view of periods that `try_start_job` has reported exists.
     ViewCreated(SealedPeriods),
     Executed(Box<ExecutionRecord>),
+    /// The block at this height ends the epoch although no switch is ready, so no honest quorum
+    /// has certified it. It is not executed.
+    InvalidFinalBlock(Height),
     /// The log holds no further block.
     ReplayEnded,
 }
@@ -129,6 +132,9 @@ impl Executor {
 }
 
 fn execute_block(ledger: &mut Ledger, block: &CompleteBlock) -> LedgerResult<Event> {
+    if block.block.is_final && !ledger.get_governance().is_switch_ready() {
+        return Ok(Event::InvalidFinalBlock(block.block.height));
+    }
     Ok(Event::Executed(Box::new(ledger.execute_block(
         &block.block,
         block.hash,
@@ -157,6 +163,9 @@ fn replay_blocks(
                 .map(Event::Sealed),
         );
         events.push(execute_block(&mut ledger, &block)?);
+        if matches!(events.last(), Some(Event::InvalidFinalBlock(_))) {
+            break;
+        }
     }
     Ok(Execution { ledger, events })
 }

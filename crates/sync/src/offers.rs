@@ -11,9 +11,8 @@ use std::{
 };
 
 use vidalia_crypto::{SignatureScheme, VerifyingKey};
-use vidalia_ledger::{LedgerContext, read_manifests, write_genesis_state};
+use vidalia_ledger::compute_genesis_summary;
 use vidalia_peers::PeerScore;
-use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{
     BlsPublicKey, CHECKPOINT_DST, Checkpoint, Committee, Epoch, Genesis, Height, OperatorId,
     RegistryId, StateSummary, build_checkpoint_message,
@@ -142,7 +141,7 @@ impl OfferTable {
     /// The genesis state is unsigned, and more than `f` founders may have retired and lost their
     /// keys. Only a generated test state, which is expensive to compute, is not verified.
     fn is_genesis_state(&self, summary: &StateSummary) -> bool {
-        let compute_summary = || compute_genesis_summary(&self.genesis);
+        let compute_summary = || compute_genesis_summary(&self.genesis).ok();
         self.genesis.test_state.is_some()
             || *self.genesis_summary.get_or_init(compute_summary) == Some(*summary)
     }
@@ -235,18 +234,6 @@ impl OfferTable {
     fn iterate_holders(&self, offer: &Offer) -> impl Iterator<Item = (&OperatorId, &PeerOffers)> {
         (self.peers.iter()).filter(|(_, peer)| peer.offers.contains(offer))
     }
-}
-
-/// Returns the state at height 0 of a registry without a generated test state.
-fn compute_genesis_summary(genesis: &Arc<Genesis>) -> Option<StateSummary> {
-    let files = Arc::new(MemoryFileSystem::new());
-    let context = LedgerContext {
-        genesis: genesis.clone(),
-        data: files.clone(),
-        bulk: files,
-    };
-    write_genesis_state(&context, |_, _| ()).ok()?;
-    Some(read_manifests(&context).ok()?.first()?.summary)
 }
 
 #[cfg(test)]

@@ -21,6 +21,8 @@ struct ClientQueue<R> {
     requests: VecDeque<R>,
     /// The client with the lowest value is served next.
     charged_bytes: u64,
+    /// Breaks ties, so that clients that ask for much in bursts do not go before one that asks for little.
+    total_bytes: u64,
 }
 
 /// Requests of type `R` that wait for a byte budget, which all clients share equally.
@@ -51,6 +53,7 @@ impl<R: PartialEq> ServingQueue<R> {
         let client = self.clients.entry(from).or_insert(ClientQueue {
             requests: VecDeque::new(),
             charged_bytes: 0,
+            total_bytes: 0,
         });
         // Idle time earns no credit.
         client.charged_bytes = client.charged_bytes.max(self.current_charge);
@@ -67,7 +70,7 @@ impl<R: PartialEq> ServingQueue<R> {
         let free_slot_count = self.free_slot_count.checked_sub(1)?;
         let (from, client) = (self.clients.iter_mut())
             .filter(|(_, client)| !client.requests.is_empty())
-            .min_by_key(|(_, client)| client.charged_bytes)
+            .min_by_key(|(_, client)| (client.charged_bytes, client.total_bytes))
             .filter(|_| self.rate_limit.try_take(now_ms, REQUEST_COST_BYTES))?;
         self.current_charge = client.charged_bytes;
         client.charged_bytes += REQUEST_COST_BYTES as u64;
@@ -79,6 +82,9 @@ impl<R: PartialEq> ServingQueue<R> {
     pub fn finish_request(&mut self, from: OperatorId, byte_count: usize) {
         self.rate_limit.charge(byte_count);
         self.free_slot_count += 1;
-        (self.clients.entry(from)).and_modify(|client| client.charged_bytes += byte_count as u64);
+        (self.clients.entry(from)).and_modify(|client| {
+            client.charged_bytes += byte_count as u64;
+            client.total_bytes += byte_count as u64;
+        });
     }
 }

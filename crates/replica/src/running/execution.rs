@@ -2,9 +2,9 @@
 
 use vidalia_consensus::CommittedBlock;
 use vidalia_storage::Record;
-use vidalia_types::{Now, SealedPeriods};
+use vidalia_types::{Height, Now, SealedPeriods};
 
-use super::{Running, RunningCompletion};
+use super::{Rebuild, Running, RunningCompletion};
 use crate::{
     executor::{CompleteBlock, Event, Execution},
     host::Host,
@@ -85,6 +85,10 @@ impl Running {
                     host.frontend.publish_block(record.digest);
                     host.log.append_record(Record::Executed(*record));
                 }
+                Event::InvalidFinalBlock(height) => {
+                    tracing::error!(%height, "a certified block ends the epoch although no switch is ready; a quorum of its vote keys is compromised");
+                    return self.abandon_diverged_state(host, height);
+                }
                 Event::ReplayEnded => {}
             }
         }
@@ -105,6 +109,13 @@ impl Running {
                 self.governance.is_switch_ready(),
             );
         }
+    }
+
+    /// Distrusts what was executed after the latest snapshot, up to `height`, and rebuilds.
+    pub(super) fn abandon_diverged_state(&mut self, host: &mut Host, height: Height) {
+        let heights = self.snapshot_height.get_next()..height.get_next();
+        host.log.append_record(Record::Diverged(heights));
+        self.start_rebuild(host, Rebuild::Diverged);
     }
 
     fn schedule_snapshot(&mut self, host: &Host, sealed: SealedPeriods) {

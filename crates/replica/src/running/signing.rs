@@ -3,7 +3,7 @@
 use vidalia_storage::Record;
 use vidalia_types::Now;
 
-use super::{Rebuild, Running};
+use super::Running;
 use crate::{Action, Capability, CompletionKind, Message, host::Host};
 
 impl Running {
@@ -71,9 +71,7 @@ impl Running {
                     certified,
                 } => {
                     tracing::error!(%height, %local, %certified, "the local state root differs from the certified one");
-                    let heights = self.snapshot_height.get_next()..self.summary.height.get_next();
-                    host.log.append_record(Record::Diverged(heights));
-                    return self.start_rebuild(host, Rebuild::Diverged);
+                    return self.abandon_diverged_state(host, self.summary.height);
                 }
             }
         }

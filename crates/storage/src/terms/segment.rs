@@ -159,6 +159,8 @@ pub struct SalvagedSegment {
     pub chunks: Vec<TermsChunk>,
     /// Whether the file is sealed and is exactly what `write_terms_segment` makes of `chunks`.
     pub is_intact: bool,
+    /// The size of the file, all of which was read.
+    pub file_bytes: usize,
 }
 
 /// Reads `ranges`, which are consecutive from the first index of `segment`, from a file that may
@@ -184,5 +186,9 @@ pub fn salvage_terms_segment(
         && table.entry_count == SEGMENT_TERMS
         && bytes.starts_with(&FORMAT.encode_header())
         && bytes[table.get_end_offset() as usize..] == table.encode();
-    Ok(SalvagedSegment { chunks, is_intact })
+    Ok(SalvagedSegment {
+        chunks,
+        is_intact,
+        file_bytes: bytes.len(),
+    })
 }

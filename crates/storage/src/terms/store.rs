@@ -23,6 +23,9 @@ struct Tail {
     /// `None` until the segment has an entry.
     file: Option<Arc<dyn File>>,
     table: OffsetTable,
+    /// Whether `file` continues after its valid entries. Those bytes stay until the next write,
+    /// because intact entries among them may be the only copies.
+    has_invalid_suffix: bool,
 }
 
 struct Shared {
@@ -216,7 +219,7 @@ impl TermsStore {
     }
 }
 
-/// Opens `segment` as the tail and cuts off everything after its valid entries.
+/// Opens `segment` as the tail, up to its first invalid entry.
 fn open_tail(directory: &dyn FileSystem, segment: u64) -> StorageResult<Tail> {
     let mut tail = Tail {
         segment,
@@ -232,13 +235,17 @@ fn open_tail(directory: &dyn FileSystem, segment: u64) -> StorageResult<Tail> {
     bytes.drain(..HEADER_BYTES);
     let chunk = TermsChunk::parse_prefix(segment * SEGMENT_TERMS, bytes, SEGMENT_TERMS);
     tail.table.add_chunk(&chunk);
-    let end_offset = tail.table.get_end_offset().into();
-    if file.get_length()? > end_offset {
-        file.truncate(end_offset)?;
-        file.sync()?;
-    }
+    tail.has_invalid_suffix = file.get_length()? > tail.table.get_end_offset().into();
     tail.file = Some(file.clone());
     seal_if_full(directory, &*file, tail)
+}
+
+fn cut_invalid_suffix(file: &dyn File, tail: &mut Tail) -> StorageResult<()> {
+    if std::mem::take(&mut tail.has_invalid_suffix) {
+        file.truncate(tail.table.get_end_offset().into())?;
+        file.sync()?;
+    }
+    Ok(())
 }
 
 fn append_chunk(
@@ -256,17 +263,23 @@ fn append_chunk(
             tail.file.insert(file).clone()
         }
     };
+    cut_invalid_suffix(&*file, &mut tail)?;
     file.append(chunk.get_bytes())?;
     tail.table.add_chunk(chunk);
     seal_if_full(directory, &*file, tail)
 }
 
 /// Seals `tail`, whose file is `file`, if it is full. Returns the new tail.
-fn seal_if_full(directory: &dyn FileSystem, file: &dyn File, tail: Tail) -> StorageResult<Tail> {
+fn seal_if_full(
+    directory: &dyn FileSystem,
+    file: &dyn File,
+    mut tail: Tail,
+) -> StorageResult<Tail> {
     let segment = tail.segment;
     if tail.table.entry_count < SEGMENT_TERMS {
         return Ok(tail);
     }
+    cut_invalid_suffix(file, &mut tail)?;
     file.append(&tail.table.encode())?;
     file.sync()?;
     directory.rename_file(&format_tail_name(segment), &format_sealed_name(segment))?;

@@ -133,12 +133,17 @@ impl BatchFetcher {
 }
 
 fn fill_block(commit: &mut CommittedBlock, batches: Vec<Arc<ParsedBatch>>) -> Verdict {
-    let by_digest =
+    let mut by_digest =
         BTreeMap::from_iter(batches.into_iter().map(|batch| (batch.get_digest(), batch)));
     for (reference, batch) in commit.block.batches.iter().zip(&mut commit.batches) {
         *batch = (batch.take()).or_else(|| by_digest.get(&reference.digest).cloned());
     }
-    if has_all_batches(commit) {
+    for reference in &commit.block.batches {
+        by_digest.remove(&reference.digest);
+    }
+    if !by_digest.is_empty() {
+        Verdict::Invalid
+    } else if has_all_batches(commit) {
         Verdict::Complete
     } else {
         Verdict::Incomplete

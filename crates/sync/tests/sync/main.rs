@@ -1,7 +1,9 @@
 //! State sync against in-memory peers.
 
+mod catch_up;
 mod network;
 mod rebuild;
 mod repair;
 mod server;
 mod source;
+mod sources;

@@ -52,6 +52,25 @@ fn share_rate_limit_equally_with_flooding_client() {
 }
 
 #[test]
+fn serve_light_client_before_simultaneous_bursts_of_heavy_ones() {
+    let mut queue = ServingQueue::new(u64::MAX);
+    let mut serve_clients = |clients: &[u16], byte_count| {
+        clients
+            .iter()
+            .for_each(|id| queue.push_request(OperatorId(*id), ()));
+        Vec::from_iter(std::iter::from_fn(|| {
+            let (client, ()) = queue.try_start_request(0)?;
+            queue.finish_request(client, byte_count);
+            Some(client.0)
+        }))
+    };
+    serve_clients(&[1, 2, 3], 1_000_000);
+    // Further requests of one client advance the virtual time past the charges of the others.
+    serve_clients(&[3], 1_000_000);
+    assert_eq!(serve_clients(&[1, 2, 9], 1_000), [9, 1, 2]);
+}
+
+#[test]
 fn report_corrupt_data_as_absent() {
     let source = Source::create_at_genesis();
     let mut server = create_server(&source, u64::MAX);
