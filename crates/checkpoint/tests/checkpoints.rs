@@ -282,3 +282,14 @@ fn serve_restored_checkpoint_and_compare_it_with_replay() {
     assert_eq!(network.operators[0].divergences.len(), 1);
     assert_eq!(network.list_period_holders(5), [2]);
 }
+
+#[test]
+fn sign_although_a_public_share_is_the_identity() {
+    let mut network = Network::new(4, 0);
+    network.switch_epoch_with(0..4, 2, 0..4, |sharing| {
+        sharing.public_shares[0].0 = vidalia_crypto::curve::G2::default().compress()
+    });
+    network.seal_periods(0..4, 5..6);
+    network.run_for(2 * STEP_MS);
+    assert_eq!(network.list_period_holders(5), [0, 1, 2, 3]);
+}

@@ -100,6 +100,16 @@ impl Network {
 
     /// Gives `operators` their keys of `epoch`, whose committee is `members`.
     pub fn switch_epoch(&mut self, operators: Range<usize>, epoch: u32, members: Range<usize>) {
+        self.switch_epoch_with(operators, epoch, members, |_| {});
+    }
+
+    pub fn switch_epoch_with(
+        &mut self,
+        operators: Range<usize>,
+        epoch: u32,
+        members: Range<usize>,
+        edit_sharing: impl FnOnce(&mut PublicSharing),
+    ) {
         let build_identity = |index| OperatorIdentity {
             format_version: FileVersion,
             id: OperatorId(index as u16),
@@ -115,11 +125,12 @@ impl Network {
             epoch: Epoch(epoch),
             members: members.clone().map(build_identity).collect(),
         });
-        let (sharing, shares) = keys::deal_shares(
+        let (mut sharing, shares) = keys::deal_shares(
             &self.secret,
             members.len(),
             &mut StdRng::seed_from_u64(epoch.into()),
         );
+        edit_sharing(&mut sharing);
         for index in operators {
             let share = members
                 .contains(&index)
