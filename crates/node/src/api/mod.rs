@@ -7,11 +7,7 @@ mod reads;
 mod requests;
 mod scheduler;
 
-use std::{
-    io,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -27,7 +23,7 @@ use crate::{
     config::Config,
     driver::CoreHandle,
     history_service::HistoryService,
-    http::{ApiError, ApiResult, build_proof_routes, finish_router},
+    http::{ApiError, ApiResult, OPENAPI, build_proof_routes, finish_router},
 };
 
 /// Unproved records that cost about as much as one proof.
@@ -36,10 +32,6 @@ const RECORDS_PER_PROOF: usize = 128;
 /// Longest wait of a read for a recent block, and the interval at which it looks for one.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(25);
-
-static OPENAPI: LazyLock<serde_json::Value> = LazyLock::new(|| {
-    serde_norway::from_str(include_str!("openapi.yaml")).expect("openapi.yaml is valid YAML")
-});
 
 /// The state of every handler.
 pub struct ApiState {

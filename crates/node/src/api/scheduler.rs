@@ -1,10 +1,10 @@
 //! The threads that answer reads, and the limits that keep reads from delaying the core.
 //!
 //! Proofs within a budget run at normal priority, so a saturated machine still proves a write
-//! quickly. Further proofs run at low priority, on CPU time that the core leaves idle. A read that
+//! quickly. Further proofs run at low priority, on CPU time that the core leaves idle. A proof that
 //! finds its queue full is refused at once. See `journal/read-path.md`.
 
-use std::{io, num::NonZero, sync::Arc};
+use std::{io, num::NonZero, sync::Arc, time::Duration};
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use tokio::{
@@ -22,6 +22,8 @@ use crate::{
 const BUDGET_PROOFS_PER_CORE: u32 = 1_000;
 /// Proofs per core that run or wait in one pool: about 100 ms of CPU time.
 const QUEUED_PROOFS_PER_CORE: usize = 1_024;
+/// Longest wait of a lookup for a full queue. Each write begins with one.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Blocking threads with a bounded queue.
 struct ReadPool {
@@ -80,14 +82,18 @@ impl ReadScheduler {
             None | Some(Ok(Ok(()))) => &[&self.normal_priority, &self.low_priority],
             Some(_) => &[&self.low_priority],
         };
-        let (pool, permit) = (pools.iter())
-            .find_map(|pool| {
-                let permit = pool.permits.clone().try_acquire_many_owned(cost.max(1));
-                Some((pool, permit.ok()?))
-            })
-            .ok_or_else(|| {
-                ApiError::new(ErrorCode::Overloaded, "too many reads are in progress")
-            })?;
+        let mut admitted = (pools.iter()).find_map(|pool| {
+            let permit = pool.permits.clone().try_acquire_many_owned(cost.max(1));
+            Some((*pool, permit.ok()?))
+        });
+        if admitted.is_none() && cost == 0 {
+            let permit = self.normal_priority.permits.clone().acquire_owned();
+            let permit = tokio::time::timeout(LOOKUP_TIMEOUT, permit).await;
+            admitted = Some(&self.normal_priority).zip(permit.ok().and_then(Result::ok));
+        }
+        let (pool, permit) = admitted.ok_or_else(|| {
+            ApiError::new(ErrorCode::Overloaded, "too many reads are in progress")
+        })?;
         let task = pool.threads.spawn_blocking(move || {
             let _permit = permit;
             read()
@@ -148,6 +154,20 @@ mod tests {
         for proof_count in [0, 1] {
             scheduler.run_read(proof_count, || Ok(())).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn queue_lookup_while_both_pools_are_full() {
+        let scheduler = start_scheduler();
+        let permits = [&scheduler.normal_priority, &scheduler.low_priority].map(|pool| {
+            pool.permits
+                .try_acquire_many(QUEUED_PROOFS_PER_CORE as u32)
+                .unwrap()
+        });
+        let mut lookup = pin!(scheduler.run_read(0, || Ok(())));
+        assert!(lookup.as_mut().now_or_never().is_none());
+        drop(permits);
+        lookup.await.unwrap();
     }
 
     #[tokio::test]

@@ -1,5 +1,6 @@
 //! HTTP infrastructure that an operator and a mirror share.
 
+mod description;
 mod error;
 mod extract;
 mod feed;
@@ -11,11 +12,15 @@ mod server;
 use axum::{
     Router,
     http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header},
+    middleware::map_request,
     response::{IntoResponse, Response},
 };
 use vidalia_types::api::ErrorCode;
 
-pub use self::{error::*, extract::*, feed::*, memory::Reservation, proved::*, server::serve_http};
+pub use self::{
+    description::OPENAPI, error::*, extract::*, feed::*, memory::Reservation, proved::*,
+    server::serve_http,
+};
 
 /// A `Cache-Control` header, as a part of a response.
 pub type CacheHeader = [(HeaderName, HeaderValue); 1];
@@ -30,11 +35,12 @@ pub const CACHE_FOREVER: CacheHeader = build_cache_header("public, max-age=31536
 pub const CACHE_BRIEFLY: CacheHeader = build_cache_header("public, max-age=1");
 pub const NO_STORE: CacheHeader = build_cache_header("no-store");
 
-/// Adds CORS preflights, and JSON errors for unknown paths and methods.
+/// Adds CORS preflights, and JSON errors for unknown paths, methods and query parameters.
 pub fn finish_router(router: Router) -> Router {
     let handle_unknown_path =
         async |uri: Uri| ApiError::new(ErrorCode::NotFound, format!("no route for {}", uri.path()));
     router
+        .layer(map_request(description::check_parameters))
         .fallback(handle_unknown_path)
         .method_not_allowed_fallback(handle_unknown_method)
 }

@@ -11,7 +11,7 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use vidalia_replica::{Capability, ServingState};
 use vidalia_types::{
     AccountId, Checkpoint, Period, ReceiptId, SiteId,
@@ -24,6 +24,9 @@ use super::{
     ApiError, ApiResult, Body, CACHE_FOREVER, CheckpointFeed, Format, NO_STORE, Path, Query,
     check_count, limit_wait,
 };
+
+/// About the time in which a full read queue drains.
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What a route proves.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -161,8 +164,20 @@ async fn serve_proof(
     format: Format,
 ) -> ApiResult<Response> {
     check_count("receipts", subject.get_proof_count(), MAX_PROOF_RECEIPTS)?;
+    let deadline = Instant::now() + limit_wait(query.wait_ms);
     let period = select_period(&source, query).await?;
-    let bytes = source.read_proof(subject, period, format).await?;
+    // A checkpoint wakes all of its waiters at once, and they may outnumber the queue.
+    let bytes = loop {
+        match source.read_proof(subject.clone(), period, format).await {
+            Err(ApiError(error))
+                if error.code == ErrorCode::Overloaded
+                    && Instant::now() + OVERLOAD_RETRY_DELAY < deadline =>
+            {
+                sleep(OVERLOAD_RETRY_DELAY).await
+            }
+            result => break result?,
+        }
+    };
     let cache_header = query.period.map_or(NO_STORE, |_| CACHE_FOREVER);
     Ok((cache_header, format.get_header(), bytes).into_response())
 }
@@ -224,3 +239,6 @@ async fn wait_for_current_period(
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
