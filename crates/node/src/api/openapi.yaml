@@ -33,20 +33,20 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [requests], properties: {requests: {type: array, maxItems: 1024, items: *hex}}}
-          application/octet-stream: {}
+          application/octet-stream: &binary {schema: {type: string, format: binary}}
       responses:
         "200":
           description: One entry for each request, in order
           content:
             application/json:
-              schema: {type: object, properties: {results: {type: array, items: {$ref: "#/components/schemas/RequestStatus"}}}}
-            application/octet-stream: {}
+              schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/RequestStatus"}}}}
+            application/octet-stream: *binary
         default: *error
   /v1/requests/{id}:
     get:
       operationId: getRequest
       summary: The acknowledgment of an executed request of any age
-      parameters: [{name: id, in: path, required: true, schema: *hex}, *wait]
+      parameters: [{name: id, in: path, required: true, schema: &hex32 {$ref: "#/components/schemas/Hex32"}}, *wait]
       responses: *request_responses
   /v1/checkpoints/latest:
     get:
@@ -59,14 +59,14 @@ paths:
     get:
       operationId: getCheckpoint
       summary: The checkpoint of a period
-      parameters: [{name: period, in: path, required: true, schema: &integer {type: integer, minimum: 0}}, *wait]
+      parameters: [{name: period, in: path, required: true, schema: &integer {type: integer, format: int64, minimum: 0}}, *wait]
       responses: *checkpoint_responses
   /v1/checkpoints/stream:
     get:
       operationId: streamCheckpoints
       summary: The newest checkpoint and each later one, as server-sent events
       responses:
-        "200": {description: Events whose id is the period and whose data is the checkpoint, content: {text/event-stream: {}}}
+        "200": {description: Events whose id is the period and whose data is the checkpoint, content: {text/event-stream: {schema: {type: string}}}}
   /v1/receipts/{id}/proof:
     get:
       operationId: getReceiptProof
@@ -90,13 +90,13 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: *integer}}}
-          application/octet-stream: {}
+          application/octet-stream: *binary
       responses: &proofs_responses
         "200":
           description: One proof for each receipt, in order
           content:
-            application/json: {schema: {type: object, properties: {proofs: {type: array, items: *proof}}}}
-            application/octet-stream: {}
+            application/json: {schema: {type: object, required: [proofs], properties: {proofs: {type: array, items: *proof}}}}
+            application/octet-stream: *binary
         default: *error
   /v1/receipts/{id}:
     get:
@@ -115,8 +115,8 @@ paths:
         "200":
           description: One entry for each id, in order; null for an unknown receipt
           content:
-            application/json: {schema: {type: object, properties: {receipts: {type: array, items: {oneOf: [*receipt, {type: "null"}]}}}}}
-            application/octet-stream: {}
+            application/json: {schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: {oneOf: [*receipt, {type: "null"}]}}}}}
+            application/octet-stream: *binary
         default: *error
   /v1/accounts/{id}:
     get:
@@ -160,7 +160,7 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [first_serial, count], properties: {first_serial: *integer, count: *integer}}
-          application/octet-stream: {}
+          application/octet-stream: *binary
       responses: *proofs_responses
   /v1/accounts/{id}/receipts:
     get:
@@ -180,7 +180,7 @@ paths:
           description: Receipts in order of id; next_cursor is null after the last
           content:
             application/json:
-              schema: {type: object, properties: {receipts: {type: array, items: *receipt}, next_cursor: {type: [integer, "null"]}}}
+              schema: {type: object, required: [receipts, next_cursor], properties: {receipts: {type: array, items: *receipt}, next_cursor: &optional_integer {type: [integer, "null"], format: int64, minimum: 0}}}
         default: *error
   /v1/sites/{id}/receipts:
     get:
@@ -222,6 +222,7 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [changes, next_cursor, has_more, first_height]
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   next_cursor: *integer
@@ -244,7 +245,7 @@ paths:
     get:
       operationId: getRequestHistory
       summary: The result of a request of any age, unproved
-      parameters: [{name: id, in: path, required: true, schema: *hex}]
+      parameters: [{name: id, in: path, required: true, schema: *hex32}]
       responses:
         "200":
           description: The result, or null if no block with a timestamp in the searched range has one
@@ -252,15 +253,17 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [result, first_timestamp_ms, last_timestamp_ms]
                 properties:
                   result:
                     type: [object, "null"]
+                    required: [outcome, height, timestamp_ms, first_receipt, first_account]
                     properties:
-                      outcome: {type: string}
+                      outcome: &outcome {$ref: "#/components/schemas/Outcome"}
                       height: *integer
                       timestamp_ms: *integer
-                      first_receipt: {type: [integer, "null"]}
-                      first_account: {type: [integer, "null"]}
+                      first_receipt: *optional_integer
+                      first_account: *optional_integer
                   first_timestamp_ms: *integer
                   last_timestamp_ms: *integer
         default: *error
@@ -274,7 +277,7 @@ paths:
           description: A block
           content:
             application/json:
-              schema: {type: object, properties: {height: *integer, state_root: *hex, digest: &digest {$ref: "#/components/schemas/BlockDigest"}}}
+              schema: {type: object, required: [height, state_root, digest], properties: {height: *integer, state_root: *hex32, digest: &digest {$ref: "#/components/schemas/BlockDigest"}}}
         default: *error
   /v1/info:
     get:
@@ -287,13 +290,14 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [format_version, name, registry_id, group_public_key, test_state, operators]
                 properties:
                   format_version: *integer
                   name: {type: string}
-                  registry_id: *hex
-                  group_public_key: {type: [string, "null"]}
+                  registry_id: *hex32
+                  group_public_key: {type: [string, "null"], pattern: "^[0-9a-f]{192}$"}
                   test_state: {type: [object, "null"]}
-                  operators: {type: array, items: {type: object, properties: {id: *integer, api_url: {type: string}}}}
+                  operators: {type: array, items: {type: object, required: [id, api_url], properties: {id: *integer, api_url: {type: string}}}}
         default: *error
   /v1/governance:
     get:
@@ -307,7 +311,7 @@ paths:
       operationId: checkProposal
       summary: The reason, in `refusal`, for which the ledger would not open a proposal; null if it would
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {change: {}, expires_at_ms: *integer}}}}
+        content: {application/json: {schema: {type: object, required: [change, expires_at_ms], properties: {change: {}, expires_at_ms: *integer}}}}
       responses: *object_responses
   /v1/status:
     get:
@@ -318,7 +322,7 @@ paths:
           description: The status
           content:
             application/json:
-              schema: {type: object, properties: {height: *integer, state_root: {oneOf: [*hex, {type: "null"}]}, key_epoch: *integer, signing: {type: boolean}}}
+              schema: {type: object, required: [height, state_root, key_epoch, signing], properties: {height: *integer, state_root: {oneOf: [*hex, {type: "null"}]}, key_epoch: *integer, signing: {type: boolean}}}
   /v1/openapi.json:
     get:
       operationId: getOpenApiDescription
@@ -327,9 +331,9 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Whether the operator is caught up
+      summary: Whether the operator is caught up and periods are signed on time
       responses:
-        "200": {description: The operator is caught up}
+        "200": {description: The operator is ready}
         default: *error
 components:
   parameters:
@@ -344,30 +348,39 @@ components:
       content: {application/json: {schema: &error_schema {$ref: "#/components/schemas/Error"}}}
   schemas:
     Hex: {type: string, pattern: "^([0-9a-f]{2})*$"}
-    Path: {type: array, items: *hex, description: Merkle siblings from the leaf upward}
-    TreeHead: {type: object, properties: {root: *hex, size: *integer}}
+    Hex32: {type: string, pattern: "^[0-9a-f]{64}$", minLength: 64, maxLength: 64}
+    Signature: {type: string, pattern: "^[0-9a-f]{96}$", minLength: 96, maxLength: 96}
+    Outcome:
+      type: string
+      enum: [committed, invalid_operation, wrong_key, unknown_receipt, unknown_account, unknown_site,
+             receipt_retired, not_holder, pledged, not_pledgee, version_conflict, not_warehouse, site_inactive,
+             wrong_serial, quota_exceeded, capacity_exceeded, invalid_quantity, invalid_key, governance_refused]
+    Path: {type: array, items: *hex32, description: Merkle siblings from the leaf upward}
+    TreeHead: {type: object, required: [root, size], properties: {root: *hex32, size: *integer}}
     Error:
       type: object
       required: [code, message]
       properties:
         code:
+          type: string
           enum: [malformed_request, invalid_signature, invalid_expiry, too_large, not_found, not_signed,
                  period_expired, overloaded, rate_limited, not_ready, internal, method_not_allowed, disabled]
         message: {type: string}
-    Checkpoint: {type: object, required: [period, root, signature], properties: {period: *integer, root: *hex, signature: *hex}}
+    Checkpoint: {type: object, required: [period, root, signature], properties: {period: *integer, root: *hex32, signature: &signature {$ref: "#/components/schemas/Signature"}}}
     Receipt:
       type: object
+      required: [id, holder, pledgee, quantity, version, terms_index, site, commodity, unit, status]
       properties:
         id: *integer
         holder: *integer
-        pledgee: {type: [integer, "null"]}
+        pledgee: *optional_integer
         quantity: *integer
         version: *integer
         terms_index: *integer
         site: *integer
         commodity: *integer
-        unit: {enum: [gram, centipound]}
-        status: {enum: [active, split, cancelled]}
+        unit: {type: string, enum: [gram, centipound]}
+        status: {type: string, enum: [active, split, cancelled]}
     Change:
       type: object
       required: [cursor, height, timestamp_ms, request_id, signer, kind]
@@ -375,9 +388,9 @@ components:
         cursor: *integer
         height: *integer
         timestamp_ms: *integer
-        request_id: *hex
+        request_id: *hex32
         signer: *integer
-        kind: {enum: [issue, transfer, pledge, release, enforce, split, cancel, open_account, rotate_key]}
+        kind: {type: string, enum: [issue, transfer, pledge, release, enforce, split, cancel, open_account, rotate_key]}
         receipt: *integer
         version: *integer
         holder: *integer
@@ -386,14 +399,16 @@ components:
         account: *integer
     ReceiptProof:
       type: object
+      required: [format_version, checkpoint, state, receipt, receipt_path, terms, terms_path]
       properties:
         format_version: *integer
         checkpoint: *checkpoint
         state: &state
           type: object
+          required: [format_version, registry_id, height, timestamp_ms, receipts, terms, accounts, sites, blocks, system]
           properties:
             format_version: *integer
-            registry_id: *hex
+            registry_id: *hex32
             height: *integer
             timestamp_ms: *integer
             receipts: &tree {$ref: "#/components/schemas/TreeHead"}
@@ -404,60 +419,68 @@ components:
             system: *tree
         receipt: *receipt
         receipt_path: &path {$ref: "#/components/schemas/Path"}
-        terms: {type: object, properties: {index: *integer, site: *integer, serial: *integer, text: *hex}}
+        terms: {type: object, required: [index, site, serial, text], properties: {index: *integer, site: *integer, serial: *integer, text: *hex}}
         terms_path: *path
-    Account: {type: object, properties: {id: *integer, key: *hex, recovery_key: {type: [string, "null"]}}}
+    Account: {type: object, required: [id, key, recovery_key], properties: {id: *integer, key: *hex32, recovery_key: {oneOf: [*hex32, {type: "null"}]}}}
     Site:
       type: object
+      required: [id, name, warehouse, limits, next_serial, receipt_count, account_count, totals]
       properties:
         id: *integer
         name: {type: string}
         warehouse: *integer
         limits:
           type: object
+          required: [receipt_quota, account_quota, capacity_tonnes, is_active]
           properties: {receipt_quota: *integer, account_quota: *integer, capacity_tonnes: *integer, is_active: {type: boolean}}
         next_serial: *integer
         receipt_count: *integer
         account_count: *integer
         totals:
           type: array
-          items: {type: object, properties: {commodity: *integer, unit: {enum: [gram, centipound]}, quantity: *integer}}
+          items: {type: object, required: [commodity, unit, quantity], properties: {commodity: *integer, unit: {type: string, enum: [gram, centipound]}, quantity: *integer}}
     AccountProof:
       type: object
+      required: [format_version, checkpoint, state, leaf, path]
       properties: {format_version: *integer, checkpoint: *checkpoint, state: *state, leaf: *account, path: *path}
     SiteProof:
       type: object
+      required: [format_version, checkpoint, state, leaf, path]
       properties: {format_version: *integer, checkpoint: *checkpoint, state: *state, leaf: *site, path: *path}
     BlockDigest:
       type: object
+      required: [registry_id, record, state_root]
       properties:
-        registry_id: *hex
+        registry_id: *hex32
         record:
           type: object
-          properties: {height: *integer, timestamp_ms: *integer, block_hash: *hex, parent_state_root: *hex, results: *tree}
-        state_root: *hex
+          required: [height, timestamp_ms, block_hash, parent_state_root, results]
+          properties: {height: *integer, timestamp_ms: *integer, block_hash: *hex32, parent_state_root: *hex32, results: *tree}
+        state_root: *hex32
     Acknowledgment:
       type: object
+      required: [format_version, result, index, path, block, signature]
       properties:
         format_version: *integer
         result:
           type: object
+          required: [request_id, expires_at_ms, outcome, operation_index, first_receipt, first_account]
           properties:
-            request_id: *hex
+            request_id: *hex32
             expires_at_ms: *integer
-            outcome: {type: string, description: "committed, or the reason of the rejection"}
+            outcome: *outcome
             operation_index: *integer
             first_receipt: *integer
             first_account: *integer
         index: *integer
         path: *path
         block: *digest
-        signature: *hex
+        signature: *signature
     RequestStatus:
       type: object
       required: [status]
       properties:
-        status: {enum: [acknowledged, pending, refused]}
+        status: {type: string, enum: [acknowledged, pending, refused]}
         acknowledgment: {$ref: "#/components/schemas/Acknowledgment"}
-        request_id: *hex
+        request_id: *hex32
         error: *error_schema

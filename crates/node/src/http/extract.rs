@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    body::{Bytes, HttpBody},
+    body::{BodyDataStream, Bytes, HttpBody},
     extract::{FromRequest, FromRequestParts, Request},
     http::{HeaderName, HeaderValue, header},
     response::{IntoResponse, Response},
@@ -22,6 +22,7 @@ use super::{
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_DISCARDED_BYTES: usize = 16 * MAX_BODY_BYTES;
 
 /// A parameter of the path.
 #[derive(FromRequestParts)]
@@ -93,11 +94,6 @@ impl<S: Send + Sync> FromRequest<S> for Body {
             _ => Format::Json,
         };
         let announced_bytes = usize::try_from(request.body().size_hint().lower());
-        check_count(
-            "body bytes",
-            announced_bytes.unwrap_or(usize::MAX),
-            MAX_BODY_BYTES,
-        )?;
         let budget = request
             .extensions()
             .get::<MemoryBudget>()
@@ -109,6 +105,11 @@ impl<S: Send + Sync> FromRequest<S> for Body {
         };
         let mut chunks = request.into_body().into_data_stream();
         let read_chunks = async {
+            check_count(
+                "body bytes",
+                announced_bytes.unwrap_or(usize::MAX),
+                MAX_BODY_BYTES,
+            )?;
             while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_malformed)? {
                 check_count("body bytes", body.bytes.len() + chunk.len(), MAX_BODY_BYTES)?;
                 body.reservation.add_bytes(chunk.len())?;
@@ -117,9 +118,23 @@ impl<S: Send + Sync> FromRequest<S> for Body {
             Ok(body)
         };
         let result = tokio::time::timeout(BODY_TIMEOUT, read_chunks).await;
+        if matches!(result, Ok(Err(_))) {
+            tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_chunks(chunks)));
+        }
         result.map_err(|_| {
             ApiError::from_malformed(format!("the body is incomplete after {BODY_TIMEOUT:?}"))
         })?
+    }
+}
+
+/// Reads the rest of a refused body. Closing a socket with unread data resets the connection, and a
+/// client that is still sending would lose the response.
+async fn discard_chunks(mut chunks: BodyDataStream) {
+    let mut byte_count = 0;
+    while byte_count < MAX_DISCARDED_BYTES
+        && let Ok(Some(chunk)) = chunks.try_next().await
+    {
+        byte_count += chunk.len();
     }
 }
 

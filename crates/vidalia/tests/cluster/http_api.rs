@@ -301,6 +301,65 @@ async fn serve_every_operation_of_openapi_description() {
     }
 }
 
+/// Asserts that generators get a 64-bit type for each integer, and the required fields of each object.
+fn assert_complete_schemas(value: &Value) {
+    let types = value["type"]
+        .as_array()
+        .cloned()
+        .unwrap_or(vec![value["type"].clone()]);
+    assert!(
+        !types.contains(&json!("integer")) || value["format"] == "int64",
+        "{value}"
+    );
+    assert!(
+        value["properties"].is_null() || value["required"].is_array(),
+        "{value}"
+    );
+    match value {
+        Value::Object(fields) => fields.values().for_each(assert_complete_schemas),
+        Value::Array(items) => items.iter().for_each(assert_complete_schemas),
+        _ => {}
+    }
+}
+
+#[tokio::test]
+async fn match_openapi_schema_in_response_of_every_get_route() {
+    let cluster = TestCluster::start().await;
+    let written = cluster
+        .workspace
+        .check_write(1, "pledge --receipt 1 --to 2", 0);
+    let specification = cluster.get_path(OPERATOR, "/v1/openapi.json").await.json;
+    assert_complete_schemas(&specification);
+    let outcomes = (0..=u8::MAX).filter_map(|byte| vidalia_types::decode::<Outcome>(&[byte]).ok());
+    assert_eq!(
+        specification["components"]["schemas"]["Outcome"]["enum"],
+        json!(Vec::from_iter(outcomes))
+    );
+    for (template, item) in specification["paths"].as_object().unwrap() {
+        let schema = &item["get"]["responses"]["200"]["content"]["application/json"]["schema"];
+        if schema.is_null() {
+            continue;
+        }
+        let id = match template.split('/').nth(2) {
+            Some("requests") => written["request_id"].as_str().unwrap(),
+            Some("sites") => "0",
+            _ => "1",
+        };
+        let path = (template.replace("{id}", id))
+            .replace("{period}", &written["period"].to_string())
+            .replace("{height}", &written["height"].to_string())
+            .replace("/serials", "/serials?first_serial=0&count=2");
+        let reply = crate::harness::wait_for_success(&cluster.get_url(OPERATOR, &path)).await;
+        let document = json!({"allOf": [schema], "components": specification["components"]});
+        let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+        compiler.add_resource("urn:response", document).unwrap();
+        let index = compiler.compile("urn:response", &mut schemas).unwrap();
+        if let Err(error) = schemas.validate(&reply.json, index) {
+            panic!("{path}: {error:#}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn refuse_client_above_rate_limit_with_retry_after() {
     let cluster = TestCluster::start_with(|cluster| {

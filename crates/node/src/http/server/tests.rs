@@ -128,6 +128,23 @@ async fn refuse_oversized_content_length_before_the_body_arrives() {
 }
 
 #[tokio::test]
+async fn deliver_refusal_to_client_that_first_sends_its_whole_oversized_body() {
+    let router = Router::new().route("/", post(async |_: crate::http::Body| ()));
+    let mut socket = TcpStream::connect(start_server(router, 4).await)
+        .await
+        .unwrap();
+    let body = "0".repeat(15 << 20);
+    let request = format!(
+        "POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
+}
+
+#[tokio::test]
 async fn truncate_input_that_an_error_repeats() {
     let address = start_server(crate::http::finish_router(Router::new()), 4).await;
     let (mut socket, status) = start_request(address, &format!("/{}", "x".repeat(30_000))).await;
