@@ -20,7 +20,9 @@ mod scheme;
 
 pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS};
 pub use checker::{Property, Violation};
-pub use cluster::{RunReport, SimulationError, get_delay_ms, run_scenario};
+pub use cluster::{
+    Cluster, Delivery, Disks, Envelope, RunReport, SimulationError, get_delay_ms, run_scenario,
+};
 pub use fault::*;
 pub use fault_file::FaultFileError;
 pub use scenario::*;

@@ -9,7 +9,8 @@ use vidalia_types::{Epoch, Height, RegistryId, decode};
 
 #[derive(Default)]
 pub(super) struct Commits {
-    quorum: usize,
+    /// The size of each epoch's committee, from the first message that leaves in it.
+    pub member_counts: BTreeMap<Epoch, usize>,
     /// The keys that have signed each vote.
     signers: BTreeMap<Vec<u8>, BTreeSet<[u8; 32]>>,
     /// `None` until the run's first commit, because earlier votes are not known.
@@ -17,16 +18,9 @@ pub(super) struct Commits {
 }
 
 impl Commits {
-    pub fn new(operator_count: usize) -> Self {
-        Self {
-            quorum: operator_count * 2 / 3 + 1,
-            ..Self::default()
-        }
-    }
-
     pub fn record_signature(&mut self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) {
         if dst == CONSENSUS_DST
-            && let Ok((_, _, Statement::Vote(vote))) =
+            && let Ok((_, epoch, Statement::Vote(vote))) =
                 decode::<(RegistryId, Epoch, Statement)>(message)
             && (
                 vote.parent_round.view,
@@ -35,7 +29,7 @@ impl Commits {
         {
             let signers = self.signers.entry(message.to_vec()).or_default();
             signers.insert(*key.to_bytes());
-            if signers.len() >= self.quorum {
+            if (self.member_counts.get(&epoch)).is_some_and(|count| signers.len() > count * 2 / 3) {
                 // A vote after a final block names that block again.
                 let parent_height = vote.height.0 - u64::from(vote.block_hash != vote.parent_hash);
                 self.height = self.height.max(Some(Height(parent_height)));

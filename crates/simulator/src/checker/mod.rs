@@ -16,8 +16,8 @@ use vidalia_crypto::{Bls, SignatureScheme, VerifyingKey};
 use vidalia_replica::{Frontend, Message};
 use vidalia_storage::BlockLog;
 use vidalia_types::{
-    Acknowledgment, BlsSignature, Checkpoint, Genesis, Height, OperatorId, Outcome, Period,
-    ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
+    Acknowledgment, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId, Outcome,
+    Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
 };
 use vidalia_verify::{
     Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
@@ -44,7 +44,7 @@ pub(crate) struct Checker {
     commits: Arc<Mutex<Commits>>,
     has_real_signatures: bool,
     /// Operators that may send or report anything, so that no checker trusts or judges them.
-    untrusted: OperatorSet,
+    pub untrusted: OperatorSet,
     /// Operators whose log is lost, and those among them whose loss no peer may be able to see.
     forgetful: OperatorSet,
     rolled_back: OperatorSet,
@@ -65,7 +65,7 @@ impl Checker {
             true => Arc::new(Bls),
             false => Arc::new(InsecureScheme::default()),
         };
-        let commits = Arc::new(Mutex::new(Commits::new(genesis.operators.len())));
+        let commits = Arc::new(Mutex::new(Commits::default()));
         let recorder = commits.clone();
         let scheme = observe_signing(inner, move |key, dst, message| {
             recorder.lock().record_signature(key, dst, message)
@@ -132,6 +132,15 @@ impl Checker {
     /// A restarted operator must report the same roots again.
     pub fn record_start(&mut self, operator: OperatorId) {
         self.compared_heights.remove(&operator);
+    }
+
+    /// Returns whether `message` belongs to an epoch for which `record_committee` is still due.
+    pub fn is_committee_unknown(&self, message: &Message) -> bool {
+        matches!(message, Message::Consensus(message) if !self.commits.lock().member_counts.contains_key(&message.epoch))
+    }
+
+    pub fn record_committee(&mut self, committee: &Committee) {
+        (self.commits.lock().member_counts).insert(committee.epoch, committee.members.len());
     }
 
     pub fn observe_message(

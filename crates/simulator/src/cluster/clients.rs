@@ -44,11 +44,7 @@ pub(super) struct PendingRequest {
 
 impl Cluster<'_> {
     /// Submits `request` at the machine at `index`, and returns whether it was admitted.
-    pub(super) fn submit_request(
-        &mut self,
-        index: usize,
-        request: &[u8],
-    ) -> Result<bool, Violation> {
+    pub fn submit_request(&mut self, index: usize, request: &[u8]) -> Result<bool, Violation> {
         let machine = &self.machines[index];
         let Some((frontend, process)) = machine.get_frontend().zip(machine.process.as_ref()) else {
             return Ok(false);

@@ -171,7 +171,7 @@ impl Cluster<'_> {
     }
 
     /// Passes `input` to the core, which is polled after all inputs of this millisecond.
-    pub(super) fn deliver_input(&mut self, index: usize, input: Input) -> Result<(), Violation> {
+    pub fn deliver_input(&mut self, index: usize, input: Input) -> Result<(), Violation> {
         let now_ms = self.queue.now_ms;
         let Some(process) = &mut self.machines[index].process else {
             return Ok(());

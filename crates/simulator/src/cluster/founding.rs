@@ -49,7 +49,7 @@ pub(super) fn load_image(setup: Setup, has_group_key: bool) -> Result<Arc<Image>
         .clone();
     let build_image = || {
         if !has_group_key {
-            return Ok(Arc::new(found_registry(setup)));
+            return Ok(Arc::new(create_registry(setup, |_| ())));
         }
         let scenario = Scenario::new(0, setup);
         let mut cluster = Cluster::start(&scenario, &*load_image(setup, false)?)?;
@@ -88,7 +88,7 @@ pub(super) fn create_operator(
     (identity.expect("the disk has no fault"), disks)
 }
 
-fn found_registry(setup: Setup) -> Image {
+pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Genesis)) -> Image {
     let mut rng = ChaCha8Rng::seed_from_u64(setup.key_seed);
     let (operators, disks): (Vec<_>, Vec<_>) = (0..setup.operator_count)
         .map(|id| create_operator(&mut rng, OperatorId(id)))
@@ -111,14 +111,16 @@ fn found_registry(setup: Setup) -> Image {
         },
         ..Parameters::default()
     };
-    let genesis = Arc::new(Genesis {
+    let mut genesis = Genesis {
         format_version: ProtocolVersion::NEWEST.0,
         name: "simulation".to_owned(),
         parameters,
         operators,
         sites: Vec::new(),
         test_state: Some(TEST_STATE),
-    });
+    };
+    adjust_genesis(&mut genesis);
+    let genesis = Arc::new(genesis);
     for disks in &disks {
         let context = LedgerContext {
             genesis: genesis.clone(),

@@ -1,7 +1,6 @@
 //! Faults of processes and disks. `ByzantineCore` runs the faults of the peer protocol.
 
 use rand::{RngExt, seq::IteratorRandom};
-use vidalia_storage::MemoryFileSystem;
 use vidalia_types::OperatorId;
 
 use super::{Cluster, divergence::alter_log, events::Event, machine::Machine};
@@ -63,7 +62,12 @@ impl Cluster<'_> {
         let fault = &self.scenario.plan.faults[fault_index];
         tracing::warn!(?fault, "fault starts");
         if fault.kind == FaultKind::Replace {
-            return self.start_replacement(&fault.operators);
+            let added = fault
+                .operators
+                .iter()
+                .map(|_| self.create_newcomer())
+                .collect();
+            return self.propose_membership(&added, &fault.operators);
         }
         for index in Self::list_machines(&fault.operators) {
             let machine = &mut self.machines[index];
@@ -87,10 +91,7 @@ impl Cluster<'_> {
             let disks = &mut self.machines[index].disks;
             match fault.kind {
                 FaultKind::Kill => {}
-                FaultKind::Wipe => {
-                    disks.data = MemoryFileSystem::new();
-                    disks.bulk = disks.bulk.as_ref().map(|_| MemoryFileSystem::new());
-                }
+                FaultKind::Wipe => disks.wipe_data(),
                 FaultKind::OldDisk { .. } => {
                     *disks = self
                         .old_disks

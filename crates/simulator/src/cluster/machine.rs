@@ -11,7 +11,7 @@ use crate::{ByzantineCore, OperatorSet, PowerLossTrigger};
 
 /// The directories of one operator.
 #[derive(Default)]
-pub(crate) struct Disks {
+pub struct Disks {
     pub data: MemoryFileSystem,
     /// `None` if `data` is also the bulk directory.
     pub bulk: Option<MemoryFileSystem>,
@@ -33,6 +33,12 @@ impl Disks {
             bulk: self.bulk.as_ref().map(MemoryFileSystem::copy_files),
             secrets: self.secrets.copy_files(),
         }
+    }
+
+    /// Empties the directories that hold no secrets.
+    pub fn wipe_data(&mut self) {
+        self.data = MemoryFileSystem::new();
+        self.bulk = self.bulk.as_ref().map(|_| MemoryFileSystem::new());
     }
 
     /// Iterates over the directories that hold no secrets.

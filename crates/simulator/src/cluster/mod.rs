@@ -7,8 +7,9 @@ mod events;
 mod founding;
 mod injection;
 mod machine;
+mod membership;
 mod network;
-mod replacement;
+mod script;
 mod settling;
 
 use std::{
@@ -23,15 +24,20 @@ use rand_chacha::ChaCha8Rng;
 use vidalia_replica::{Frontend, Status};
 use vidalia_types::{Genesis, OperatorId, Period, View, limits::PERIOD_MS};
 
-pub use self::network::get_delay_ms;
+pub(crate) use self::founding::TEST_STATE;
 use self::{
     clients::PendingRequest,
     events::{Event, EventQueue},
     founding::{Image, load_image},
     machine::Machine,
-    replacement::Replacement,
+    membership::MembershipChange,
+    script::MessageFilter,
 };
-pub(crate) use self::{founding::TEST_STATE, machine::Disks};
+pub use self::{
+    machine::Disks,
+    network::get_delay_ms,
+    script::{Delivery, Envelope},
+};
 use crate::{
     FaultPlan, Property, Scenario, Violation,
     checker::{Checker, Timeliness},
@@ -93,7 +99,8 @@ pub fn run_scenario(scenario: &Scenario) -> Result<RunReport, SimulationError> {
     Ok(cluster.report)
 }
 
-struct Cluster<'a> {
+/// Simulated operators, their network and their clients. A machine's index is its operator's id.
+pub struct Cluster<'a> {
     scenario: &'a Scenario,
     plan: Arc<FaultPlan>,
     genesis: Arc<Genesis>,
@@ -106,7 +113,8 @@ struct Cluster<'a> {
     /// Copies for `FaultKind::OldDisk`, by the indices of the fault and the machine.
     old_disks: BTreeMap<(usize, usize), Disks>,
     replayable: Vec<Rc<[u8]>>,
-    replacement: Option<Replacement>,
+    membership_change: Option<MembershipChange>,
+    filter: Option<MessageFilter<'a>>,
     requests: Vec<PendingRequest>,
     checker: Checker,
     trace: DefaultHasher,
@@ -130,7 +138,8 @@ impl<'a> Cluster<'a> {
             machines: machines.collect(),
             old_disks: BTreeMap::new(),
             replayable: Vec::new(),
-            replacement: None,
+            membership_change: None,
+            filter: None,
             requests: Vec::new(),
             trace: DefaultHasher::new(),
             report: RunReport::default(),
@@ -147,7 +156,8 @@ impl<'a> Cluster<'a> {
             .map(|start_ms| self.queue.now_ms - start_ms)
     }
 
-    fn run_phases(&mut self) -> Result<(), Violation> {
+    /// Returns the start of the load.
+    fn begin_load(&mut self) -> Result<u64, Violation> {
         if !self.scenario.includes_key_generation {
             self.run_until_signing()?;
         }
@@ -156,12 +166,23 @@ impl<'a> Cluster<'a> {
             (start_ms, self.collect_statuses());
         self.report.initial_leaders = self.list_leaders().unwrap_or_default();
         self.schedule_faults();
+        Ok(start_ms)
+    }
+
+    /// Runs operators, clients and administrators for one tick.
+    fn run_step(&mut self) -> Result<(), Violation> {
+        self.run_until_tick()?;
+        self.advance_clients(self.get_elapsed_ms() < Some(self.scenario.load_ms))?;
+        self.advance_membership()
+    }
+
+    fn run_phases(&mut self) -> Result<(), Violation> {
+        let start_ms = self.begin_load()?;
         let mut timeliness = Timeliness::new(self.scenario, start_ms);
         let last_fault_ms = start_ms + self.scenario.get_last_change_ms();
         loop {
-            self.run_until_tick()?;
+            self.run_step()?;
             let now_ms = self.queue.now_ms;
-            self.advance_clients(now_ms < start_ms + self.scenario.load_ms)?;
             if (last_fault_ms..last_fault_ms + TICK_INTERVAL_MS).contains(&now_ms) {
                 self.probe_every_lane()?;
             }
@@ -171,7 +192,6 @@ impl<'a> Cluster<'a> {
                     .entry(period)
                     .or_insert(now_ms - start_ms);
             }
-            self.advance_replacement()?;
             timeliness.check_periods(now_ms, |operator| self.get_frontend(operator))?;
             let unmet_condition = if now_ms < last_fault_ms {
                 continue;
@@ -270,7 +290,25 @@ impl<'a> Cluster<'a> {
         )))
     }
 
-    fn get_frontend(&self, operator: OperatorId) -> Option<Frontend> {
+    fn describe_operators(&self) -> String {
+        let describe = |status: Arc<Status>| {
+            let Status {
+                operator,
+                phase,
+                height,
+                key_epoch,
+                signing,
+                ..
+            } = *status;
+            format!(
+                "{operator}: {phase:?}, height {height}, key epoch {key_epoch}, signing {signing}"
+            )
+        };
+        Vec::from_iter(self.collect_statuses().into_values().map(describe)).join("; ")
+    }
+
+    /// Returns `None` while `operator` is stopped or paused.
+    pub fn get_frontend(&self, operator: OperatorId) -> Option<Frontend> {
         self.machines[usize::from(operator.0)].get_frontend()
     }
 

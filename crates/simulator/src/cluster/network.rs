@@ -6,7 +6,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use vidalia_replica::Message;
 use vidalia_types::{OperatorId, Recipient, encode, hash_value};
 
-use super::{Cluster, events::MachineEvent};
+use super::{Cluster, Delivery, Envelope, events::MachineEvent};
 use crate::{DisturbanceKind, Property, Violation};
 
 const REGION_COUNT: u16 = 5;
@@ -86,48 +86,79 @@ impl Cluster<'_> {
                 bytes.len()
             )));
         }
+        if self.checker.is_committee_unknown(message) {
+            let frontend = self.machines[sender].get_frontend();
+            if let Some(governance) = frontend.and_then(|frontend| frontend.get_governance()) {
+                self.checker.record_committee(governance.get_committee());
+            }
+        }
         self.checker.observe_message(from, message)?;
         let disturbances = self.list_disturbances(from);
         for receiver in self.list_receivers(sender, to) {
-            let (mut bytes, mut copy_count, mut max_jitter_ms) = (bytes.clone(), 1, MAX_JITTER_MS);
-            for kind in &disturbances {
-                match *kind {
-                    DisturbanceKind::LossyNetwork {
-                        loss_percent,
-                        duplicate_percent,
-                        max_delay_ms,
-                    } => {
-                        copy_count += u32::from(self.rng.random_ratio(duplicate_percent, 100));
-                        copy_count *= u32::from(!self.rng.random_ratio(loss_percent, 100));
-                        max_jitter_ms = max_jitter_ms.max(max_delay_ms);
-                    }
-                    DisturbanceKind::MutatedMessages { percent }
-                        if self.rng.random_ratio(percent, 100) =>
-                    {
-                        bytes = self.mutate_message(bytes)
-                    }
-                    DisturbanceKind::OmittedKinds { percent }
-                        if self.is_omitted(message, receiver, percent) =>
-                    {
-                        copy_count = 0
-                    }
-                    _ => {}
-                }
-            }
-            for _ in 0..copy_count {
-                let delay_ms = get_delay_ms(from, self.machines[receiver].operator)
-                    + self.rng.random_range(1..=max_jitter_ms);
-                self.schedule_machine_event(
-                    receiver,
-                    delay_ms,
-                    MachineEvent::Message {
-                        from,
-                        bytes: bytes.clone(),
-                    },
-                );
-            }
+            let envelope = Envelope {
+                unix_ms: self.queue.now_ms,
+                from,
+                to: self.machines[receiver].operator,
+                message,
+            };
+            let (bytes, delay_ms) = match self.filter.as_mut().map(|filter| filter(&envelope)) {
+                None | Some(Delivery::Deliver) => (bytes.clone(), 0),
+                Some(Delivery::Drop) => continue,
+                Some(Delivery::Delay { delay_ms }) => (bytes.clone(), delay_ms),
+                Some(Delivery::Replace(message)) => (encode(&message).into(), 0),
+            };
+            self.transmit_bytes(&envelope, receiver, bytes, delay_ms, &disturbances);
         }
         Ok(())
+    }
+
+    /// Schedules the arrival of `bytes` at the machine `receiver`, after `disturbances`.
+    fn transmit_bytes(
+        &mut self,
+        &Envelope { from, message, .. }: &Envelope,
+        receiver: usize,
+        mut bytes: Rc<[u8]>,
+        extra_delay_ms: u64,
+        disturbances: &[DisturbanceKind],
+    ) {
+        let (mut copy_count, mut max_jitter_ms) = (1, MAX_JITTER_MS);
+        for kind in disturbances {
+            match *kind {
+                DisturbanceKind::LossyNetwork {
+                    loss_percent,
+                    duplicate_percent,
+                    max_delay_ms,
+                } => {
+                    copy_count += u32::from(self.rng.random_ratio(duplicate_percent, 100));
+                    copy_count *= u32::from(!self.rng.random_ratio(loss_percent, 100));
+                    max_jitter_ms = max_jitter_ms.max(max_delay_ms);
+                }
+                DisturbanceKind::MutatedMessages { percent }
+                    if self.rng.random_ratio(percent, 100) =>
+                {
+                    bytes = self.mutate_message(bytes)
+                }
+                DisturbanceKind::OmittedKinds { percent }
+                    if self.is_omitted(message, receiver, percent) =>
+                {
+                    copy_count = 0
+                }
+                _ => {}
+            }
+        }
+        for _ in 0..copy_count {
+            let delay_ms = extra_delay_ms
+                + get_delay_ms(from, self.machines[receiver].operator)
+                + self.rng.random_range(1..=max_jitter_ms);
+            self.schedule_machine_event(
+                receiver,
+                delay_ms,
+                MachineEvent::Message {
+                    from,
+                    bytes: bytes.clone(),
+                },
+            );
+        }
     }
 
     /// All faulty operators omit the same pairs; in half of the runs, the receiver does not matter.

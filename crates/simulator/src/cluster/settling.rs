@@ -51,11 +51,11 @@ impl Cluster<'_> {
             .max_by_key(|governance| governance.get_committee().epoch)
             .expect("periods are signed");
         if self
-            .replacement
+            .membership_change
             .as_ref()
-            .is_some_and(|replacement| !replacement.is_complete(&governance))
+            .is_some_and(|change| !change.is_complete(&governance))
         {
-            return Some("the replacement is not complete".to_owned());
+            return Some("the membership change is not complete".to_owned());
         }
         let (committee, exempt) = (
             governance.get_committee(),

@@ -1,0 +1,110 @@
+//! The administrators who add and remove operators.
+
+use vidalia_governance::{Change, Governance, GovernanceOperation, Proposal};
+use vidalia_types::OperatorId;
+
+use super::{Cluster, founding::create_operator, machine::Machine};
+use crate::{OperatorSet, Violation};
+
+const APPROVAL_INTERVAL_MS: u64 = 1_000;
+const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
+
+/// A membership change that the members keep approving until it takes effect.
+#[derive(Clone)]
+pub(super) struct MembershipChange {
+    added: OperatorSet,
+    removed: OperatorSet,
+    expires_at_ms: u64,
+    next_approval_ms: u64,
+}
+
+impl MembershipChange {
+    /// Returns whether exactly the `added` operators of the change satisfy `is_member`.
+    fn is_reflected(&self, is_member: impl Fn(OperatorId) -> bool) -> bool {
+        self.added.iter().all(|id| is_member(*id)) && !self.removed.iter().any(|id| is_member(*id))
+    }
+
+    fn is_approved(&self, governance: &Governance) -> bool {
+        let summary = governance.build_summary();
+        self.is_reflected(|id| {
+            let mut identities = summary.members.iter().chain(&summary.incoming);
+            identities.any(|identity| identity.id == id) && !summary.leaving.contains(&id)
+        })
+    }
+
+    pub fn is_complete(&self, governance: &Governance) -> bool {
+        self.is_reflected(|id| governance.get_committee().find_index(id).is_some())
+    }
+}
+
+impl Cluster<'_> {
+    /// Creates an operator with the next id, as `vidalia init` does. It does not run yet.
+    pub fn create_newcomer(&mut self) -> OperatorId {
+        let id = OperatorId(self.machines.len() as u16);
+        let (_, disks) = create_operator(&mut self.rng, id);
+        self.machines.push(Machine::new(id, disks));
+        id
+    }
+
+    /// Starts the newcomers `added`, unless they are stopped, and has the running members approve
+    /// the change. It replaces any earlier change that they still approve.
+    pub fn propose_membership(&mut self, added: &OperatorSet, removed: &OperatorSet) {
+        self.membership_change = Some(MembershipChange {
+            added: added.clone(),
+            removed: removed.clone(),
+            expires_at_ms: self.queue.now_ms + PROPOSAL_LIFETIME_MS,
+            next_approval_ms: 0,
+        });
+    }
+
+    /// Returns whether the committee of `operator` has the last proposed change.
+    pub fn has_switched(&self, operator: OperatorId) -> bool {
+        let governance = self
+            .get_frontend(operator)
+            .and_then(|frontend| frontend.get_governance());
+        (self.membership_change.as_ref().zip(governance))
+            .is_some_and(|(change, governance)| change.is_complete(&governance))
+    }
+
+    /// Has each member whose roster lacks the change submit its approval.
+    pub(super) fn advance_membership(&mut self) -> Result<(), Violation> {
+        let now_ms = self.queue.now_ms;
+        let Some(change) =
+            (self.membership_change.as_mut()).filter(|change| now_ms >= change.next_approval_ms)
+        else {
+            return Ok(());
+        };
+        change.next_approval_ms = now_ms + APPROVAL_INTERVAL_MS;
+        let change = change.clone();
+        for operator in &change.added {
+            self.try_start_process(operator.0.into())?;
+        }
+        for operator in OperatorSet::from_iter(self.machines.iter().map(|machine| machine.operator))
+        {
+            if let Some(governance) = self
+                .get_frontend(operator)
+                .and_then(|frontend| frontend.get_governance())
+                && governance.get_committee().find_index(operator).is_some()
+                && !change.is_approved(&governance)
+            {
+                let (added, signatures) = (change.added.iter())
+                    .map(|id| self.load_secrets(*id))
+                    .map(|secrets| (secrets.identity.clone(), secrets.sign_identity()))
+                    .unzip();
+                let removed = change.removed.iter().copied().collect();
+                let proposal = Proposal::new(
+                    Change::Membership { added, removed },
+                    change.expires_at_ms,
+                    governance.compute_roster_id(),
+                    signatures,
+                );
+                self.submit_governance(
+                    operator,
+                    operator,
+                    &GovernanceOperation::Propose(proposal),
+                )?;
+            }
+        }
+        Ok(())
+    }
+}

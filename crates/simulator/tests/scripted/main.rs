@@ -1,0 +1,3 @@
+//! Exact sequences of events, arranged through `Cluster`.
+
+mod membership;
