@@ -167,20 +167,26 @@ impl Cluster<'_> {
             && self.scenario.list_unhealthy_intervals().is_empty()
     }
 
+    pub(super) fn check_request_deadlines(&self) -> Result<(), Violation> {
+        for request in &self.requests {
+            if request.is_pinned
+                && self.queue.now_ms > request.first_sent_ms + MAX_HEALTHY_ACKNOWLEDGMENT_MS
+                && self.is_served_on_time(request)
+            {
+                let detail = format!(
+                    "operator {} has not acknowledged request {}",
+                    request.machine, request.id
+                );
+                return Err(Property::Recovery.build_violation(detail));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether `request` is acknowledged. One acknowledged request in ten is sent again, as
     /// after a lost reply, and must then get the same outcome.
     fn advance_request(&mut self, request: &mut PendingRequest) -> Result<bool, Violation> {
         let now_ms = self.queue.now_ms;
-        if request.is_pinned
-            && now_ms > request.first_sent_ms + MAX_HEALTHY_ACKNOWLEDGMENT_MS
-            && self.is_served_on_time(request)
-        {
-            let detail = format!(
-                "operator {} has not acknowledged request {}",
-                request.machine, request.id
-            );
-            return Err(Property::Recovery.build_violation(detail));
-        }
         let frontend = self.machines[request.machine].get_frontend();
         match frontend.map(|frontend| frontend.get_acknowledgment(&request.id)) {
             Some(AcknowledgmentLookup::Ready(acknowledgment)) => {

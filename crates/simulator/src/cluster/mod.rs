@@ -169,9 +169,8 @@ impl<'a> Cluster<'a> {
         Ok(start_ms)
     }
 
-    /// Runs operators, clients and administrators for one tick.
-    fn run_step(&mut self) -> Result<(), Violation> {
-        self.run_until_tick()?;
+    /// Runs clients and administrators for one tick.
+    fn advance_users(&mut self) -> Result<(), Violation> {
         self.advance_clients(self.get_elapsed_ms() < Some(self.scenario.load_ms))?;
         self.advance_membership()
     }
@@ -181,7 +180,9 @@ impl<'a> Cluster<'a> {
         let mut timeliness = Timeliness::new(self.scenario, start_ms);
         let last_fault_ms = start_ms + self.scenario.get_last_change_ms();
         loop {
-            self.run_step()?;
+            self.run_until_tick()?;
+            self.check_request_deadlines()?;
+            self.advance_users()?;
             let now_ms = self.queue.now_ms;
             if (last_fault_ms..last_fault_ms + TICK_INTERVAL_MS).contains(&now_ms) {
                 self.probe_every_lane()?;

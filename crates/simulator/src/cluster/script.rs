@@ -31,7 +31,7 @@ pub(super) type MessageFilter<'a> = Box<dyn FnMut(&Envelope) -> Delivery + 'a>;
 
 impl<'a> Cluster<'a> {
     /// Returns the cluster of `scenario` at the start of its load, with its faults scheduled. The
-    /// safety checks run at each step; promise 5 is the caller's to check.
+    /// safety checks run at each step; deadlines are the caller's to check.
     pub fn open(scenario: &'a Scenario) -> Result<Self, Violation> {
         let mut cluster = Self::start(scenario, &*load_image(scenario.setup, true)?)?;
         cluster.begin_load()?;
@@ -72,7 +72,8 @@ impl<'a> Cluster<'a> {
                 );
                 return Err(Property::Recovery.build_violation(description));
             }
-            self.run_step()?;
+            self.run_until_tick()?;
+            self.advance_users()?;
         }
         Ok(())
     }
