@@ -69,6 +69,8 @@ pub enum Restriction {
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
     NoShare,
+    #[error("the operator fetches the history before it reports ready for the removal of a member")]
+    HistoryIncomplete,
     #[error("the operator has executed no current block since it loaded its state")]
     Recovering,
     #[error(
@@ -103,6 +105,7 @@ impl Restriction {
             Self::NotMember | Self::VoteLogUnconfirmed => {
                 matches!(capability, Sign | AdmitClients | AdmitGovernance)
             }
+            Self::HistoryIncomplete => capability == ReportReady,
             Self::NoShare => capability == Sign,
             Self::NoCheckpoint => {
                 matches!(capability, AdmitClients | AdmitGovernance | PassHealthCheck)

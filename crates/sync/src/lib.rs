@@ -12,7 +12,6 @@
 
 mod action;
 mod backfill;
-mod backfill_page;
 pub mod catch_up;
 mod client;
 mod discovery;

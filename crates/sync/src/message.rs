@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ledger::ChunkId;
-use vidalia_types::{Checkpoint, Height, OperatorId, OperatorIdentity, StateRoot, StateSummary};
+use vidalia_types::{
+    Checkpoint, Height, OperatorId, OperatorIdentity, Period, StateRoot, StateSummary,
+};
 
 /// A snapshot that a peer claims to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,10 +30,15 @@ pub enum Item {
         start: Height,
         end: Height,
     },
-    /// The hash of the execution records of the heights from `start` to before `end`.
+    /// The hashes of the execution records of the highest heights from `start` to before `end`.
     ExecutionsHash {
         start: Height,
         end: Height,
+    },
+    /// The checkpoints of the highest signed periods from `start` to before `end`.
+    Checkpoints {
+        start: Period,
+        end: Period,
     },
 }
 

@@ -6,11 +6,16 @@ use vidalia_crypto::SignatureScheme;
 use vidalia_governance::Governance;
 use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, read_manifests};
 use vidalia_storage::{LogReader, SEGMENT_TERMS, TermsReader};
-use vidalia_types::{Now, OperatorId, Queue};
+use vidalia_types::{Committee, Height, Now, OperatorId, Queue};
 
 use crate::{
-    Action, Completion, Item, Message, action::Event, backfill::Backfill,
-    offers::CheckpointVerifier, scrub::Scrubber, terms::TermsTransfer, worker::Worker,
+    Action, Completion, Item, Message,
+    action::Event,
+    backfill::{BackfillEvent, BlockBackfill, CheckpointBackfill, Context},
+    offers::CheckpointVerifier,
+    scrub::Scrubber,
+    terms::TermsTransfer,
+    worker::Worker,
 };
 
 enum TermsRepair {
@@ -30,34 +35,63 @@ pub struct RepairClient {
     worker: Worker,
     terms_reader: TermsReader,
     terms_repair: TermsRepair,
-    backfill: Option<Backfill>,
+    log: LogReader,
+    /// The height of the loaded snapshot. The gap below it shows once `log` has reached it.
+    snapshot_height: Height,
+    is_pruning: bool,
+    blocks: BlockBackfill,
+    checkpoints: CheckpointBackfill,
     scrubber: Scrubber,
     /// `None` until there is a group key.
-    verifier: Option<CheckpointVerifier>,
-    fault_limit: usize,
+    sources: Option<Sources>,
+}
+
+/// The members from which `operator` backfills, and the verifier of their checkpoints.
+struct Sources {
+    operator: OperatorId,
+    committee: Arc<Committee>,
+    verifier: CheckpointVerifier,
+}
+
+impl Sources {
+    fn build_context<'a>(&'a self, now: Now, worker: &'a mut Worker) -> Context<'a> {
+        Context {
+            now_ms: now.monotonic_ms,
+            operator: self.operator,
+            committee: &self.committee,
+            verifier: &self.verifier,
+            worker,
+        }
+    }
 }
 
 impl RepairClient {
-    /// Returns a client for the ledger of `reader`. It backfills `log`, if that is set.
+    /// Returns a client for the ledger of `reader` and for `log`. With `is_pruning`, it fetches no
+    /// checkpoints, and no blocks below the oldest stored one.
     pub fn new(
         context: LedgerContext,
         scheme: Arc<dyn SignatureScheme>,
         operator: OperatorId,
         reader: &LedgerReader,
-        log: Option<LogReader>,
+        log: LogReader,
+        is_pruning: bool,
         seed: [u8; 32],
     ) -> Self {
         Self {
             scrubber: Scrubber::new(reader.get_terms_reader(), log.clone(), seed),
-            backfill: log.map(|log| Backfill::new(context.genesis.compute_registry_id(), log)),
+            blocks: BlockBackfill::new(log.clone(), is_pruning),
+            checkpoints: CheckpointBackfill::new(log.clone()),
+            snapshot_height: (reader.get_recent_digests().last())
+                .map_or(Height(0), |digest| digest.record.height),
+            log,
+            is_pruning,
             context,
             scheme,
             operator,
             worker: Worker::new(Queue::Background, operator, seed),
             terms_reader: reader.get_terms_reader(),
             terms_repair: TermsRepair::Idle,
-            verifier: None,
-            fault_limit: 0,
+            sources: None,
         }
     }
 
@@ -65,10 +99,19 @@ impl RepairClient {
     pub fn set_governance(&mut self, governance: &Governance) {
         let committee = governance.get_committee();
         self.worker.fetcher.set_committee(committee, self.operator);
-        self.fault_limit = committee.get_fault_limit();
         let group_key = governance.get_group_key();
-        self.verifier =
-            group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));
+        let verifier = group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));
+        self.sources = verifier.map(|verifier| Sources {
+            operator: self.operator,
+            committee: committee.clone(),
+            verifier,
+        });
+    }
+
+    /// Returns whether the log has all blocks and checkpoints that this operator is to keep and
+    /// that the members provide.
+    pub fn is_history_complete(&self) -> bool {
+        self.is_pruning || (self.blocks.is_complete() && self.checkpoints.is_complete())
     }
 
     /// Returns whether corrupt terms are in a segment that the ledger appends to or that no local
@@ -84,28 +127,26 @@ impl RepairClient {
         };
         let (now_ms, worker) = (now.monotonic_ms, &mut self.worker);
         let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
-        let Some(bytes) = bytes.filter(|_| worker.fetcher.is_usable(now_ms, from)) else {
+        if let (Item::Terms { start, end }, TermsRepair::Running(terms)) =
+            (item, &mut self.terms_repair)
+            && is_needed
+        {
+            return terms.verify_response(worker, from, start..end, bytes.unwrap_or_default());
+        }
+        let Some(sources) = &self.sources else {
             return;
         };
-        match (
-            item,
-            &mut self.terms_repair,
-            self.backfill.as_mut().zip(self.verifier.as_ref()),
-        ) {
-            (Item::Terms { start, end }, TermsRepair::Running(terms), _) if is_needed => {
-                terms.verify_response(worker, from, start..end, bytes);
+        let (context, bytes) = (
+            &mut sources.build_context(now, worker),
+            bytes.unwrap_or_default(),
+        );
+        match item {
+            Item::History { .. } if is_needed => {
+                self.blocks.handle_page(context, from, item, bytes)
             }
-            (Item::History { .. }, _, Some((backfill, verifier))) if is_needed => {
-                backfill.verify_response(worker, verifier.clone(), (from, item), bytes);
-            }
-            (Item::ExecutionsHash { start, end }, _, Some((backfill, _))) => {
-                backfill.add_confirmation(
-                    now_ms,
-                    worker,
-                    self.fault_limit,
-                    (from, start..end),
-                    &bytes,
-                );
+            Item::ExecutionsHash { .. } => self.blocks.handle_hashes(from, item, &bytes),
+            Item::Checkpoints { .. } => {
+                (self.checkpoints).handle_response(context, (from, item), &bytes, is_needed)
             }
             _ => {}
         }
@@ -117,7 +158,7 @@ impl RepairClient {
         let Some(event) = worker.finish_job(now_ms, completion)? else {
             return Ok(());
         };
-        match (event, &mut self.terms_repair, &mut self.backfill) {
+        match (event, &mut self.terms_repair, &self.sources) {
             (Event::Invalid(_), ..) => {}
             (Event::ManifestVerified(manifest), TermsRepair::Preparing(segment), _) => {
                 let terms = TermsTransfer::new(self.context.bulk.clone(), manifest);
@@ -128,8 +169,11 @@ impl RepairClient {
             (Event::Terms(event), TermsRepair::Running(terms), _) => {
                 terms.handle_event(worker, event)
             }
-            (Event::Backfill(event), _, Some(backfill)) => {
-                backfill.handle_event(now_ms, worker, event)
+            (Event::Backfill(BackfillEvent::Blocks(event)), _, Some(sources)) => {
+                (self.blocks).handle_event(&mut sources.build_context(now, worker), event)
+            }
+            (Event::Backfill(BackfillEvent::Checkpoints(event)), _, Some(sources)) => {
+                (self.checkpoints).handle_event(&mut sources.build_context(now, worker), event)
             }
             _ => unreachable!("each job ends in the step that started it"),
         }
@@ -151,10 +195,18 @@ impl RepairClient {
             TermsRepair::Running(terms) => terms.open_segments(&mut self.worker),
             TermsRepair::Preparing(_) | TermsRepair::Impossible => {}
         }
-        if let Some(backfill) = self.backfill.as_mut().filter(|_| self.verifier.is_some()) {
-            backfill.advance_step(now.monotonic_ms, &mut self.worker);
+        if let Some(sources) = &self.sources
+            && self.log.get_last_height() >= self.snapshot_height
+        {
+            let context = &mut sources.build_context(now, &mut self.worker);
+            self.blocks.advance_step(context);
+            if !self.is_pruning {
+                self.checkpoints.advance_step(context);
+            }
         }
-        self.worker.poll_actions(now.monotonic_ms, |_, _| true)
+        self.worker.poll_actions(now.monotonic_ms, |peer, item| {
+            !matches!(item, Item::History { .. }) || self.blocks.is_source(peer)
+        })
     }
 
     fn start_terms_repair(&mut self, segment: u64) {

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_ledger::TERMS_PER_CHUNK;
 use vidalia_storage::{LogReader, StorageResult, TermsReader, ignore_corruption};
-use vidalia_types::Height;
+use vidalia_types::{Height, Period};
 
 use crate::{action::Event, worker::Worker};
 
@@ -15,16 +15,19 @@ const STEP_INTERVAL_MS: u64 = 1_000;
 /// A step reads one chunk of terms, and blocks up to either of these limits.
 const STEP_HISTORY_BYTES: usize = 1 << 20;
 const STEP_BLOCK_COUNT: u64 = 64;
+const STEP_CHECKPOINT_COUNT: usize = 64;
 
 /// The next chunk of terms and the next block, each modulo their number.
 pub(crate) struct ScrubCursor {
     chunk_index: u64,
     block_index: u64,
+    /// Checkpoints are read downward from this period, at first from that of `block_index`.
+    period_end: Option<Period>,
 }
 
 pub(crate) struct Scrubber {
     terms: TermsReader,
-    log: Option<LogReader>,
+    log: LogReader,
     /// Absent while a job owns it.
     cursor: Option<ScrubCursor>,
     next_step_ms: Option<u64>,
@@ -32,7 +35,7 @@ pub(crate) struct Scrubber {
 
 impl Scrubber {
     /// Starts at a random position, so that frequent restarts leave no part unread.
-    pub(crate) fn new(terms: TermsReader, log: Option<LogReader>, seed: [u8; 32]) -> Self {
+    pub(crate) fn new(terms: TermsReader, log: LogReader, seed: [u8; 32]) -> Self {
         let [chunk_index, block_index] = ChaCha8Rng::from_seed(seed).random();
         Self {
             terms,
@@ -40,6 +43,7 @@ impl Scrubber {
             cursor: Some(ScrubCursor {
                 chunk_index,
                 block_index,
+                period_end: None,
             }),
             next_step_ms: None,
         }
@@ -53,7 +57,8 @@ impl Scrubber {
         let (terms, log) = (self.terms.clone(), self.log.clone());
         worker.run_job("scrub", move || {
             cursor.read_terms(&terms)?;
-            log.map_or(Ok(()), |log| cursor.read_history(&log))?;
+            cursor.read_history(&log)?;
+            cursor.read_checkpoints(&log)?;
             Ok(Event::Scrubbed(cursor))
         });
     }
@@ -76,18 +81,27 @@ impl ScrubCursor {
         let (block_count, mut byte_count) = (log.get_last_height().0, 0);
         for _ in 0..block_count.min(STEP_BLOCK_COUNT) {
             let height = Height(advance_index(&mut self.block_index, block_count) + 1);
-            ignore_corruption(log.read_execution(height))?;
-            let batches = ignore_corruption(log.read_batches(height))?.flatten();
-            byte_count += batches
-                .iter()
-                .flatten()
-                .map(|batch| batch.payload.len())
-                .sum::<usize>();
+            byte_count += log.check_height(height)?;
             if byte_count >= STEP_HISTORY_BYTES {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn read_checkpoints(&mut self, log: &LogReader) -> StorageResult<()> {
+        let end = match self.period_end {
+            Some(end) => end,
+            None => {
+                let execution = ignore_corruption(log.read_execution(Height(self.block_index)))?;
+                let record = execution.flatten().map(|execution| execution.digest.record);
+                Period::from_timestamp(record.map_or(0, |record| record.timestamp_ms))
+            }
+        };
+        let periods = log.list_signed_periods(Period(0)..end, STEP_CHECKPOINT_COUNT)?;
+        self.period_end = Some(periods.last().copied().unwrap_or(Period(u64::MAX)));
+        (periods.into_iter())
+            .try_for_each(|period| ignore_corruption(log.read_checkpoint(period)).map(drop))
     }
 }
 

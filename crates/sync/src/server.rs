@@ -8,13 +8,14 @@ use vidalia_ledger::{
     TERMS_PER_CHUNK, read_served_manifests,
 };
 use vidalia_storage::{
-    LogReader, SEGMENT_TERMS, TermsChunk, TermsReader, ignore_corruption, salvage_terms_segment,
+    LogReader, SEGMENT_TERMS, StorageResult, TermsChunk, TermsReader, ignore_corruption,
+    salvage_terms_segment,
 };
 use vidalia_types::{Job, OperatorIdentity, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
-    backfill_page::{read_executions_hash, read_page},
+    backfill::{read_checkpoints, read_execution_hashes, read_page},
     offers::MAX_OFFERS,
 };
 
@@ -150,18 +151,21 @@ impl SyncServer {
                 .read_terms(start..end, hashed_bytes)?
                 .map(TermsChunk::into_bytes)),
             Item::Chunk(id) => self.open_snapshots(false)?.chunks.read_chunk(&id),
-            Item::History { start, end } => Ok(self
-                .log
-                .as_ref()
-                .map_or(Ok(None), |log| read_page(log, start..end))?),
+            Item::History { start, end } => self.read_log(|log| read_page(log, start..end)),
             Item::ExecutionsHash { start, end } => {
-                let log = self.log.as_ref();
-                let hash = log.map_or(Ok(None), |log| {
-                    read_executions_hash(log, start..end, hashed_bytes)
-                })?;
-                Ok(hash.as_ref().map(encode))
+                self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
+            }
+            Item::Checkpoints { start, end } => {
+                self.read_log(|log| read_checkpoints(log, start..end))
             }
         }
+    }
+
+    fn read_log(
+        &self,
+        read: impl FnOnce(&LogReader) -> StorageResult<Option<Vec<u8>>>,
+    ) -> LedgerResult<Option<Vec<u8>>> {
+        Ok(self.log.as_ref().map_or(Ok(None), read)?)
     }
 
     /// Reads the terms `range` from the ledger. Without one, or if that read fails, it searches the

@@ -130,14 +130,14 @@ impl Running {
             signer.handle_executed(now, digest);
             host.frontend.publish_block(digest);
         }
-        let backfilled_log = (!host.settings.should_prune_history).then(|| host.frontend.get_log());
         let (context, scheme) = (host.context.clone(), host.local.scheme.clone());
         let repair = RepairClient::new(
             context,
             scheme,
             host.local.id,
             &reader,
-            backfilled_log,
+            host.frontend.get_log(),
+            host.settings.should_prune_history,
             host.rng.random(),
         );
         tracing::info!(height = %summary.height, "loaded a snapshot");

@@ -307,10 +307,12 @@ fn recover_active(
             let height = safety.last_vote.height;
             height <= summary.last_height || blocks.iter().any(|(block, _)| block.height == height)
         });
-        tracing::warn!(
-            has_last_vote,
-            "log segment {number} is damaged or has no successor"
-        );
+        let effect = if has_last_vote {
+            "the last vote is intact"
+        } else {
+            "votes may be lost"
+        };
+        tracing::warn!("log segment {number} is damaged or has no successor; {effect}");
         let safety = summary.safety.get_or_insert_default();
         safety.is_vote_log_incomplete |= !has_last_vote;
     }

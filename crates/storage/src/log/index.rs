@@ -53,14 +53,15 @@ impl Index {
         self.0[table as usize].get(&key).copied()
     }
 
-    pub(super) fn list_highest_keys(
+    pub(super) fn iterate_keys_descending(
         &self,
         table: Table,
         keys: Range<u64>,
-        max_count: usize,
-    ) -> Vec<u64> {
-        let entries = self.0[table as usize].range(keys).rev();
-        entries.take(max_count).map(|(key, _)| *key).collect()
+    ) -> impl Iterator<Item = u64> {
+        self.0[table as usize]
+            .range(keys)
+            .rev()
+            .map(|(key, _)| *key)
     }
 
     /// Returns the name of the sealed segment `number` that has this index.

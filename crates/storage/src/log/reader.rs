@@ -111,8 +111,17 @@ impl LogReader {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let list_keys = |index: &Index| index.list_highest_keys(table, keys.clone(), max_count);
-        let mut signed = BTreeSet::from_iter(list_keys(&self.shared.catalog.read().active_index));
+        let list_keys = |catalog: &Catalog, index: &Index| {
+            let stored = index.iterate_keys_descending(table, keys.clone());
+            Vec::from_iter(
+                stored
+                    .filter(|key| !catalog.lost.contains(&(table, *key)))
+                    .take(max_count),
+            )
+        };
+        let catalog = self.shared.catalog.read();
+        let mut signed = BTreeSet::from_iter(list_keys(&catalog, &catalog.active_index));
+        drop(catalog);
         let mut names = self.find_segments(table, keys.clone());
         names.sort_by_key(|name| Reverse(name.get_range(table).end));
         for name in names {
@@ -120,7 +129,7 @@ impl LogReader {
                 break;
             }
             if let Some((_, index)) = ignore_corruption(self.open_segment(name))?.flatten() {
-                signed.extend(list_keys(&index));
+                signed.extend(list_keys(&self.shared.catalog.read(), &index));
             }
         }
         Ok(Vec::from_iter(

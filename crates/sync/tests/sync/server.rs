@@ -102,6 +102,10 @@ fn survive_mutated_messages() {
         Item::Chunk(manifest.list_chunks()[0]),
         Item::History { start, end },
         Item::ExecutionsHash { start, end },
+        Item::Checkpoints {
+            start: Period(0),
+            end: Period(u64::MAX),
+        },
     ];
     let mut messages = Vec::from_iter(items.map(Message::Request));
     messages.push(Message::ListOffers);
@@ -163,6 +167,6 @@ fn charge_execution_records_that_are_only_hashed() {
         .read_execution(Height(1))
         .unwrap()
         .unwrap();
-    assert_eq!(reply.get_item_bytes(), 32);
+    assert_eq!(reply.get_item_bytes(), 4 + 32);
     assert!(read_bytes > encode(&record).len());
 }

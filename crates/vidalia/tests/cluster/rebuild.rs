@@ -346,6 +346,12 @@ async fn rebuild_after_corruption_of_every_file() {
         let length = fs::metadata(&path).unwrap().len();
         (length > 0).then(|| flip_bit(path, length / 2));
     }
+    // Only damage to its end makes a log lose votes.
+    for path in list_files(&cluster, TARGET, ".active") {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() * 3 / 4)
+            .unwrap();
+    }
     cluster.processes.start_operator(TARGET).unwrap();
     check_target(&mut cluster, 2).await;
     assert!(read_log(&cluster).contains("votes may be lost"));

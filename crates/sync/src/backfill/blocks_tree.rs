@@ -1,0 +1,124 @@
+//! The blocks tree at past heights, from the frontiers in the log's execution records.
+
+use vidalia_merkle::Frontier;
+use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_types::{
+    ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ResultDetails, TreeHead, encode, hash_leaf,
+    is_frontier_height,
+};
+
+/// Size of the execution records that one call of `add_missing_frontiers` reads.
+const MIGRATION_STEP_BYTES: usize = 32 << 20;
+
+/// A trusted head of the blocks tree, and its leaves from some height on.
+#[derive(Clone)]
+pub(super) struct TrustedHead {
+    head: TreeHead,
+    /// By descending height.
+    last_leaves: Vec<Hash>,
+}
+
+impl TrustedHead {
+    /// Returns the head that proves the records below the trusted `execution`. `later` is the one
+    /// that proves `execution` itself.
+    pub(super) fn extend_down(later: Option<Self>, execution: &ExecutionRecord) -> Option<Self> {
+        if let Some(frontier) = parse_frontier(execution) {
+            return Some(Self {
+                head: frontier.compute_head(),
+                last_leaves: Vec::new(),
+            });
+        }
+        let mut head = later.filter(|head| head.last_leaves.len() < FRONTIER_INTERVAL as usize)?;
+        head.last_leaves.push(hash_record(execution));
+        Some(head)
+    }
+
+    /// Returns whether `frontier` is that of all leaves before `last_leaves`.
+    pub(super) fn verify_frontier(&self, mut frontier: Frontier) -> bool {
+        self.last_leaves
+            .iter()
+            .rev()
+            .for_each(|leaf| frontier.push(*leaf));
+        frontier.compute_head() == self.head
+    }
+}
+
+/// Returns the leaf of `execution` in the blocks tree.
+pub(super) fn hash_record(execution: &ExecutionRecord) -> Hash {
+    hash_leaf(&encode(&execution.digest.record))
+}
+
+/// Returns the blocks tree before `execution`, if the record has it.
+pub(super) fn parse_frontier(execution: &ExecutionRecord) -> Option<Frontier> {
+    let size = execution.digest.record.height.0.checked_sub(1)?;
+    Frontier::from_roots(size, execution.frontier.clone()?)
+}
+
+pub(super) fn read_intact_execution(
+    log: &LogReader,
+    height: Height,
+) -> StorageResult<Option<ExecutionRecord>> {
+    Ok(ignore_corruption(log.read_execution(height))?.flatten())
+}
+
+/// Returns the blocks tree before `height`, if `log` has the records from the previous frontier on.
+pub(super) fn compute_frontier(log: &LogReader, height: Height) -> StorageResult<Option<Frontier>> {
+    let mut leaves = Vec::new();
+    for earlier_height in (1..=height.0).rev().take(FRONTIER_INTERVAL as usize) {
+        let Some(execution) = read_intact_execution(log, Height(earlier_height))? else {
+            break;
+        };
+        leaves.push(hash_record(&execution));
+        let empty_tree = (earlier_height == 1).then(Frontier::default);
+        if let Some(mut frontier) = parse_frontier(&execution).or(empty_tree) {
+            leaves[1..]
+                .iter()
+                .rev()
+                .for_each(|leaf| frontier.push(*leaf));
+            return Ok(Some(frontier));
+        }
+    }
+    Ok(None)
+}
+
+fn has_format_1(execution: &ExecutionRecord) -> bool {
+    matches!(execution.details, ResultDetails::FirstIds { .. })
+}
+
+/// Gives the lowest records of log format 1 that lack a frontier a copy with one. Returns false if
+/// none is left that consecutive records connect to height 1.
+pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
+    let get_height = |index: u64| Height(index * FRONTIER_INTERVAL + 1);
+    // The records that earlier calls have copied are the lowest ones.
+    let (mut low, mut high) = (0, log.get_executed_height().0.div_ceil(FRONTIER_INTERVAL));
+    while low < high {
+        let middle = low.midpoint(high);
+        match read_intact_execution(log, get_height(middle))? {
+            Some(execution) if has_format_1(&execution) && execution.frontier.is_some() => {
+                low = middle + 1
+            }
+            _ => high = middle,
+        }
+    }
+    let mut height = get_height(low.saturating_sub(1));
+    let Some(mut frontier) = compute_frontier(log, height)? else {
+        return Ok(false);
+    };
+    let (mut records, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MIGRATION_STEP_BYTES
+        && let Some(mut execution) = read_intact_execution(log, height)?.filter(has_format_1)
+    {
+        byte_count += borsh::object_length(&execution).unwrap_or(MIGRATION_STEP_BYTES);
+        let leaf = hash_record(&execution);
+        if is_frontier_height(height) && execution.frontier.is_none() {
+            execution.frontier = Some(frontier.get_roots().to_vec());
+            records.push(Record::Executed(execution));
+        }
+        frontier.push(leaf);
+        height = height.get_next();
+    }
+    if !records.is_empty() {
+        log.get_archive().add_history(&records)?;
+    }
+    Ok(!records.is_empty())
+}

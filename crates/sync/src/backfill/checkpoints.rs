@@ -1,0 +1,344 @@
+//! Fetches the checkpoints that the log lacks.
+//!
+//! Nothing proves that a period was never signed, and any peer may withhold a checkpoint. All
+//! members are therefore asked for each gap, and a gap that remains is requested again for ever.
+
+use std::{cmp::Reverse, collections::VecDeque, ops::Range};
+
+use vidalia_peers::Verdict;
+use vidalia_storage::{LogReader, Record, StorageResult};
+use vidalia_types::{Checkpoint, OperatorId, Period};
+
+use super::{
+    event::{BackfillEvent, CheckpointEvent},
+    source::{MAX_LIST_LENGTH, decode_list},
+    survey::{Context, Survey},
+};
+use crate::{Item, action::Event, offers::CheckpointVerifier};
+
+/// Interval at which the newest periods are scanned and one remaining gap is requested again.
+const CHECK_INTERVAL_MS: u64 = 5_000;
+/// Most signed periods that one job scans.
+const SCAN_PERIOD_COUNT: usize = 8_192;
+/// Time after which all members are asked instead of one.
+const FETCH_TIMEOUT_MS: u64 = 1_500;
+/// Time for which a survey waits for the members beyond a quorum. It includes one repetition.
+const SURVEY_WAIT_MS: u64 = 2_000;
+/// Number of checkpoints that are written as one segment.
+const SEGMENT_CHECKPOINT_COUNT: usize = 16_384;
+/// Most gaps that are requested again; the others are after a restart.
+const MAX_REMAINING_GAPS: usize = 4_096;
+
+enum Step {
+    Idle,
+    /// A job scans the log or writes a segment.
+    Working,
+    Fetching {
+        periods: Range<Period>,
+        deadline_ms: u64,
+    },
+    Surveying(Range<Period>, Survey<Checkpoint>),
+    /// `provider` is the one member that was asked, or `None` after a survey.
+    Verifying {
+        periods: Range<Period>,
+        provider: Option<OperatorId>,
+    },
+}
+
+pub(crate) struct CheckpointBackfill {
+    log: LogReader,
+    step: Step,
+    next_check_ms: u64,
+    /// `LogReader::get_checkpoint_loss_count` at the start of the last scan of all periods.
+    loss_count: Option<u64>,
+    /// The period at which the next scan for new gaps starts.
+    scanned_end: Period,
+    unscanned: Option<Range<Period>>,
+    /// The gaps for which the members have not been asked.
+    new_gaps: Vec<Range<Period>>,
+    /// The gaps for which no member has sent a checkpoint, the least recently requested first.
+    remaining_gaps: VecDeque<Range<Period>>,
+    /// Verified checkpoints that are not yet written.
+    records: Vec<Record>,
+    is_complete: bool,
+}
+
+fn build_item(&Range { start, end }: &Range<Period>) -> Item {
+    Item::Checkpoints { start, end }
+}
+
+/// Returns the parts of `periods` between the descending `signed` periods.
+fn list_gaps(
+    mut periods: Range<Period>,
+    signed: impl Iterator<Item = Period>,
+) -> Vec<Range<Period>> {
+    let mut gaps = Vec::from_iter(
+        signed.map(|period| period.get_next()..std::mem::replace(&mut periods.end, period)),
+    );
+    gaps.push(periods);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+/// Scans the highest of `periods`. Those above the newest checkpoint are not a gap.
+fn scan_periods(log: &LogReader, periods: Range<Period>) -> StorageResult<CheckpointEvent> {
+    let signed = log.list_signed_periods(periods.clone(), SCAN_PERIOD_COUNT)?;
+    let end = signed
+        .first()
+        .map_or(periods.start, |period| period.get_next());
+    let lowest = signed.get(SCAN_PERIOD_COUNT - 1).copied();
+    Ok(CheckpointEvent::Scanned {
+        end,
+        gaps: list_gaps(lowest.unwrap_or(periods.start)..end, signed.into_iter()),
+        unscanned: lowest.map(|lowest| periods.start..lowest.get_next()),
+    })
+}
+
+/// Selects the valid checkpoints of the highest `periods` from `responses`.
+fn verify_responses(
+    verifier: &CheckpointVerifier,
+    periods: &Range<Period>,
+    mut responses: Vec<(OperatorId, Checkpoint)>,
+) -> CheckpointEvent {
+    responses.sort_by_key(|(_, checkpoint)| Reverse(checkpoint.period));
+    let (mut checkpoints, mut invalid_peers) = (Vec::<Checkpoint>::new(), Vec::new());
+    for (peer, checkpoint) in responses {
+        let is_known = checkpoints
+            .last()
+            .is_some_and(|last| last.period == checkpoint.period);
+        if is_known || checkpoints.len() == MAX_LIST_LENGTH || invalid_peers.contains(&peer) {
+            continue;
+        }
+        if periods.contains(&checkpoint.period) && verifier.verify_checkpoint(&checkpoint) {
+            checkpoints.push(checkpoint);
+        } else {
+            invalid_peers.push(peer);
+        }
+    }
+    CheckpointEvent::Verified {
+        checkpoints,
+        invalid_peers,
+    }
+}
+
+impl CheckpointBackfill {
+    pub(crate) fn new(log: LogReader) -> Self {
+        Self {
+            log,
+            step: Step::Idle,
+            next_check_ms: 0,
+            loss_count: None,
+            scanned_end: Period(0),
+            unscanned: None,
+            new_gaps: Vec::new(),
+            remaining_gaps: VecDeque::new(),
+            records: Vec::new(),
+            is_complete: false,
+        }
+    }
+
+    /// Returns whether a quorum has answered for each known gap, and its checkpoints are stored.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub(crate) fn advance_step(&mut self, context: &mut Context) {
+        match &mut self.step {
+            Step::Idle => self.start_step(context),
+            Step::Fetching {
+                periods,
+                deadline_ms,
+            } if context.now_ms >= *deadline_ms => {
+                context.worker.fetcher.remove_item(&build_item(periods));
+                self.step = start_survey(context, periods.clone());
+            }
+            Step::Surveying(periods, survey) => {
+                survey.send_due_requests(context);
+                if survey.is_finished(context, SURVEY_WAIT_MS) {
+                    let responses =
+                        (survey.responses.iterate_values()).flat_map(|(peer, checkpoints)| {
+                            checkpoints
+                                .iter()
+                                .map(move |checkpoint| (peer, *checkpoint))
+                        });
+                    self.step =
+                        start_verification(context, periods.clone(), None, responses.collect());
+                }
+            }
+            Step::Working | Step::Fetching { .. } | Step::Verifying { .. } => {}
+        }
+    }
+
+    fn start_step(&mut self, context: &mut Context) {
+        let is_searching = !self.new_gaps.is_empty() || self.unscanned.is_some();
+        let min_record_count = if is_searching {
+            SEGMENT_CHECKPOINT_COUNT
+        } else {
+            1
+        };
+        if self.records.len() >= min_record_count {
+            let (archive, records) = (self.log.get_archive(), std::mem::take(&mut self.records));
+            self.step = Step::Working;
+            run_job(context, "write_checkpoints", move || {
+                archive
+                    .add_history(&records)
+                    .map(|()| CheckpointEvent::Written)
+            });
+        } else if let Some(periods) = self.new_gaps.pop() {
+            context.worker.fetcher.add_item(build_item(&periods));
+            let deadline_ms = context.now_ms + FETCH_TIMEOUT_MS;
+            self.step = Step::Fetching {
+                periods,
+                deadline_ms,
+            };
+            self.is_complete = false;
+        } else if let Some(periods) = self.unscanned.take() {
+            let log = self.log.clone();
+            self.step = Step::Working;
+            run_job(context, "find_checkpoint_gaps", move || {
+                scan_periods(&log, periods)
+            });
+        } else {
+            self.is_complete = self.loss_count.is_some();
+            self.start_due_check(context);
+        }
+    }
+
+    fn start_due_check(&mut self, context: &Context) {
+        if context.now_ms < self.next_check_ms {
+            return;
+        }
+        self.next_check_ms = context.now_ms + CHECK_INTERVAL_MS;
+        let loss_count = self.log.get_checkpoint_loss_count();
+        if self.loss_count.replace(loss_count) != Some(loss_count) {
+            (self.scanned_end, self.is_complete) = (Period(0), false);
+            self.remaining_gaps.clear();
+        }
+        self.unscanned = Some(self.scanned_end..Period(u64::MAX));
+        if let Some(periods) = self.remaining_gaps.pop_front() {
+            self.step = start_survey(context, periods);
+        }
+    }
+
+    /// Handles the response `bytes` of `peer` for `item`. `is_fetched` says whether the fetcher has
+    /// accepted it.
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        (peer, item): (OperatorId, Item),
+        bytes: &[u8],
+        is_fetched: bool,
+    ) {
+        let checkpoints: Vec<Checkpoint> = decode_list(bytes).unwrap_or_default();
+        match &mut self.step {
+            Step::Fetching { periods, .. } if is_fetched => {
+                context.worker.fetcher.remove_item(&item);
+                let responses = checkpoints.into_iter().map(|checkpoint| (peer, checkpoint));
+                self.step =
+                    start_verification(context, periods.clone(), Some(peer), responses.collect());
+            }
+            Step::Surveying(_, survey) => survey.record_response(peer, item, checkpoints),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: CheckpointEvent) {
+        match (event, std::mem::replace(&mut self.step, Step::Idle)) {
+            (
+                CheckpointEvent::Scanned {
+                    end,
+                    gaps,
+                    unscanned,
+                },
+                _,
+            ) => {
+                self.scanned_end = self.scanned_end.max(end);
+                (self.new_gaps, self.unscanned) = (gaps, unscanned);
+            }
+            (
+                CheckpointEvent::Verified {
+                    checkpoints,
+                    invalid_peers,
+                },
+                Step::Verifying { periods, provider },
+            ) => {
+                for peer in invalid_peers {
+                    tracing::warn!("operator {peer} sent an invalid checkpoint");
+                    context.worker.fetcher.ban_peer(context.now_ms, peer);
+                }
+                self.accept_checkpoints(context, periods, provider, checkpoints);
+            }
+            (CheckpointEvent::Verified { .. }, _) => unreachable!("one job runs at a time"),
+            (CheckpointEvent::Written, _) => {}
+        }
+    }
+
+    /// Takes the descending `checkpoints` of the highest `periods`, unless one `provider` sent them
+    /// and may have omitted some.
+    fn accept_checkpoints(
+        &mut self,
+        context: &mut Context,
+        periods: Range<Period>,
+        provider: Option<OperatorId>,
+        checkpoints: Vec<Checkpoint>,
+    ) {
+        let last_of_full_list = checkpoints.get(MAX_LIST_LENGTH - 1);
+        let start = last_of_full_list.map_or(periods.start, |checkpoint| checkpoint.period);
+        let gaps = list_gaps(
+            start..periods.end,
+            checkpoints.iter().map(|checkpoint| checkpoint.period),
+        );
+        if let Some(peer) = provider {
+            let verdict = if gaps.is_empty() {
+                Verdict::Complete
+            } else {
+                Verdict::Incomplete
+            };
+            (context.worker.fetcher).record_verdict(
+                context.now_ms,
+                peer,
+                &build_item(&periods),
+                verdict,
+            );
+            if verdict == Verdict::Incomplete {
+                self.step = start_survey(context, periods);
+                return;
+            }
+        }
+        self.records
+            .extend(checkpoints.into_iter().map(Record::Checkpoint));
+        self.new_gaps
+            .extend(Some(periods.start..start).filter(|rest| !rest.is_empty()));
+        self.remaining_gaps.extend(gaps);
+        self.remaining_gaps
+            .drain(..self.remaining_gaps.len().saturating_sub(MAX_REMAINING_GAPS));
+    }
+}
+
+fn run_job(
+    context: &mut Context,
+    name: &'static str,
+    work: impl FnOnce() -> StorageResult<CheckpointEvent> + Send + 'static,
+) {
+    (context.worker).run_job(name, move || {
+        Ok(Event::Backfill(BackfillEvent::Checkpoints(work()?)))
+    });
+}
+
+fn start_survey(context: &Context, periods: Range<Period>) -> Step {
+    let survey = Survey::new(context, build_item(&periods));
+    Step::Surveying(periods, survey)
+}
+
+fn start_verification(
+    context: &mut Context,
+    periods: Range<Period>,
+    provider: Option<OperatorId>,
+    responses: Vec<(OperatorId, Checkpoint)>,
+) -> Step {
+    let (verifier, expected_periods) = (context.verifier.clone(), periods.clone());
+    run_job(context, "verify_checkpoints", move || {
+        Ok(verify_responses(&verifier, &expected_periods, responses))
+    });
+    Step::Verifying { periods, provider }
+}

@@ -1,0 +1,41 @@
+//! The results of the backfill's jobs.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use vidalia_types::{Checkpoint, Height, OperatorId, Period};
+
+use super::page::{Anchor, Page};
+use crate::Item;
+
+pub(crate) enum BackfillEvent {
+    Blocks(BlockEvent),
+    Checkpoints(CheckpointEvent),
+}
+
+pub(crate) enum BlockEvent {
+    GapsListed {
+        /// The lowest height of each gap.
+        starts: BTreeSet<Height>,
+        /// The lowest height of the gap to fill next, and the anchor above it.
+        selected: Option<(Height, Anchor)>,
+    },
+    /// The page that a peer sent for an item; `None` if it is invalid.
+    Verified(OperatorId, Item, Option<Box<Page>>),
+    Written,
+}
+
+pub(crate) enum CheckpointEvent {
+    Scanned {
+        /// The period after the highest one that has a checkpoint.
+        end: Period,
+        /// The ranges without a checkpoint that the scan has passed.
+        gaps: Vec<Range<Period>>,
+        unscanned: Option<Range<Period>>,
+    },
+    Verified {
+        /// By descending period.
+        checkpoints: Vec<Checkpoint>,
+        invalid_peers: Vec<OperatorId>,
+    },
+    Written,
+}

@@ -1,0 +1,15 @@
+//! Fills the gaps of the local history: blocks with their execution records, and checkpoints.
+
+mod blocks;
+mod blocks_tree;
+mod checkpoints;
+mod event;
+mod page;
+mod source;
+mod survey;
+
+pub(crate) use blocks::BlockBackfill;
+pub(crate) use checkpoints::CheckpointBackfill;
+pub(crate) use event::BackfillEvent;
+pub(crate) use source::{read_checkpoints, read_execution_hashes, read_page};
+pub(crate) use survey::Context;

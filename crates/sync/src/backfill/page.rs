@@ -1,0 +1,179 @@
+//! Verifies a page of history by hashes, against the trusted records above it.
+//!
+//! Parent hashes prove the blocks and their batches. The blocks tree proves each block's record,
+//! which holds the previous state root and the root of the results.
+
+use std::{ops::Range, sync::Arc};
+
+use vidalia_history::rebuild_results;
+use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_types::{
+    Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
+    RegistryId, ResultDetail, ResultDetails, StateRoot, is_frontier_height,
+};
+
+use super::{
+    blocks_tree::{TrustedHead, hash_record, parse_frontier, read_intact_execution},
+    source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
+};
+
+/// What the trusted records from `height` on say about the history below.
+#[derive(Clone)]
+pub(crate) struct Anchor {
+    pub(super) height: Height,
+    registry_id: RegistryId,
+    parent: Arc<QuorumCertificate>,
+    parent_state_root: StateRoot,
+    /// `None` among records of log format 1 that have no frontier.
+    blocks_head: Option<TrustedHead>,
+}
+
+impl Anchor {
+    fn new(block: &Block, execution: &ExecutionRecord, later_head: Option<TrustedHead>) -> Self {
+        Self {
+            height: block.height,
+            registry_id: execution.digest.registry_id,
+            parent: Arc::new(block.parent),
+            parent_state_root: execution.digest.record.parent_state_root,
+            blocks_head: TrustedHead::extend_down(later_head, execution),
+        }
+    }
+
+    /// Returns the anchor at `height`, once `log` has executed up to the next frontier.
+    pub(super) fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
+        let frontier_height = (height.0 - 1).next_multiple_of(FRONTIER_INTERVAL) + 1;
+        if frontier_height > log.get_executed_height().0 {
+            return Ok(None);
+        }
+        let mut head = None;
+        for later_height in (height.0 + 1..=frontier_height).rev() {
+            let execution = read_intact_execution(log, Height(later_height))?;
+            head = execution.and_then(|execution| TrustedHead::extend_down(head, &execution));
+        }
+        let block = ignore_corruption(log.read_block(height))?.flatten();
+        let records = block.zip(read_intact_execution(log, height)?);
+        Ok(records.map(|((block, _), execution)| Self::new(&block, &execution, head)))
+    }
+}
+
+/// A page that is authentic, except for the execution records in `unproved`.
+pub(crate) struct Page {
+    /// The anchor for the next lower page.
+    pub(super) anchor: Anchor,
+    /// By descending height.
+    pub(super) records: Vec<Record>,
+    /// The index in the page and the hash of each execution record that `f + 1` members must confirm.
+    pub(super) unproved: Vec<(usize, Hash)>,
+    pub(super) byte_count: usize,
+    /// Whether a server that has all requested heights could have sent no more.
+    pub(super) is_full: bool,
+}
+
+/// Returns the page in `bytes` if it continues the history from `anchor` down, within `heights`.
+pub(super) fn verify_page(heights: Range<Height>, anchor: Anchor, bytes: &[u8]) -> Option<Page> {
+    let mut entries: Vec<HistoryEntry> = decode_list(bytes)?;
+    if !(1..=heights.end.0 - heights.start.0).contains(&(entries.len() as u64)) {
+        return None;
+    }
+    let lowest_with_frontier = entries
+        .iter()
+        .rposition(|entry| entry.execution.frontier.is_some());
+    let proof = lowest_with_frontier.zip(anchor.blocks_head.as_ref());
+    if let Some((index, head)) = proof {
+        entries.truncate(index + 1);
+        verify_block_records(&mut entries, head)?;
+    }
+    let has_proved_records = proof.is_some();
+    let mut page = Page {
+        anchor,
+        records: Vec::new(),
+        unproved: Vec::new(),
+        byte_count: 0,
+        is_full: false,
+    };
+    // The certificate that commits a block is the parent certificate of its grandchild.
+    let mut certificate = None;
+    for (index, entry) in entries.into_iter().enumerate() {
+        page.byte_count += borsh::object_length(&entry).ok()?;
+        let HistoryEntry {
+            block,
+            batches,
+            mut execution,
+        } = entry;
+        let batches = verify_links(&page.anchor, &block, batches, &execution)?;
+        execution
+            .frontier
+            .take_if(|_| !is_frontier_height(block.height));
+        // A failed search is slow, so a page gets at most one.
+        if !(has_proved_records
+            && page.unproved.is_empty()
+            && prove_results(&mut execution, &batches)?)
+        {
+            page.unproved.push((index, hash_execution(&execution)));
+        }
+        let child_certificate = certificate.replace(*page.anchor.parent);
+        page.anchor = Anchor::new(&block, &execution, page.anchor.blocks_head);
+        let block_hash = Some(execution.digest.record.block_hash);
+        page.records.push(Record::Executed(execution));
+        page.records.push(Record::Committed {
+            block: Arc::new(block),
+            batches,
+            certificate: child_certificate
+                .filter(|certificate| certificate.get_committed_hash() == block_hash),
+        });
+    }
+    page.is_full = page.anchor.height == heights.start || page.byte_count >= MIN_PAGE_BYTES;
+    Some(page)
+}
+
+/// Checks that the frontier of the lowest of `entries` and their block records lead to `head`, and
+/// replaces the other frontiers with computed ones.
+fn verify_block_records(entries: &mut [HistoryEntry], head: &TrustedHead) -> Option<()> {
+    let mut frontier = parse_frontier(&entries.last()?.execution)?;
+    for entry in entries.iter_mut().rev() {
+        entry.execution.frontier = Some(frontier.get_roots().to_vec());
+        frontier.push(hash_record(&entry.execution));
+    }
+    head.verify_frontier(frontier).then_some(())
+}
+
+/// Returns the parsed `batches` if they, `block` and `execution` are those that `child` names.
+fn verify_links(
+    child: &Anchor,
+    block: &Block,
+    batches: Vec<Batch>,
+    execution: &ExecutionRecord,
+) -> Option<Vec<Arc<ParsedBatch>>> {
+    let parse_batch = |batch| {
+        ParsedBatch::parse(&child.registry_id, batch)
+            .ok()
+            .map(Arc::new)
+    };
+    let batches: Vec<_> = batches
+        .into_iter()
+        .map(parse_batch)
+        .collect::<Option<_>>()?;
+    let (digest, block_hash) = (execution.digest, block.compute_hash(&child.registry_id));
+    let request_count: usize = batches.iter().map(|batch| batch.get_request_count()).sum();
+    let batch_digests = batches.iter().map(|batch| batch.get_digest());
+    let is_valid = block_hash == child.parent.data.block_hash
+        && batch_digests.eq(block.batches.iter().map(|reference| reference.digest))
+        && (digest.record.height, digest.record.block_hash) == (block.height, block_hash)
+        && (digest.registry_id, digest.state_root) == (child.registry_id, child.parent_state_root)
+        && execution.outcomes.len() == request_count;
+    is_valid.then_some(batches)
+}
+
+/// Checks the outcomes and details of `execution` against its results root, and gives it the
+/// details that execution emits. Returns false if a record of log format 1 allows no decision.
+fn prove_results(execution: &mut ExecutionRecord, batches: &[Arc<ParsedBatch>]) -> Option<bool> {
+    let results = rebuild_results(execution, batches.iter().map(|batch| batch.get_batch()));
+    let details =
+        results.map(|results| ResultDetails::Listed(ResultDetail::from_results(&results)));
+    match (&execution.details, details) {
+        (ResultDetails::FirstIds { .. }, None) => return Some(false),
+        (ResultDetails::FirstIds { .. }, Some(details)) => execution.details = details,
+        (claimed, details) => _ = details.filter(|details| details == claimed)?,
+    }
+    Some(true)
+}

@@ -1,0 +1,130 @@
+//! The responses to a backfill: how a server reads them and how a client decodes them.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_types::{
+    Batch, Block, ExecutionRecord, Hash, Height, Period, decode, encode, hash_value,
+    is_frontier_height,
+};
+
+use super::blocks_tree::{compute_frontier, read_intact_execution};
+
+/// Most blocks, hashes or checkpoints in a response.
+pub(super) const MAX_LIST_LENGTH: usize = 256;
+/// A page is full at this size, and below it takes a further block of any size.
+pub(super) const MIN_PAGE_BYTES: usize = 1 << 20;
+/// The size up to which a full page takes further blocks.
+const MAX_PAGE_BYTES: usize = 4 << 20;
+
+/// One height of a page.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct HistoryEntry {
+    pub(super) block: Block,
+    pub(super) batches: Vec<Batch>,
+    pub(super) execution: ExecutionRecord,
+}
+
+/// Returns the list in `bytes`, unless it is malformed or longer than `MAX_LIST_LENGTH`.
+pub(super) fn decode_list<T: BorshDeserialize>(bytes: &[u8]) -> Option<Vec<T>> {
+    let length = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    (length <= MAX_LIST_LENGTH).then(|| decode(bytes).ok())?
+}
+
+fn iterate_descending(heights: &Range<Height>) -> impl Iterator<Item = Height> {
+    let heights = (heights.start.0..heights.end.0).rev().map(Height);
+    heights.take(MAX_LIST_LENGTH)
+}
+
+fn read_entry(log: &LogReader, height: Height) -> StorageResult<Option<HistoryEntry>> {
+    let (Some((block, _)), Some(execution), Some(batches)) = (
+        log.read_block(height)?,
+        log.read_execution(height)?,
+        log.read_batches(height)?,
+    ) else {
+        return Ok(None);
+    };
+    Ok(Some(HistoryEntry {
+        block,
+        batches,
+        execution,
+    }))
+}
+
+/// Returns an encoded page with the highest of `heights`, or `None` if `log` lacks the last one.
+pub(crate) fn read_page(log: &LogReader, heights: Range<Height>) -> StorageResult<Option<Vec<u8>>> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    for height in iterate_descending(&heights) {
+        let Some(entry) = ignore_corruption(read_entry(log, height))?.flatten() else {
+            break;
+        };
+        let is_full = byte_count >= MIN_PAGE_BYTES;
+        byte_count += borsh::object_length(&entry).unwrap_or(MAX_PAGE_BYTES);
+        if is_full && byte_count > MAX_PAGE_BYTES {
+            break;
+        }
+        entries.push(entry);
+    }
+    let Some(lowest) = entries.last_mut() else {
+        return Ok(None);
+    };
+    let frontier = compute_frontier(log, lowest.block.height)?;
+    lowest.execution.frontier = frontier.map(|frontier| frontier.get_roots().to_vec());
+    Ok(Some(encode(&entries)))
+}
+
+/// Returns the hash of `execution` as a log stores it, without a frontier that only a page has.
+pub(super) fn hash_execution(execution: &ExecutionRecord) -> Hash {
+    let ExecutionRecord {
+        digest,
+        outcomes,
+        details,
+        frontier,
+    } = execution;
+    let frontier = frontier
+        .as_ref()
+        .filter(|_| is_frontier_height(digest.record.height));
+    hash_value(
+        "vidalia/execution/v1",
+        &(
+            digest,
+            outcomes,
+            details,
+            frontier.map_or(&[][..], Vec::as_slice),
+        ),
+    )
+}
+
+/// Returns the encoded hashes of the execution records of the highest `heights`, descending to the
+/// first gap of `log`. Adds the length of each record that it reads to `read_bytes`.
+pub(crate) fn read_execution_hashes(
+    log: &LogReader,
+    mut heights: Range<Height>,
+    read_bytes: &mut usize,
+) -> StorageResult<Option<Vec<u8>>> {
+    if let Some(gap) = (log.list_gaps().iter()).rfind(|gap| gap.start < heights.end) {
+        heights.start = heights.start.max(gap.end);
+    }
+    let mut hashes = Vec::new();
+    for height in iterate_descending(&heights) {
+        let Some(execution) = read_intact_execution(log, height)? else {
+            break;
+        };
+        *read_bytes += borsh::object_length(&execution).unwrap_or(MAX_PAGE_BYTES);
+        hashes.push(hash_execution(&execution));
+    }
+    Ok(Some(encode(&hashes)))
+}
+
+/// Returns the encoded checkpoints of the highest of `periods` that have one, in descending order.
+pub(crate) fn read_checkpoints(
+    log: &LogReader,
+    periods: Range<Period>,
+) -> StorageResult<Option<Vec<u8>>> {
+    let mut checkpoints = Vec::new();
+    for period in log.list_signed_periods(periods, MAX_LIST_LENGTH)? {
+        checkpoints.extend(ignore_corruption(log.read_checkpoint(period))?.flatten());
+    }
+    Ok(Some(encode(&checkpoints)))
+}

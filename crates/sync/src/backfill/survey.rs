@@ -1,0 +1,64 @@
+//! Asks every member for one small item. No single answer shows that something does not exist.
+
+use vidalia_types::{Committee, OperatorId, Tally};
+
+use crate::{Action, Item, Message, offers::CheckpointVerifier, worker::Worker};
+
+const RESEND_INTERVAL_MS: u64 = 1_000;
+
+/// What each step of a backfill works with.
+pub(crate) struct Context<'a> {
+    pub(crate) now_ms: u64,
+    pub(crate) operator: OperatorId,
+    pub(crate) committee: &'a Committee,
+    pub(crate) verifier: &'a CheckpointVerifier,
+    pub(crate) worker: &'a mut Worker,
+}
+
+/// The latest response of each member for an item that is a list of `T`.
+pub(super) struct Survey<T> {
+    item: Item,
+    /// An absent item is an empty list. A local operator that is a member has answered with one.
+    pub(super) responses: Tally<Vec<T>>,
+    pub(super) started_ms: u64,
+    next_send_ms: u64,
+}
+
+impl<T> Survey<T> {
+    pub(super) fn new(context: &Context, item: Item) -> Self {
+        Self {
+            item,
+            responses: (context.committee).tally_values([(context.operator, Vec::new())]),
+            started_ms: context.now_ms,
+            next_send_ms: context.now_ms,
+        }
+    }
+
+    /// Requests the item from the members that have not responded. A new committee starts again.
+    pub(super) fn send_due_requests(&mut self, context: &mut Context) {
+        if self.responses.get_epoch() != context.committee.epoch {
+            *self = Self::new(context, self.item);
+        }
+        if context.now_ms < self.next_send_ms {
+            return;
+        }
+        self.next_send_ms = context.now_ms + RESEND_INTERVAL_MS;
+        let members = context.committee.members.iter().map(|member| member.id);
+        for peer in members.filter(|peer| self.responses.get_value(*peer).is_none()) {
+            (context.worker).push_action(Action::send_to(peer, Message::Request(self.item)));
+        }
+    }
+
+    pub(super) fn record_response(&mut self, peer: OperatorId, item: Item, values: Vec<T>) {
+        if item == self.item {
+            self.responses.set_value(peer, values);
+        }
+    }
+
+    /// Returns whether all members have responded, or a quorum has and `wait_ms` have passed.
+    pub(super) fn is_finished(&self, context: &Context, wait_ms: u64) -> bool {
+        let count = self.responses.count_members();
+        count.get_count() == context.committee.members.len()
+            || (count.has_quorum() && context.now_ms >= self.started_ms + wait_ms)
+    }
+}
