@@ -36,9 +36,14 @@ impl Running {
         let is_behind_peers = self.is_behind_peers(host, now);
         let is_catching_up =
             !consensus.is_caught_up() || (is_behind_peers && !self.recovery.has_caught_up);
-        if is_behind_peers || is_catching_up || !self.recovery.has_caught_up {
-            let open_period = Period::from_timestamp(now.unix_ms);
-            self.recovery.min_period = Period(open_period.0.saturating_sub(1));
+        let last_ended = Period(Period::from_timestamp(now.unix_ms).0.saturating_sub(1));
+        // A `min_period` after `last_ended` stems from a clock that has since been set back.
+        if is_behind_peers
+            || is_catching_up
+            || !self.recovery.has_caught_up
+            || last_ended < self.recovery.min_period
+        {
+            self.recovery.min_period = last_ended;
         }
         if !self.recovery.has_caught_up
             && !is_catching_up

@@ -1,0 +1,17 @@
+# HTTP limits that locked out honest clients
+
+| Problem in 0.1.0 | Cause | Change |
+|---|---|---|
+| 16,384 idle connections blocked all new ones | The server accepted only with a free permit | It accepts first, then closes the connection that has been idle for longest. A shorter idle timeout would cost every client its reuse. |
+| A limit of 4,096 connections admitted 2,076 long polls | It counted references, and a request held a second one | A connection holds its own counted value. |
+| Beside 10,000 waiting proofs, 32% of writers' proofs got 429 | A checkpoint wakes all waiters, and the queues hold 2,048 for each core | A call with `wait_ms` tries again every 100 ms. The loop is in the shared route, so it covers the mirror. A longer queue would also delay calls that asked for an immediate answer. |
+| `from_height` was ignored | Unknown parameters were accepted | A route accepts only those that its OpenAPI entry lists. `deny_unknown_fields` cannot do that for a route with several query structs. |
+
+Two first attempts failed:
+
+- Refusing an oversized `Content-Length` at once made a test with a real body fail intermittently. Closing a
+  socket with unread data sends a reset, which destroys the response. The server now discards up to 16 MiB.
+- `openapi-python-client` refused the empty schemas of binary bodies. With those filled in, the client that it
+  generates read a proof that `vidalia verify` accepted.
+
+Not solved: event streams and long polls are never idle, so four addresses can still hold all connections.
