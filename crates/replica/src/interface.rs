@@ -12,7 +12,9 @@ use vidalia_types::{
     BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
 
-use crate::{Frontend, PeerDirectory, Submission, running::RunningCompletion};
+use crate::{
+    Frontend, PeerDirectory, Submission, VersionApproval, VersionReport, running::RunningCompletion,
+};
 
 /// Settings in which operators may differ.
 #[derive(Clone, Debug, Default)]
@@ -53,13 +55,16 @@ pub enum Message {
     CatchUp(catch_up::Message),
     /// A governance request of a future member, which has no lane yet.
     Forward(Vec<u8>),
+    Versions(VersionReport),
 }
 
 impl Message {
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::Consensus(message) if message.is_lane_traffic() => Channel::Lane,
-            Self::Consensus(_) | Self::Signing(_) | Self::Forward(_) => Channel::Control,
+            Self::Consensus(_) | Self::Signing(_) | Self::Versions(_) | Self::Forward(_) => {
+                Channel::Control
+            }
             Self::CatchUp(message) => message.get_channel(),
             Self::Sync(_) => Channel::Bulk,
         }
@@ -71,7 +76,6 @@ pub struct Completion(pub(crate) CompletionKind);
 
 pub(crate) enum CompletionKind {
     Loaded(LedgerResult<Option<Box<Ledger>>>),
-    SnapshotsDiscarded(LedgerResult<()>),
     Logged(StorageResult<Box<vidalia_storage::BlockLog>>),
     Served(StorageResult<crate::peer_server::Response>),
     Ceremony(vidalia_ceremony::Completion),
@@ -88,6 +92,8 @@ pub enum Input {
         message: Message,
     },
     Submit(Submission),
+    /// An administrator approves protocol version 2.
+    VersionApproval(VersionApproval),
     Completion(Completion),
     /// A client waits for the signature of this block.
     RequestBlockSignature(Height),

@@ -24,6 +24,7 @@ mod replica;
 mod running;
 mod serving_state;
 mod status;
+mod versions;
 
 pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
@@ -33,3 +34,4 @@ pub use peer_directory::PeerDirectory;
 pub use replica::Replica;
 pub use serving_state::{Capability, Restriction, ServingState};
 pub use status::{Phase, Status};
+pub use versions::{ProtocolStatus, VersionApproval, VersionReport, VersionSupport};

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
-use vidalia_ledger::{Ledger, LedgerContext, LedgerResult, discard_snapshots, write_genesis_state};
+use vidalia_ledger::{Ledger, LedgerContext, LedgerResult, write_genesis_state};
 use vidalia_storage::{BlockLog, Recovered};
 use vidalia_sync::{
     SyncClient, SyncServer,
@@ -32,7 +32,7 @@ const STATUS_INTERVAL_MS: u64 = 100;
 const CEREMONY_STATUS_INTERVAL_MS: u64 = 500;
 
 enum State {
-    /// A job loads or discards snapshots.
+    /// A job loads a snapshot.
     Loading,
     /// There is no ledger until `Host::sync_client` has stored a snapshot.
     Syncing,
@@ -132,15 +132,6 @@ impl Replica {
         if let Some(mut download) = running.download.take_if(|_| reason == Rebuild::Outdated) {
             download.client.install_snapshot();
             self.run_sync_client(download.client);
-        } else if reason == Rebuild::Diverged {
-            self.state = State::Loading;
-            let context = self.host.context.clone();
-            self.host.run_job(
-                Job::new(Queue::Execute, "discard_snapshots", move || {
-                    discard_snapshots(&context)
-                }),
-                CompletionKind::SnapshotsDiscarded,
-            );
         } else {
             self.start_syncing(now);
         }
@@ -184,9 +175,6 @@ impl Replica {
                 None if self.host.sync_client.is_some() => self.state = State::Syncing,
                 None => self.start_syncing(now),
             },
-            (CompletionKind::SnapshotsDiscarded(result), _) => {
-                result.map(|()| self.start_syncing(now))?
-            }
             (CompletionKind::Logged(log), state) => {
                 let effects = self.host.log.finish_write(log?);
                 if let State::Running(running) = state {
@@ -363,7 +351,11 @@ impl Core for Replica {
             (Input::RequestBlockSignature(height), State::Running(running)) => {
                 running.request_block_signature(now, height)
             }
-            (Input::Submit(_) | Input::RequestBlockSignature(_), _) => {}
+            (Input::VersionApproval(approval), State::Running(running)) => {
+                running.versions.add_approval(&approval);
+            }
+            (Input::Submit(_) | Input::VersionApproval(_) | Input::RequestBlockSignature(_), _) => {
+            }
         }
         Ok(())
     }

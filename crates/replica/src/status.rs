@@ -6,7 +6,7 @@ use vidalia_checkpoint::Statistics;
 use vidalia_consensus::ConsensusStatus;
 use vidalia_types::{Height, OperatorId, Period, StateRoot};
 
-use crate::{Capability, Restriction, ServingState};
+use crate::{Capability, ProtocolStatus, Restriction, ServingState};
 
 /// What an operator is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct Status {
     pub executed_request_count: u64,
     /// Times that the state was found diverged, corrupt or too old, since the process started.
     pub rebuild_count: u64,
+    /// `None` while no state is loaded.
+    pub protocol: Option<ProtocolStatus>,
     pub consensus: Option<ConsensusStatus>,
     pub shares: Statistics,
     pub ceremony: CeremonyStatus,

@@ -9,6 +9,7 @@ mod repair;
 mod restrictions;
 mod signing;
 mod snapshots;
+mod versions;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ use crate::{
     known_committee::KnownEpoch,
     log_writer::Effect,
     old_statements::{BacklogPage, BacklogScan},
+    versions::VersionExchange,
 };
 
 pub(crate) enum RunningCompletion {
@@ -50,7 +52,8 @@ pub(crate) enum RunningCompletion {
 /// Why the ledger must be replaced by a snapshot from the peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rebuild {
-    /// The root differs from a certified one, so the local snapshots are not trusted either.
+    /// The root differs from a certified one. The snapshots have certified roots and stay until
+    /// a newer one replaces them, because every operator may have diverged.
     Diverged,
     Corrupt,
     /// A newer snapshot is downloaded and verified.
@@ -73,6 +76,7 @@ pub(crate) struct Running {
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
     repair: RepairClient,
+    pub versions: VersionExchange,
     pub reader: LedgerReader,
     /// The state after the last executed block.
     summary: StateSummary,
@@ -107,10 +111,8 @@ impl Running {
         let entropy = EntropySource::Seeded(host.rng.random());
         let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy);
         // Periods below the snapshot may still be unsigned, but their records are not trusted if
-        // they can stem from a state that has diverged and been replaced.
-        let min_height = summary
-            .height
-            .min(host.frontend.get_log().get_diverged_end());
+        // they can stem from a state that has diverged.
+        let min_height = host.frontend.get_log().get_diverged_end();
         for sealed in recovered
             .sealed
             .into_iter()
@@ -140,6 +142,7 @@ impl Running {
             host.settings.should_prune_history,
             host.rng.random(),
         );
+        let identity_key = host.local.identity_key.clone();
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
@@ -153,6 +156,7 @@ impl Running {
             backlog: BacklogScan::default(),
             next_load_ms: 0,
             repair,
+            versions: VersionExchange::new(host.local.id, identity_key, governance.clone()),
             reader,
             summary,
             governance,
@@ -204,6 +208,9 @@ impl Running {
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
+            Message::Versions(report) => {
+                self.versions.handle_report(now.monotonic_ms, from, &report)
+            }
         }
     }
 
@@ -295,6 +302,7 @@ impl Running {
             consensus.set_abstaining(!self.serving_state.has_capability(Capability::Vote));
         }
         self.poll_ceremony(host, now);
+        self.poll_versions(host, now);
         self.poll_consensus(host, now);
         self.poll_execution(host);
         self.poll_catch_up(host, now);
@@ -385,6 +393,7 @@ impl Running {
                 (self.summary.height, Some(self.summary.compute_root()));
             status.block_timestamp_ms = self.summary.timestamp_ms;
         }
+        status.protocol = Some(self.versions.get_status());
         status.key_epoch = self.governance.get_committee().epoch.0.saturating_sub(1);
         status.consensus = self
             .consensus

@@ -32,7 +32,8 @@ pub enum Record {
     Sealed(SealedPeriods),
     Checkpoint(Checkpoint),
     /// The execution records of these heights came from a diverged state. They read as absent
-    /// and count as a gap until `LogArchive::add_history` supplies them.
+    /// and count as a gap until `LogArchive::add_history` supplies them, or `Executed` records
+    /// replace them in ascending order.
     Diverged(Range<Height>),
 }
 
@@ -69,7 +70,13 @@ pub(super) struct Summary {
 
 impl Summary {
     pub(super) fn add_execution(&mut self, record: &ExecutionRecord) {
-        self.last_executed_height = self.last_executed_height.max(record.digest.record.height);
+        let height = record.digest.record.height;
+        self.last_executed_height = self.last_executed_height.max(height);
+        for heights in &mut self.diverged {
+            if heights.start == height {
+                heights.start = height.get_next().min(heights.end);
+            }
+        }
     }
 
     /// Adds `sealed` and returns true, unless it is already present.

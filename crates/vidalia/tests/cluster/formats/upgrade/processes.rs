@@ -9,7 +9,7 @@ use serde_json::json;
 use vidalia_cli::output::Progress;
 use vidalia_devnet::{ClusterPlan, LocalCluster, build_node_command};
 use vidalia_node::files::write_json;
-use vidalia_types::{FileVersion, OperatorId, api::RegistryFile};
+use vidalia_types::{FileVersion, Height, OperatorId, api::RegistryFile};
 
 use super::release::ReleasedRegistry;
 use crate::harness::{EXECUTABLE, TIMEOUT, wait_for_success, wait_until};
@@ -44,6 +44,14 @@ async fn reserve_ports(processes: &LocalCluster) -> TcpListener {
 impl UpgradedCluster {
     /// Starts `operators` and waits until they sign.
     async fn start(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
+        let cluster = Self::spawn_operators(release, operators).await;
+        for operator in operators {
+            cluster.wait_for_status(*operator, "/signing", true).await;
+        }
+        cluster
+    }
+
+    async fn spawn_operators(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
         let plan = ClusterPlan {
             directory: release.workspace.get_path("net"),
             ..ClusterPlan::default()
@@ -59,9 +67,6 @@ impl UpgradedCluster {
         write_json(&cluster.processes.get_registry_file(), &registry).unwrap();
         for operator in operators {
             cluster.processes.start_operator(*operator).unwrap();
-        }
-        for operator in operators {
-            cluster.wait_for_status(*operator, "/signing", true).await;
         }
         cluster
     }
@@ -151,4 +156,27 @@ async fn commit_acknowledged_block_of_release_after_power_loss() {
     let workspace = &cluster.release.workspace;
     workspace.check_write(6, "enforce --receipt 5", 0);
     workspace.check_receipt(5, "--holder 6");
+}
+
+#[tokio::test]
+async fn resume_after_all_operators_have_found_their_roots_wrong() {
+    let release = ReleasedRegistry::copy_files();
+    // Above the newest snapshot, and below the last checkpoint.
+    let height = Height(140);
+    release.flip_block_bit(height);
+    let mut cluster = UpgradedCluster::spawn_operators(release, &MEMBERS).await;
+    for operator in MEMBERS {
+        cluster
+            .wait_for_status(operator, "/sync/fetched_bytes", 0)
+            .await;
+    }
+    cluster.processes.stop_cluster().unwrap();
+    cluster.release.flip_block_bit(height);
+    for operator in MEMBERS {
+        cluster.processes.start_operator(operator).unwrap();
+    }
+    for operator in MEMBERS {
+        cluster.wait_for_status(operator, "/signing", true).await;
+        cluster.check_recorded_answers(operator).await;
+    }
 }

@@ -1,13 +1,19 @@
 //! The files of four operators of release 0.1.0 that got SIGKILL together, under load.
 
-use std::{collections::BTreeMap, fs::OpenOptions, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs::{self, OpenOptions},
+    ops::Range,
+    path::PathBuf,
+};
 
 use serde::Deserialize;
 use serde_json::Value;
 use vidalia_node::files::read_json;
+use vidalia_storage::append_checksum;
 use vidalia_types::{
     AccountId, BlockHash, BlsPublicKey, Checkpoint, Height, OperatorId, ReceiptId, StateRoot,
-    VoteData,
+    VoteData, decode,
 };
 
 use crate::{
@@ -73,6 +79,35 @@ impl ReleasedRegistry {
 
     pub fn get_data_directory(&self, operator: OperatorId) -> PathBuf {
         (self.workspace).get_path(format!("net/operator-{operator}/data"))
+    }
+
+    /// Flips one bit of the block at `height` in every log, and corrects the frame's checksum. The
+    /// replay then gives other roots, as a build with a changed rule would. A second call undoes it.
+    pub fn flip_block_bit(&self, height: Height) {
+        const FRAMES_OFFSET: usize = 24;
+        const BLOCK_TAG: u8 = 1;
+        const HEIGHT_RANGE: Range<usize> = 21..29;
+        const PARENT_SIGNATURE_OFFSET: usize = 200;
+        for operator in self.expected.operators.keys() {
+            let entries = fs::read_dir(self.get_data_directory(*operator)).unwrap();
+            let mut paths = entries.map(|entry| entry.unwrap().path());
+            let path =
+                (paths.find(|path| path.to_string_lossy().contains("log-00000001"))).unwrap();
+            let (mut bytes, mut offset) = (fs::read(&path).unwrap(), FRAMES_OFFSET);
+            loop {
+                let (header, rest) = bytes[offset..].split_at_mut(8);
+                let body = &mut rest[..decode::<u32>(&header[..4]).unwrap() as usize];
+                if body[0] == BLOCK_TAG && body[HEIGHT_RANGE] == height.0.to_le_bytes() {
+                    body[PARENT_SIGNATURE_OFFSET] ^= 1;
+                    let mut checked = [&(offset as u32).to_le_bytes(), &*body].concat();
+                    append_checksum(&mut checked, 0);
+                    header[4..].copy_from_slice(&checked[4 + body.len()..]);
+                    break;
+                }
+                offset += header.len() + body.len();
+            }
+            fs::write(path, bytes).unwrap();
+        }
     }
 
     /// Removes the unsynced end of each log.

@@ -1,0 +1,22 @@
+//! Connects the exchange of protocol versions to the peers and the own lane.
+
+use vidalia_types::{Now, Recipient};
+
+use super::Running;
+use crate::{Message, host::Host, versions::VersionAction};
+
+impl Running {
+    pub(super) fn poll_versions(&mut self, host: &mut Host, now: Now) {
+        let Some(consensus) = &mut self.consensus else {
+            return;
+        };
+        for action in self.versions.poll_actions(now, &self.governance) {
+            match action {
+                VersionAction::Send(to, report) => {
+                    host.send_message(Recipient::Operator(to), Message::Versions(report))
+                }
+                VersionAction::Submit(request) => consensus.submit_request(&request),
+            }
+        }
+    }
+}
