@@ -10,7 +10,10 @@ use std::{
 
 use clap::Parser;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
-use vidalia_simulator::{Scenario, run_scenario};
+use vidalia_simulator::{Scenario, run_scenario, run_schedule};
+
+/// One of this many seeds is an adversarial schedule, which costs about as much as the others together.
+const SCHEDULE_INTERVAL: u64 = 8;
 
 #[derive(Parser)]
 struct Arguments {
@@ -29,6 +32,9 @@ struct Arguments {
     /// Skips the seeds without key generation or resharing.
     #[arg(long)]
     only_ceremonies: bool,
+    /// Runs the adversarial schedule of every seed, and no scenario.
+    #[arg(long, conflicts_with_all = ["operator_count", "only_ceremonies"])]
+    only_schedules: bool,
     /// Prints each scenario and its report.
     #[arg(long)]
     verbose: bool,
@@ -49,10 +55,20 @@ fn run_seed(arguments: &Arguments, totals: &Totals, seed: u64) {
     if arguments.only_ceremonies && !scenario.has_ceremony() {
         return;
     }
-    if arguments.verbose {
+    let is_schedule = arguments.only_schedules
+        || (seed % SCHEDULE_INTERVAL == 1
+            && arguments.operator_count.is_none()
+            && !arguments.only_ceremonies);
+    if arguments.verbose && !is_schedule {
         println!("{scenario:?}");
     }
-    let failure = match catch_unwind(|| run_scenario(&scenario)) {
+    let failure = match catch_unwind(|| {
+        if is_schedule {
+            run_schedule(seed)
+        } else {
+            run_scenario(&scenario)
+        }
+    }) {
         Ok(Ok(mut report)) => {
             totals.passed_count.fetch_add(1, Relaxed);
             totals.simulated_ms.fetch_add(report.duration_ms, Relaxed);

@@ -39,7 +39,7 @@ impl Scenario {
     }
 }
 
-fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
+pub(crate) fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
     items.choose(rng).expect("items is not empty").clone()
 }
 

@@ -16,6 +16,7 @@ mod fault;
 mod fault_file;
 mod generator;
 mod scenario;
+mod schedule;
 mod scheme;
 
 pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS};
@@ -26,3 +27,4 @@ pub use cluster::{
 pub use fault::*;
 pub use fault_file::FaultFileError;
 pub use scenario::*;
+pub use schedule::run_schedule;

@@ -2,6 +2,7 @@
 
 mod chain;
 mod commits;
+mod freshness;
 mod ledger_model;
 mod statements;
 mod timeliness;
@@ -27,6 +28,7 @@ pub use self::violation::{Property, Violation};
 use self::{
     chain::Chain,
     commits::Commits,
+    freshness::AcknowledgedHeights,
     ledger_model::{Holding, LedgerModel, ModelResult},
     statements::Statements,
 };
@@ -52,8 +54,9 @@ pub(crate) struct Checker {
     group_key: Option<(VerifyingKey, GroupKey)>,
     chain: Chain,
     statements: Statements,
-    checkpoints: BTreeMap<Period, Checkpoint>,
+    pub checkpoints: BTreeMap<Period, Checkpoint>,
     acknowledgments: BTreeMap<RequestId, Acknowledgment>,
+    pub acknowledged_heights: AcknowledgedHeights,
     proofs: Vec<ReceiptProof>,
     /// The last height of each process that has been compared.
     compared_heights: BTreeMap<OperatorId, Height>,
@@ -94,6 +97,7 @@ impl Checker {
             statements: Statements::default(),
             checkpoints: BTreeMap::new(),
             acknowledgments: BTreeMap::new(),
+            acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
             compared_heights: BTreeMap::new(),
         }
@@ -109,11 +113,7 @@ impl Checker {
 
     /// Returns the highest height that an acknowledgment has shown to a client.
     fn get_acknowledged_height(&self) -> Height {
-        let acknowledged = self
-            .acknowledgments
-            .values()
-            .map(|acknowledgment| acknowledgment.block.record.height);
-        acknowledged.max().unwrap_or_default()
+        self.acknowledged_heights.get_height(u64::MAX)
     }
 
     /// Returns whether `frontend` serves the committed state, at or above every acknowledged height.
@@ -307,9 +307,11 @@ impl Checker {
 
     pub fn observe_acknowledgment(
         &mut self,
+        unix_ms: u64,
         id: &RequestId,
         acknowledgment: Acknowledgment,
     ) -> Result<(), Violation> {
+        (self.acknowledged_heights).record_height(unix_ms, acknowledgment.block.record.height);
         self.check_paths(Property::Promise1, |key| {
             verify_acknowledgment(key, &acknowledgment, id)
         })?;

@@ -20,6 +20,8 @@ pub enum Property {
     Durability,
     /// After the faults, every request is answered and every operator signs again.
     Recovery,
+    /// A live proof includes every write that was acknowledged before its fetch.
+    Freshness,
     /// No process ends by itself, rebuilds without cause or exceeds a limit.
     Operation,
 }

@@ -11,7 +11,7 @@ use vidalia_types::{
 };
 
 use super::{Cluster, TICK_INTERVAL_MS, founding::TEST_STATE};
-use crate::{Property, Violation, checker::WAREHOUSE};
+use crate::{OperatorSet, Property, Violation, checker::WAREHOUSE};
 
 /// Time without an acknowledgment after which a request goes to another operator.
 const RETRY_INTERVAL_MS: u64 = 1_000;
@@ -191,7 +191,7 @@ impl Cluster<'_> {
         match frontend.map(|frontend| frontend.get_acknowledgment(&request.id)) {
             Some(AcknowledgmentLookup::Ready(acknowledgment)) => {
                 self.checker
-                    .observe_acknowledgment(&request.id, *acknowledgment)?;
+                    .observe_acknowledgment(now_ms, &request.id, *acknowledgment)?;
                 self.report.acknowledgment_count += 1;
                 self.report.max_acknowledgment_ms = self
                     .report
@@ -222,22 +222,35 @@ impl Cluster<'_> {
         Ok(false)
     }
 
-    /// Asks a random operator for the proof of a random receipt in one of the last periods.
-    fn fetch_proof(&mut self) -> Result<(), Violation> {
-        let machine = &self.machines[self.rng.random_range(0..self.machines.len())];
-        let receipt = ReceiptId(
-            self.rng
-                .random_range(0..self.checker.get_model().get_receipt_count()),
-        );
-        let age = self.rng.random_range(0..6);
-        let period = (age > 1).then(|| Period(Period::from_timestamp(self.queue.now_ms).0 - age));
-        if let Some(Ok(proof)) = machine
-            .get_frontend()
-            .map(|frontend| frontend.prove_receipt(receipt, period))
-        {
-            self.report.proof_count += 1;
-            self.checker.observe_proof(receipt, proof)?;
+    /// Returns a request that has executed, or still can, and has no acknowledgment; or a signed
+    /// checkpoint that none of `operators` holds.
+    pub(crate) fn find_missing_answer(&self, operators: &OperatorSet) -> Option<String> {
+        let is_due = |request: &&PendingRequest| {
+            self.queue.now_ms < request.first_sent_ms + EXPIRY_MS
+                || self.checker.get_model().get_result(&request.id).is_some()
+        };
+        if let Some(request) = self.requests.iter().find(is_due) {
+            return Some(format!("request {} has no acknowledgment", request.id));
         }
-        Ok(())
+        let is_held = |period: &&Period| {
+            let mut frontends = operators.iter().filter_map(|id| self.get_frontend(*id));
+            self.scenario.should_prune_history
+                || frontends
+                    .any(|frontend| matches!(frontend.get_checkpoint(**period), Ok(Some(_))))
+        };
+        let period = self
+            .checker
+            .checkpoints
+            .keys()
+            .find(|period| !is_held(period))?;
+        Some(format!("the checkpoint of period {period} has vanished"))
+    }
+
+    /// Creates no more requests, and lets the pending ones go to any operator.
+    pub fn end_load(&mut self) {
+        self.load_ms = 0;
+        self.requests
+            .iter_mut()
+            .for_each(|request| request.is_pinned = false);
     }
 }

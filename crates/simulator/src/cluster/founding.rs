@@ -96,7 +96,7 @@ pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Gen
     let parameters = Parameters {
         // Enough for the dealings of a ceremony, and low enough that a flood is cheap to simulate.
         max_requests_per_second: 10 * u64::from(setup.operator_count.max(8)).pow(2),
-        snapshot_interval_periods: [2, 3, 1, 8][setup.key_seed as usize % 4],
+        snapshot_interval_periods: [2, 3, 1, 8, 60][setup.key_seed as usize % 5],
         // Execution verifies the checkpoint of a reseed with BLS, so only real signatures can reseed.
         leader_term_periods: if setup.has_real_signatures {
             2

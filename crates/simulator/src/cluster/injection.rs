@@ -61,6 +61,9 @@ impl Cluster<'_> {
     pub(super) fn start_fault(&mut self, fault_index: usize) {
         let fault = &self.scenario.plan.faults[fault_index];
         tracing::warn!(?fault, "fault starts");
+        if fault.kind.is_byzantine() {
+            return;
+        }
         if fault.kind == FaultKind::Replace {
             let added = fault
                 .operators

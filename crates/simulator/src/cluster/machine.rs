@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vidalia_replica::{Core, Frontend};
+use vidalia_replica::{Core, Frontend, Settings};
 use vidalia_storage::{FileSystem, MemoryFileSystem};
 use vidalia_types::{Now, OperatorId, Queue};
 
@@ -80,6 +80,7 @@ impl Process {
 pub(super) struct Machine {
     pub operator: OperatorId,
     pub disks: Disks,
+    pub settings: Settings,
     pub process: Option<Process>,
     pub boot_count: u64,
     /// Number of faults that keep the process from running.
@@ -96,6 +97,7 @@ impl Machine {
         Self {
             operator,
             disks,
+            settings: Settings::default(),
             process: None,
             boot_count: 0,
             stop_count: 0,

@@ -59,9 +59,7 @@ impl Cluster<'_> {
 
     /// Returns whether the committee of `operator` has the last proposed change.
     pub fn has_switched(&self, operator: OperatorId) -> bool {
-        let governance = self
-            .get_frontend(operator)
-            .and_then(|frontend| frontend.get_governance());
+        let governance = self.get_governance(operator);
         (self.membership_change.as_ref().zip(governance))
             .is_some_and(|(change, governance)| change.is_complete(&governance))
     }
@@ -81,9 +79,7 @@ impl Cluster<'_> {
         }
         for operator in OperatorSet::from_iter(self.machines.iter().map(|machine| machine.operator))
         {
-            if let Some(governance) = self
-                .get_frontend(operator)
-                .and_then(|frontend| frontend.get_governance())
+            if let Some(governance) = self.get_governance(operator)
                 && governance.get_committee().find_index(operator).is_some()
                 && !change.is_approved(&governance)
             {

@@ -11,6 +11,7 @@ mod membership;
 mod network;
 mod script;
 mod settling;
+mod verifiers;
 
 use std::{
     collections::BTreeMap,
@@ -21,6 +22,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use vidalia_governance::Governance;
 use vidalia_replica::{Frontend, Status};
 use vidalia_types::{Genesis, OperatorId, Period, View, limits::PERIOD_MS};
 
@@ -96,7 +98,7 @@ pub fn run_scenario(scenario: &Scenario) -> Result<RunReport, SimulationError> {
     cluster
         .run_phases()
         .map_err(|violation| build_error(cluster.get_elapsed_ms(), violation))?;
-    Ok(cluster.report)
+    Ok(cluster.into_report())
 }
 
 /// Simulated operators, their network and their clients. A machine's index is its operator's id.
@@ -115,7 +117,10 @@ pub struct Cluster<'a> {
     replayable: Vec<Rc<[u8]>>,
     membership_change: Option<MembershipChange>,
     filter: Option<MessageFilter<'a>>,
+    /// Clients create requests until this time after the start.
+    load_ms: u64,
     requests: Vec<PendingRequest>,
+    live_fetch: Option<verifiers::LiveFetch>,
     checker: Checker,
     trace: DefaultHasher,
     report: RunReport,
@@ -140,7 +145,9 @@ impl<'a> Cluster<'a> {
             replayable: Vec::new(),
             membership_change: None,
             filter: None,
+            load_ms: scenario.load_ms,
             requests: Vec::new(),
+            live_fetch: None,
             trace: DefaultHasher::new(),
             report: RunReport::default(),
         };
@@ -150,7 +157,7 @@ impl<'a> Cluster<'a> {
         Ok(cluster)
     }
 
-    fn get_elapsed_ms(&self) -> Option<u64> {
+    pub(crate) fn get_elapsed_ms(&self) -> Option<u64> {
         self.start_unix_ms
             .get()
             .map(|start_ms| self.queue.now_ms - start_ms)
@@ -171,7 +178,7 @@ impl<'a> Cluster<'a> {
 
     /// Runs clients and administrators for one tick.
     fn advance_users(&mut self) -> Result<(), Violation> {
-        self.advance_clients(self.get_elapsed_ms() < Some(self.scenario.load_ms))?;
+        self.advance_clients(self.get_elapsed_ms() < Some(self.load_ms))?;
         self.advance_membership()
     }
 
@@ -202,7 +209,10 @@ impl<'a> Cluster<'a> {
                 Some("periods are late".to_owned())
             };
             match unmet_condition {
-                None => return self.finish_run(&timeliness),
+                None => {
+                    self.report.max_lag_ms = timeliness.max_lag_ms;
+                    return self.check_history();
+                }
                 Some(unmet_condition) => self.check_timeout(last_fault_ms, &unmet_condition)?,
             }
         }
@@ -291,18 +301,11 @@ impl<'a> Cluster<'a> {
         )))
     }
 
-    fn describe_operators(&self) -> String {
+    pub fn describe_operators(&self) -> String {
         let describe = |status: Arc<Status>| {
-            let Status {
-                operator,
-                phase,
-                height,
-                key_epoch,
-                signing,
-                ..
-            } = *status;
             format!(
-                "{operator}: {phase:?}, height {height}, key epoch {key_epoch}, signing {signing}"
+                "{}: height {}, key epoch {}, {:?}",
+                status.operator, status.height, status.key_epoch, status.restrictions
             )
         };
         Vec::from_iter(self.collect_statuses().into_values().map(describe)).join("; ")
@@ -313,12 +316,17 @@ impl<'a> Cluster<'a> {
         self.machines[usize::from(operator.0)].get_frontend()
     }
 
-    fn finish_run(&mut self, timeliness: &Timeliness) -> Result<(), Violation> {
-        self.report.trace_hash = self.trace.finish();
-        self.report.event_count = self.queue.event_count;
-        self.report.duration_ms = self.get_elapsed_ms().unwrap_or_default();
-        self.report.max_lag_ms = timeliness.max_lag_ms;
-        self.report.statuses = self.collect_statuses();
-        self.checker.check_history()
+    pub fn get_governance(&self, operator: OperatorId) -> Option<Arc<Governance>> {
+        self.get_frontend(operator)?.get_governance()
+    }
+
+    pub(crate) fn into_report(self) -> RunReport {
+        RunReport {
+            trace_hash: self.trace.finish(),
+            event_count: self.queue.event_count,
+            duration_ms: self.get_elapsed_ms().unwrap_or_default(),
+            statuses: self.collect_statuses(),
+            ..self.report
+        }
     }
 }

@@ -3,7 +3,7 @@
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::sign_request;
 use vidalia_governance::GovernanceOperation;
-use vidalia_replica::Message;
+use vidalia_replica::{Message, Settings};
 use vidalia_types::{Genesis, OperatorId, Period, Recipient};
 
 use super::{Cluster, Disks, founding::create_registry, load_image};
@@ -136,6 +136,11 @@ impl<'a> Cluster<'a> {
 
     pub fn get_disks(&mut self, operator: OperatorId) -> &mut Disks {
         &mut self.machines[usize::from(operator.0)].disks
+    }
+
+    /// Returns the settings for the next start. The scenario decides about pruning and limits.
+    pub fn get_settings(&mut self, operator: OperatorId) -> &mut Settings {
+        &mut self.machines[usize::from(operator.0)].settings
     }
 
     pub fn load_secrets(&self, operator: OperatorId) -> OperatorSecrets {

@@ -1,0 +1,70 @@
+//! Clients that fetch proofs: of a past period, of the operator's latest one, and live ones.
+
+use rand::RngExt;
+use vidalia_replica::Capability;
+use vidalia_types::{Now, Period, ReceiptId};
+
+use super::Cluster;
+use crate::{FaultKind, Violation};
+
+/// Longest time by which the latest proof of an operator that answers may lag behind a write.
+const MAX_LATEST_LAG_MS: u64 = 5_500;
+
+/// A fetch that waits for the period which covers every block committed before `start_ms`.
+pub(super) struct LiveFetch {
+    start_ms: u64,
+}
+
+impl Cluster<'_> {
+    /// Asks a random operator for the proof of a random receipt.
+    pub(super) fn fetch_proof(&mut self) -> Result<(), Violation> {
+        let now_ms = self.queue.now_ms;
+        let machine = &self.machines[self.rng.random_range(0..self.machines.len())];
+        let receipt_count = self.checker.get_model().get_receipt_count();
+        let receipt = ReceiptId(self.rng.random_range(0..receipt_count));
+        let age = self.rng.random_range(0..6);
+        let Some(frontend) = machine.get_frontend() else {
+            return Ok(());
+        };
+        let start_ms = self
+            .live_fetch
+            .get_or_insert(LiveFetch { start_ms: now_ms })
+            .start_ms;
+        let now = Now {
+            monotonic_ms: 0,
+            unix_ms: now_ms,
+        };
+        let (period, due_ms) = match age {
+            0 if frontend
+                .get_serving_state(now)
+                .has_capability(Capability::ProveLatest) =>
+            {
+                (None, now_ms - MAX_LATEST_LAG_MS)
+            }
+            0 | 1 => (Some(Period::bound_committed_blocks(start_ms)), start_ms),
+            _ => (Some(Period(Period::from_timestamp(now_ms).0 - age)), 0),
+        };
+        let Ok(proof) = frontend.prove_receipt(receipt, period) else {
+            return Ok(());
+        };
+        self.live_fetch.take_if(|fetch| fetch.start_ms == due_ms);
+        self.report.proof_count += 1;
+        (self.checker.acknowledged_heights)
+            .check_proof(&proof, due_ms.saturating_sub(self.get_clock_lead_ms()))?;
+        self.checker.observe_proof(receipt, proof)
+    }
+
+    /// Returns the most by which the scenario sets the clock of an honest operator ahead.
+    fn get_clock_lead_ms(&self) -> u64 {
+        let faults = self.scenario.plan.faults.iter();
+        let leads_ms = faults.filter_map(|fault| match fault.kind {
+            FaultKind::ClockSkew { offset_ms }
+                if !fault.operators.is_subset(&self.scenario.faulty) =>
+            {
+                u64::try_from(offset_ms).ok()
+            }
+            _ => None,
+        });
+        leads_ms.sum()
+    }
+}

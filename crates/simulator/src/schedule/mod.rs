@@ -1,0 +1,279 @@
+//! Adversarial schedules: random committee changes, outages and message policies, each drawn when
+//! the previous one ends. The faulty operators then stop for good, and the honest ones must continue.
+
+mod policy;
+mod recovery;
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use vidalia_governance::{Governance, GovernanceOperation};
+use vidalia_types::{OperatorId, get_fault_limit};
+
+use self::policy::Policy;
+use crate::{
+    CatchUpForgery, Cluster, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
+    SimulationError, Violation, generator::choose_item,
+};
+
+const MIN_MEMBERS: usize = 4;
+const MAX_MEMBERS: usize = 7;
+/// Bounds the ids of a run: the founders and the newcomers of all its changes.
+const MAX_OPERATOR_ID: u16 = 24;
+/// Longest wait for the trigger of a policy.
+const TRIGGER_TIMEOUT_MS: u64 = 6_000;
+
+/// Runs the adversarial schedule of `seed`.
+pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
+    let build_error = |time_ms, violation| SimulationError {
+        seed,
+        time_ms,
+        violation,
+    };
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let scenario =
+        draw_scenario(seed, &mut rng).map_err(|violation| build_error(None, violation))?;
+    let cluster = Cluster::open(&scenario).map_err(|violation| build_error(None, violation))?;
+    let governance = cluster
+        .get_governance(OperatorId(0))
+        .expect("every operator signs");
+    let mut schedule = Schedule {
+        faulty: scenario.faulty.clone(),
+        operators: list_members(&governance),
+        stopped: OperatorSet::new(),
+        wiped: OperatorSet::new(),
+        next_members: None,
+        remaining_ceremony_count: choose_item(&mut rng, &[0, 0, 1, 1, 1, 2]),
+        governance,
+        cluster,
+        rng,
+    };
+    match schedule
+        .run_steps()
+        .and_then(|()| schedule.check_recovery())
+    {
+        Ok(()) => Ok(schedule.cluster.into_report()),
+        Err(violation) => Err(build_error(schedule.cluster.get_elapsed_ms(), violation)),
+    }
+}
+
+/// Returns a scenario whose faulty operators include ids that only newcomers will have.
+fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation> {
+    let founder_count = choose_item(rng, &[4, 4, 4, 4, 4, 5, 7]);
+    let setup = Setup {
+        key_seed: rng.random_range(0..5),
+        ..Setup::new(founder_count)
+    };
+    let mut scenario = Scenario {
+        should_prune_history: rng.random_ratio(1, 4),
+        has_small_limits: rng.random_ratio(3, 4),
+        request_interval_ms: choose_item(rng, &[100, 300]),
+        load_ms: u64::MAX,
+        ..Scenario::new(seed, setup)
+    };
+    let leaders = Cluster::open(&scenario)?.into_report().initial_leaders;
+    let faulty_count = get_fault_limit(founder_count.into()) - usize::from(rng.random_ratio(1, 8));
+    let first_index =
+        rng.random_range(0..=leaders.len() - faulty_count) * usize::from(rng.random::<bool>());
+    scenario
+        .faulty
+        .extend(&leaders[first_index..][..faulty_count]);
+    let newcomers = (founder_count..MAX_OPERATOR_ID).map(OperatorId);
+    scenario
+        .faulty
+        .extend(newcomers.filter(|_| rng.random_ratio(1, 4)));
+    for kind in [
+        FaultKind::FaultyLane(LaneMode::SendToSubset),
+        FaultKind::LyingToPeers(CatchUpForgery::FalseHeight),
+        FaultKind::LyingToPeers(CatchUpForgery::CorruptOrStalledStateChunks),
+    ] {
+        if rng.random_ratio(1, 4) {
+            scenario.add_fault(&scenario.faulty.clone(), 0, None, kind);
+        }
+    }
+    Ok(scenario)
+}
+
+fn list_members(governance: &Governance) -> OperatorSet {
+    (governance.get_committee().members.iter())
+        .map(|member| member.id)
+        .collect()
+}
+
+struct Schedule<'a> {
+    cluster: Cluster<'a>,
+    rng: ChaCha8Rng,
+    /// The state of the newest epoch that one of its honest members has reached.
+    governance: Arc<Governance>,
+    /// Every operator that exists.
+    operators: OperatorSet,
+    /// Together with `wiped`, at most `f` of each committee while it is the newest or the next.
+    faulty: OperatorSet,
+    wiped: OperatorSet,
+    stopped: OperatorSet,
+    /// The members after the proposed change, until it is complete.
+    next_members: Option<OperatorSet>,
+    /// A ceremony costs as much as ten runs without one.
+    remaining_ceremony_count: u32,
+}
+
+impl Schedule<'_> {
+    fn run_steps(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.rng.random_range(1..=6) {
+            let expects_switch = self.apply_event()? || self.next_members.is_some();
+            let victim = self.choose_honest_member();
+            let policy = Policy::draw(&mut self.rng, self.faulty.clone(), victim, expects_switch);
+            tracing::warn!(parameters = ?policy.parameters, faulty = ?(&self.faulty & &self.operators), "policy starts");
+            let policy = Rc::new(RefCell::new(policy));
+            let filter = policy.clone();
+            self.cluster
+                .set_filter(move |envelope| filter.borrow_mut().filter_message(envelope));
+            let deadline_ms = self.cluster.get_unix_ms() + TRIGGER_TIMEOUT_MS;
+            self.cluster.run_until(u64::MAX, |cluster| {
+                !expects_switch
+                    || !policy.borrow().is_waiting()
+                    || cluster.get_unix_ms() > deadline_ms
+            })?;
+            self.cluster.run_for(choose_item(
+                &mut self.rng,
+                &[400, 1_000, 1_000, 3_000, 8_000],
+            ))?;
+            self.follow_committee();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the event starts a resharing.
+    fn apply_event(&mut self) -> Result<bool, Violation> {
+        if self.remaining_ceremony_count > 0 && self.next_members.is_none() && self.rng.random() {
+            self.remaining_ceremony_count -= 1;
+            if self.rng.random_ratio(2, 3) {
+                self.propose_change();
+            } else {
+                let (signer, epoch) = (
+                    self.choose_honest_member(),
+                    self.governance.get_committee().epoch,
+                );
+                tracing::warn!(%signer, "resharing is requested");
+                self.cluster.submit_governance(
+                    signer,
+                    signer,
+                    &GovernanceOperation::RequestReshare { epoch },
+                )?;
+            }
+            return Ok(true);
+        }
+        let operator = self.choose_honest_member();
+        match self.rng.random_range(0..8) {
+            0..4 if self.stopped.is_empty() || self.rng.random_ratio(1, 8) => {
+                self.stop_operator(operator)
+            }
+            4 => self.end_outages()?,
+            5 if self.tolerates_loss(operator) => {
+                self.stop_operator(operator);
+                tracing::warn!(%operator, "data is wiped");
+                self.wiped.insert(operator);
+                self.cluster.get_disks(operator).wipe_data();
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn list_honest_members(&self) -> OperatorSet {
+        &list_members(&self.governance) - &self.faulty
+    }
+
+    fn choose_honest_member(&mut self) -> OperatorId {
+        let members = self.list_honest_members().into_iter();
+        members
+            .choose(&mut self.rng)
+            .expect("most members are honest")
+    }
+
+    fn stop_operator(&mut self, operator: OperatorId) {
+        if self.stopped.insert(operator) {
+            tracing::warn!(%operator, "operator stops");
+            self.cluster.stop_operator(operator);
+        }
+    }
+
+    fn end_outages(&mut self) -> Result<(), Violation> {
+        for operator in &self.stopped - &self.faulty {
+            tracing::warn!(%operator, "operator starts");
+            self.stopped.remove(&operator);
+            self.cluster.start_operator(operator)?;
+        }
+        Ok(())
+    }
+
+    /// Returns by how many `members` could have more unreliable operators; `None` if it has too many.
+    fn count_spare_faults(&self, members: &OperatorSet) -> Option<usize> {
+        get_fault_limit(members.len()).checked_sub((&(&self.faulty | &self.wiped) & members).len())
+    }
+
+    fn tolerates_loss(&self, operator: OperatorId) -> bool {
+        let mut committees = self
+            .next_members
+            .iter()
+            .cloned()
+            .chain([list_members(&self.governance)]);
+        self.wiped.contains(&operator)
+            || committees.all(|members| self.count_spare_faults(&members) > Some(0))
+    }
+
+    /// Proposes to add and remove up to three operators each, if a draw gives a valid committee.
+    fn propose_change(&mut self) {
+        let (members, first_id) = (list_members(&self.governance), self.operators.len() as u16);
+        let Some((added, removed)) = (0..20).find_map(|_| {
+            let [added_count, removed_count] =
+                [(); 2].map(|()| choose_item(&mut self.rng, &[0, 0, 1, 2, 3]));
+            let added = OperatorSet::from_iter((first_id..first_id + added_count).map(OperatorId));
+            let removed = OperatorSet::from_iter(
+                members
+                    .iter()
+                    .copied()
+                    .sample(&mut self.rng, removed_count.into()),
+            );
+            let next = &(&members - &removed) | &added;
+            (next != members
+                && (MIN_MEMBERS..=MAX_MEMBERS).contains(&next.len())
+                && self.count_spare_faults(&next).is_some())
+            .then_some((added, removed))
+        }) else {
+            return;
+        };
+        let has_empty_disks = self.rng.random_ratio(1, 3);
+        tracing::warn!(?added, ?removed, has_empty_disks, "change is proposed");
+        for _ in &added {
+            let id = self.cluster.create_newcomer();
+            self.operators.insert(id);
+            if has_empty_disks {
+                self.cluster.get_disks(id).wipe_data();
+            }
+            let settings = self.cluster.get_settings(id);
+            settings.pinned_group_key = self.governance.get_group_key();
+            settings.extra_peers = self.governance.get_peers();
+        }
+        self.cluster.propose_membership(&added, &removed);
+        self.next_members = Some(&(&members - &removed) | &added);
+    }
+
+    /// Moves to the newest epoch that one of its honest members has reached. Former members are then
+    /// outside every bound, and half of them turn faulty.
+    fn follow_committee(&mut self) {
+        for operator in &self.operators - &self.faulty {
+            if let Some(governance) = self.cluster.get_governance(operator)
+                && governance.get_committee().epoch > self.governance.get_committee().epoch
+                && let members = list_members(&governance)
+                && members.contains(&operator)
+            {
+                let former = (&list_members(&self.governance) - &members).into_iter();
+                self.faulty.extend(former.filter(|_| self.rng.random()));
+                self.next_members.take_if(|next| *next == members);
+                self.governance = governance;
+            }
+        }
+    }
+}

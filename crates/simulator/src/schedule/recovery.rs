@@ -1,0 +1,61 @@
+//! What the honest operators must achieve alone, without a restart of those that run.
+
+use vidalia_types::{OperatorId, Period};
+
+use super::{Schedule, list_members};
+use crate::{Delivery, Property, Violation};
+
+const RECOVERY_TIMEOUT_MS: u64 = 60_000;
+const POLL_INTERVAL_MS: u64 = 500;
+
+impl Schedule<'_> {
+    pub(super) fn check_recovery(&mut self) -> Result<(), Violation> {
+        tracing::warn!("faulty operators stop for good");
+        self.cluster.set_filter(|_| Delivery::Deliver);
+        self.cluster.end_load();
+        self.end_outages()?;
+        let start_ms = self.cluster.get_unix_ms();
+        loop {
+            for operator in &self.faulty & &self.operators {
+                self.stop_operator(operator);
+            }
+            let Some(condition) = self.find_unmet_condition(Period::from_timestamp(start_ms))
+            else {
+                return self.cluster.check_history();
+            };
+            if self.cluster.get_unix_ms() > start_ms + RECOVERY_TIMEOUT_MS {
+                return Err(Property::Recovery.build_violation(format!(
+                    "{RECOVERY_TIMEOUT_MS} ms after the faulty operators stopped, {condition}; {}",
+                    self.cluster.describe_operators()
+                )));
+            }
+            self.cluster.run_for(POLL_INTERVAL_MS)?;
+            self.follow_committee();
+        }
+    }
+
+    fn find_unmet_condition(&self, period: Period) -> Option<String> {
+        let members = self.list_honest_members();
+        let get_status = |id: &OperatorId| Some(self.cluster.get_frontend(*id)?.get_status());
+        let is_signing = |id: &OperatorId| {
+            get_status(id)
+                .is_some_and(|status| status.signing && status.latest_period >= Some(period))
+        };
+        if !members.iter().any(is_signing) {
+            return Some("nobody signs".to_owned());
+        }
+        if let Some(id) = members.iter().find(|id| !is_signing(id)) {
+            return Some(format!("member {id} does not sign"));
+        }
+        if self.next_members.is_some() {
+            return Some("the membership change is not complete".to_owned());
+        }
+        let former = &(&self.operators - &list_members(&self.governance)) - &self.faulty;
+        let has_share =
+            |id: &&OperatorId| get_status(id).is_some_and(|status| status.ceremony.has_share);
+        if let Some(id) = former.iter().find(has_share) {
+            return Some(format!("former member {id} keeps its share"));
+        }
+        self.cluster.find_missing_answer(&members)
+    }
+}
