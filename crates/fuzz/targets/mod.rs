@@ -2,6 +2,7 @@
 
 mod documents;
 mod files;
+mod history;
 mod messages;
 mod state;
 
@@ -36,6 +37,7 @@ pub const TARGETS: &[(&str, TargetBuilder)] = &[
     ("governance", state::build_governance_target),
     ("snapshots", files::build_snapshot_target),
     ("log", files::build_log_target),
+    ("history", history::build_history_target),
     ("dealings", documents::build_dealing_target),
     ("proofs", documents::build_proof_target),
     ("acknowledgments", documents::build_acknowledgment_target),
