@@ -123,17 +123,22 @@ impl VersionExchange {
         }
     }
 
-    /// Stores `approval`. Returns false if it is new and invalid.
+    /// Stores `approval`, and reports the own one at once. Returns false if it is new and invalid.
     pub fn add_approval(&mut self, approval: &VersionApproval) -> bool {
         let &VersionApproval {
             operator,
             signature,
         } = approval;
-        self.approvals.get_value(operator).is_some()
-            || (self
-                .governance
-                .verify_version_approval(operator, &signature)
-                && self.approvals.set_value(operator, signature))
+        if self.approvals.get_value(operator).is_some() {
+            return true;
+        }
+        let is_valid = self
+            .governance
+            .verify_version_approval(operator, &signature);
+        if is_valid && operator == self.operator {
+            self.next_report_ms = 0;
+        }
+        is_valid && self.approvals.set_value(operator, signature)
     }
 
     pub fn handle_report(&mut self, now_ms: u64, from: OperatorId, report: &VersionReport) {

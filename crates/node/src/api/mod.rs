@@ -6,6 +6,7 @@ mod queries;
 mod reads;
 mod requests;
 mod scheduler;
+mod versions;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -120,6 +121,7 @@ pub fn build_api_router(
         .route("/v1/info", get(reads::get_info))
         .route("/v1/governance", get(reads::get_governance))
         .route("/v1/governance/check", post(reads::check_proposal))
+        .route("/v1/governance/activation", post(versions::submit_approval))
         .route("/v1/status", get(reads::get_status))
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     let state = ApiState {

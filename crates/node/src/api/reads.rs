@@ -29,7 +29,7 @@ use crate::http::{
 };
 
 /// A governance query costs about as much as this many proofs; a check may verify signatures.
-const GOVERNANCE_QUERY_COST: usize = 64;
+pub const GOVERNANCE_QUERY_COST: usize = 64;
 /// The same for an old block, whose record on the disk holds the outcome of every request.
 const OLD_BLOCK_COST: usize = 4;
 /// Greatest age of the block from which single records are read. A healthy operator always has
@@ -215,7 +215,7 @@ pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> Ap
     }))
 }
 
-fn read_governance(api: &ApiState) -> ApiResult<Arc<Governance>> {
+pub fn read_governance(api: &ApiState) -> ApiResult<Arc<Governance>> {
     let governance = api.core.frontend.get_governance();
     let governance = governance.ok_or_else(build_unready_error)?;
     // Founders inspect the genesis state while they wait for a quorum.

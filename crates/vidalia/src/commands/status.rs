@@ -16,7 +16,8 @@ use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
 };
-use vidalia_replica::Status;
+use vidalia_replica::{ProtocolStatus, Status};
+use vidalia_types::ProtocolVersion;
 
 use super::governance::text::format_waits;
 
@@ -131,7 +132,34 @@ fn describe_progress(diagnostics: &Diagnostics) -> Vec<Row> {
             })),
         ),
         ("group key", join_items(group_key)),
+        (
+            "protocol",
+            join_items(status.protocol.as_ref().map(describe_protocol)),
+        ),
     ]
+}
+
+/// Describes the active protocol version, and the progress toward the next one.
+pub fn describe_protocol(status: &ProtocolStatus) -> String {
+    let mut parts = vec![format!("version {}", status.version)];
+    let next = ProtocolVersion(status.version.0.saturating_add(1));
+    if !status.approvers.is_empty() {
+        parts.push(format!(
+            "version {next} is pending, approved by {}",
+            join_items(&status.approvers)
+        ));
+    } else if next <= status.newest_version {
+        parts.push(format!("version {next} is available"));
+    }
+    let others = (status.support.iter()).filter(|group| group.version != status.newest_version);
+    parts.extend(others.map(|group| {
+        format!(
+            "operators {} support up to version {}",
+            join_items(&group.operators),
+            group.version
+        )
+    }));
+    parts.join("; ")
 }
 
 fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use vidalia_governance::Change;
 use vidalia_node::files::read_json;
-use vidalia_types::{OperatorId, Signature, SiteId, SiteLimits};
+use vidalia_types::{OperatorId, ProtocolVersion, Signature, SiteId, SiteLimits};
 
 use super::identities::read_signed_identities;
 
@@ -59,6 +59,12 @@ pub enum ChangeArguments {
     },
     /// Reshare the group key among the same operators, or restart the running ceremony
     Refresh,
+    /// Activate the next protocol version; for version 2, each approver runs this command
+    ProtocolVersion {
+        /// Number of the version
+        #[arg(value_name = "N")]
+        version: ProtocolVersion,
+    },
 }
 
 impl ChangeArguments {
@@ -98,6 +104,7 @@ impl ChangeArguments {
                 },
             },
             Self::Refresh => Change::Refresh,
+            Self::ProtocolVersion { version } => Change::ProtocolVersion(version),
         };
         Ok((change, Vec::new()))
     }

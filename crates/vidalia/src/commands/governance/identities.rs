@@ -2,21 +2,23 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
-use vidalia_governance::{IdentityDocument, compute_fingerprint, validate_identity};
+use vidalia_governance::{
+    GovernanceSummary, IdentityDocument, compute_fingerprint, validate_identity,
+};
 use vidalia_node::{
     config::Config,
     core_dumps::disable_core_dumps,
     files::{FileError, read_json, write_json},
 };
 use vidalia_storage::DiskFileSystem;
-use vidalia_types::{OperatorIdentity, Signature};
+use vidalia_types::{Genesis, OperatorIdentity, Signature};
 
 use super::{addresses::check_public_addresses, text::format_identity};
 
@@ -43,6 +45,33 @@ pub fn load_operator_secrets(config: &Config) -> Result<OperatorSecrets> {
     disable_core_dumps()?;
     let directory = DiskFileSystem::open_private(&config.secrets_directory)?;
     Ok(OperatorSecrets::load(&directory)?)
+}
+
+/// Returns the secrets of `config`, whose operator must be a member of the registry of `summary`.
+pub fn load_member_secrets(
+    config: &Config,
+    summary: &GovernanceSummary,
+) -> Result<OperatorSecrets> {
+    let (operator, expected) = (
+        config.operator,
+        read_json::<Genesis>(&config.genesis_file)?.compute_registry_id(),
+    );
+    ensure!(
+        summary.registry_id == expected,
+        UsageError(format!(
+            "expected a node of registry {expected}, got one of {}",
+            summary.registry_id
+        ))
+    );
+    let member = summary.members.iter().find(|member| member.id == operator);
+    let member = member.ok_or_else(|| {
+        UsageError(format!(
+            "operator {operator} is not a member of the committee"
+        ))
+    })?;
+    let secrets = load_operator_secrets(config)?;
+    secrets.check_identity(member)?;
+    Ok(secrets)
 }
 
 /// Returns the identities in the files at `paths`, and their verified signatures.

@@ -6,6 +6,7 @@ pub(super) mod identities;
 mod proposals;
 mod source;
 pub(super) mod text;
+mod versions;
 
 use std::{fs, path::PathBuf};
 
@@ -19,6 +20,7 @@ use vidalia_devnet::REGISTRY_FILE;
 use vidalia_node::files::write_json;
 
 use self::source::SourceArguments;
+use super::status::describe_protocol;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum GovernanceCommand {
@@ -57,13 +59,24 @@ pub async fn run_governance(command: GovernanceCommand, output: Output) -> Comma
         GovernanceCommand::SignIdentity(arguments) => {
             identities::write_signed_identity(arguments, output)
         }
-        GovernanceCommand::List(arguments) => {
-            let summary = arguments.open_source()?.fetch_summary().await?;
-            output.print_result(&summary, text::format_summary(&summary));
-            Ok(ExitStatus::Success)
-        }
+        GovernanceCommand::List(arguments) => list_governance(arguments, output).await,
         GovernanceCommand::Export(arguments) => export_committee(arguments, output).await,
     }
+}
+
+async fn list_governance(arguments: SourceArguments, output: Output) -> CommandResult {
+    let source = arguments.open_source()?;
+    let summary = source.fetch_summary().await?;
+    let protocol = versions::fetch_protocol_status(&source).await?;
+    let mut json = json!(summary);
+    json["protocol"] = json!(protocol);
+    let text = format!(
+        "protocol {}\n{}",
+        describe_protocol(&protocol),
+        text::format_summary(&summary)
+    );
+    output.print_result(&json, text);
+    Ok(ExitStatus::Success)
 }
 
 async fn export_committee(arguments: ExportArguments, output: Output) -> CommandResult {

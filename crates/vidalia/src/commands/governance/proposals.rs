@@ -12,15 +12,16 @@ use vidalia_governance::{
     Change, GovernanceError, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS,
     Proposal, ProposalCheck, ProposalStatus, compute_fingerprint, validate_identity,
 };
-use vidalia_node::{config::Config, files::read_json};
-use vidalia_types::{Acknowledgment, Genesis, Hash, Outcome, ProtocolVersion, Signer};
+use vidalia_node::config::Config;
+use vidalia_types::{Acknowledgment, Hash, Outcome, ProtocolVersion, Signer};
 
 use super::{
     addresses::check_public_addresses,
     changes::ChangeArguments,
-    identities::{load_operator_secrets, read_signed_identities},
+    identities::{load_member_secrets, read_signed_identities},
     source::{Source, SourceArguments, build_registry_file},
     text::format_proposal,
+    versions::{approve_activation, check_version_support},
 };
 use crate::commands::writes::report_acknowledgment;
 
@@ -34,6 +35,9 @@ pub struct ProposeArguments {
     #[arg(long, value_name = "H", default_value_t = 7 * 24)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..MAX_PROPOSAL_LIFETIME_MS / HOUR_MS))]
     expires_in_hours: u64,
+    /// Approve a protocol version although a connected member does not support it
+    #[arg(long, global = true)]
+    force: bool,
     #[command(subcommand)]
     change: ChangeArguments,
 }
@@ -53,6 +57,9 @@ pub struct ApproveArguments {
     /// Identity files that the added operators gave you; required under protocol version 1
     #[arg(long = "identity", value_name = "FILE", num_args = 1..)]
     identity_files: Vec<PathBuf>,
+    /// Approve a protocol version although a connected member does not support it
+    #[arg(long)]
+    force: bool,
 }
 
 pub async fn propose_change(arguments: ProposeArguments, output: Output) -> CommandResult {
@@ -60,6 +67,11 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
     let expires_at_ms = get_unix_ms() + arguments.expires_in_hours * HOUR_MS;
     let (change, signatures) = arguments.change.load_change()?;
     let summary = source.fetch_summary().await?;
+    check_version_support(&source, &change, arguments.force).await?;
+    let is_version_1 = summary.roster_id.is_none();
+    if is_version_1 && change == Change::ProtocolVersion(ProtocolVersion::V2) {
+        return approve_activation(&source, &summary, output).await;
+    }
     let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
     check_concurrent_removal(&summary, &proposal)?;
     check_proposal(&source, &proposal).await?;
@@ -85,6 +97,7 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
     }
     check_identities(&listed.proposal, &arguments.identity_files)?;
     check_concurrent_removal(&summary, &listed.proposal)?;
+    check_version_support(&source, &listed.proposal.change, arguments.force).await?;
     check_proposal(&source, &listed.proposal).await?;
     submit_approval(
         &source,
@@ -229,30 +242,12 @@ async fn submit_operation(
     summary: &GovernanceSummary,
     operation: &GovernanceOperation,
 ) -> Result<Acknowledgment> {
-    let (operator, expected) = (
-        config.operator,
-        read_json::<Genesis>(&config.genesis_file)?.compute_registry_id(),
-    );
-    ensure!(
-        summary.registry_id == expected,
-        UsageError(format!(
-            "expected a node of registry {expected}, got one of {}",
-            summary.registry_id
-        ))
-    );
-    let member = summary.members.iter().find(|member| member.id == operator);
-    let member = member.ok_or_else(|| {
-        UsageError(format!(
-            "operator {operator} is not a member of the committee"
-        ))
-    })?;
-    let secrets = load_operator_secrets(config)?;
-    secrets.check_identity(member)?;
+    let secrets = load_member_secrets(config, summary)?;
     let client = Client::from_registry(&build_registry_file(summary)?)?;
     let request = client
         .sign_operations(
             &secrets.identity_key,
-            Signer::Operator(operator),
+            Signer::Operator(config.operator),
             vec![operation.to_operation()],
         )
         .await?;

@@ -110,7 +110,7 @@ impl Source {
 }
 
 /// Repeats `fetch_value` until it returns a value, for at most `EXECUTION_TIMEOUT`.
-async fn poll_node<T>(fetch_value: impl AsyncFn() -> Result<Option<T>>) -> Result<Option<T>> {
+pub async fn poll_node<T>(fetch_value: impl AsyncFn() -> Result<Option<T>>) -> Result<Option<T>> {
     let deadline = Instant::now() + EXECUTION_TIMEOUT;
     loop {
         let value = fetch_value().await?;

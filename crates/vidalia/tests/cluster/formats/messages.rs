@@ -272,6 +272,15 @@ fn encode_expected_peer_messages() {
         Message::Sync(sync::Message::ListOffers),
         Message::CatchUp(catch_up::Message::Committed(HEIGHT)),
         Message::Forward(vec![33]),
+        Message::Versions(vidalia_replica::VersionReport {
+            newest_version: vidalia_types::ProtocolVersion::V2,
+            epoch: EPOCH,
+            approvers: 5,
+            approvals: vec![vidalia_replica::VersionApproval {
+                operator: OperatorId(2),
+                signature: Default::default(),
+            }],
+        }),
     ];
     let statements = [
         consensus::Statement::Vote(VOTE),
@@ -329,6 +338,9 @@ fn encode_expected_governance_operations() {
             },
         },
         GovernanceOperation::ReseedLeaders(CHECKPOINT),
+        GovernanceOperation::Activate(vidalia_governance::Activation {
+            signatures: vec![(OPERATOR, Signature([50; 64]))],
+        }),
     ];
     let mut body = operations[1].build_request_body(OPERATOR, 41);
     body.operations.push(Operation::After(RequestId([42; 32])));

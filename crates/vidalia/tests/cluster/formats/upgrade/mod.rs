@@ -1,5 +1,7 @@
 //! A registry that release 0.1.0 founded, on this build (`docs/formats.md`).
 
-mod processes;
+mod activation;
+mod cluster;
 mod release;
+mod resumption;
 mod stored_data;

@@ -9,15 +9,15 @@ use serde_json::json;
 use vidalia_cli::output::Progress;
 use vidalia_devnet::{ClusterPlan, LocalCluster, build_node_command};
 use vidalia_node::files::write_json;
-use vidalia_types::{FileVersion, Height, OperatorId, api::RegistryFile};
+use vidalia_types::{FileVersion, OperatorId, api::RegistryFile};
 
 use super::release::ReleasedRegistry;
 use crate::harness::{EXECUTABLE, TIMEOUT, wait_for_success, wait_until};
 
-struct UpgradedCluster {
+pub struct UpgradedCluster {
     // Declared first, so that the processes end before their directory and ports are released.
-    processes: LocalCluster,
-    release: ReleasedRegistry,
+    pub processes: LocalCluster,
+    pub release: ReleasedRegistry,
     _port_reservation: TcpListener,
 }
 
@@ -43,7 +43,7 @@ async fn reserve_ports(processes: &LocalCluster) -> TcpListener {
 
 impl UpgradedCluster {
     /// Starts `operators` and waits until they sign.
-    async fn start(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
+    pub async fn start(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
         let cluster = Self::spawn_operators(release, operators).await;
         for operator in operators {
             cluster.wait_for_status(*operator, "/signing", true).await;
@@ -51,7 +51,7 @@ impl UpgradedCluster {
         cluster
     }
 
-    async fn spawn_operators(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
+    pub async fn spawn_operators(release: ReleasedRegistry, operators: &[OperatorId]) -> Self {
         let plan = ClusterPlan {
             directory: release.workspace.get_path("net"),
             ..ClusterPlan::default()
@@ -71,7 +71,7 @@ impl UpgradedCluster {
         cluster
     }
 
-    fn build_registry_file(&self, operators: &[OperatorId]) -> RegistryFile {
+    pub fn build_registry_file(&self, operators: &[OperatorId]) -> RegistryFile {
         let describe_operator = |id: &OperatorId| self.processes.describe_operator(*id).unwrap();
         RegistryFile {
             format_version: FileVersion,
@@ -81,13 +81,13 @@ impl UpgradedCluster {
         }
     }
 
-    async fn fetch_json(&self, operator: OperatorId, path: &str) -> serde_json::Value {
+    pub async fn fetch_json(&self, operator: OperatorId, path: &str) -> serde_json::Value {
         let url = self.processes.describe_operator(operator).unwrap().api_url;
         wait_for_success(&format!("{url}/v1/{path}")).await.json
     }
 
     /// Waits until the field of `/v1/status` at the JSON `pointer` is `expected`.
-    async fn wait_for_status(
+    pub async fn wait_for_status(
         &self,
         operator: OperatorId,
         pointer: &str,
@@ -103,7 +103,7 @@ impl UpgradedCluster {
     }
 
     /// Checks that `operator` gives the answers of release 0.1.0.
-    async fn check_recorded_answers(&self, operator: OperatorId) {
+    pub async fn check_recorded_answers(&self, operator: OperatorId) {
         let expected = &self.release.expected;
         let fetch_json = async |path: String| self.fetch_json(operator, &path).await;
         for (height, root) in (1..).zip(&expected.state_roots).step_by(8) {
@@ -129,54 +129,4 @@ impl UpgradedCluster {
     }
 }
 
-const MEMBERS: [OperatorId; 4] = [OperatorId(0), OperatorId(1), OperatorId(2), OperatorId(4)];
-
-#[tokio::test]
-async fn resume_killed_release() {
-    let cluster = UpgradedCluster::start(ReleasedRegistry::copy_files(), &MEMBERS).await;
-    for operator in MEMBERS {
-        cluster.check_recorded_answers(operator).await;
-        // The recorded sharing is older than `refresh_interval_ms`.
-        cluster.wait_for_status(operator, "/key_epoch", 2).await;
-    }
-    let workspace = &cluster.release.workspace;
-    workspace.check_receipt(5, "--holder 5 --pledgee 6");
-    workspace.check_write(6, "release --receipt 5", 0);
-}
-
-/// Exactly a quorum starts, so each of them must remember its votes.
-#[tokio::test]
-async fn commit_acknowledged_block_of_release_after_power_loss() {
-    let release = ReleasedRegistry::copy_files();
-    release.inject_power_loss();
-    let cluster = UpgradedCluster::start(release, &MEMBERS[1..]).await;
-    for operator in &MEMBERS[1..] {
-        cluster.check_recorded_answers(*operator).await;
-    }
-    let workspace = &cluster.release.workspace;
-    workspace.check_write(6, "enforce --receipt 5", 0);
-    workspace.check_receipt(5, "--holder 6");
-}
-
-#[tokio::test]
-async fn resume_after_all_operators_have_found_their_roots_wrong() {
-    let release = ReleasedRegistry::copy_files();
-    // Above the newest snapshot, and below the last checkpoint.
-    let height = Height(140);
-    release.flip_block_bit(height);
-    let mut cluster = UpgradedCluster::spawn_operators(release, &MEMBERS).await;
-    for operator in MEMBERS {
-        cluster
-            .wait_for_status(operator, "/sync/fetched_bytes", 0)
-            .await;
-    }
-    cluster.processes.stop_cluster().unwrap();
-    cluster.release.flip_block_bit(height);
-    for operator in MEMBERS {
-        cluster.processes.start_operator(operator).unwrap();
-    }
-    for operator in MEMBERS {
-        cluster.wait_for_status(operator, "/signing", true).await;
-        cluster.check_recorded_answers(operator).await;
-    }
-}
+pub const MEMBERS: [OperatorId; 4] = [OperatorId(0), OperatorId(1), OperatorId(2), OperatorId(4)];

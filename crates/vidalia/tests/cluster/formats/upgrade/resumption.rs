@@ -1,0 +1,58 @@
+//! The registry continues with the same key, roots, history and checkpoints.
+
+use vidalia_types::Height;
+
+use super::{
+    cluster::{MEMBERS, UpgradedCluster},
+    release::ReleasedRegistry,
+};
+
+#[tokio::test]
+async fn resume_killed_release() {
+    let cluster = UpgradedCluster::start(ReleasedRegistry::copy_files(), &MEMBERS).await;
+    for operator in MEMBERS {
+        cluster.check_recorded_answers(operator).await;
+        // The recorded sharing is older than `refresh_interval_ms`.
+        cluster.wait_for_status(operator, "/key_epoch", 2).await;
+    }
+    let workspace = &cluster.release.workspace;
+    workspace.check_receipt(5, "--holder 5 --pledgee 6");
+    workspace.check_write(6, "release --receipt 5", 0);
+}
+
+/// Exactly a quorum starts, so each of them must remember its votes.
+#[tokio::test]
+async fn commit_acknowledged_block_of_release_after_power_loss() {
+    let release = ReleasedRegistry::copy_files();
+    release.inject_power_loss();
+    let cluster = UpgradedCluster::start(release, &MEMBERS[1..]).await;
+    for operator in &MEMBERS[1..] {
+        cluster.check_recorded_answers(*operator).await;
+    }
+    let workspace = &cluster.release.workspace;
+    workspace.check_write(6, "enforce --receipt 5", 0);
+    workspace.check_receipt(5, "--holder 6");
+}
+
+#[tokio::test]
+async fn resume_after_all_operators_have_found_their_roots_wrong() {
+    let release = ReleasedRegistry::copy_files();
+    // Above the newest snapshot, and below the last checkpoint.
+    let height = Height(140);
+    release.flip_block_bit(height);
+    let mut cluster = UpgradedCluster::spawn_operators(release, &MEMBERS).await;
+    for operator in MEMBERS {
+        cluster
+            .wait_for_status(operator, "/sync/fetched_bytes", 0)
+            .await;
+    }
+    cluster.processes.stop_cluster().unwrap();
+    cluster.release.flip_block_bit(height);
+    for operator in MEMBERS {
+        cluster.processes.start_operator(operator).unwrap();
+    }
+    for operator in MEMBERS {
+        cluster.wait_for_status(operator, "/signing", true).await;
+        cluster.check_recorded_answers(operator).await;
+    }
+}
