@@ -50,6 +50,8 @@ pub(crate) struct Chain {
     /// The most recent certificate that commits a block above `committed`.
     commit_target: Option<QuorumCertificate>,
     blocks: BTreeMap<BlockHash, Entry>,
+    /// A quorum has committed a block that conflicts with `committed`.
+    pub has_conflict: bool,
 }
 
 impl Chain {
@@ -59,6 +61,7 @@ impl Chain {
             committed,
             commit_target: None,
             blocks: BTreeMap::new(),
+            has_conflict: false,
         }
     }
 
@@ -209,10 +212,10 @@ impl Chain {
         let ancestry = match self.trace_ancestry(target.data.parent_hash) {
             Ok(ancestry) => ancestry,
             Err(AncestryError::Missing(_)) => return Vec::new(),
-            Err(AncestryError::Conflicting) => panic!(
-                "the certificate of round {} commits a block that conflicts with height {}: more than a third of the operators are faulty",
-                target.data.round, self.committed.height
-            ),
+            Err(AncestryError::Conflicting) => {
+                self.has_conflict = true;
+                return Vec::new();
+            }
         };
         let hashes = ancestry.into_iter().map(|(hash, _)| hash).collect();
         self.commit_hashes(hashes, Some(target))

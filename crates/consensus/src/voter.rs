@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_types::{
-    Block, BlockHash, Now, ParsedBatch, SafetyState, TokenBucket, VoteData, limits::PERIOD_MS,
+    Block, BlockHash, Now, ParsedBatch, Round, SafetyState, TokenBucket, VoteData,
+    limits::PERIOD_MS,
 };
 
 use crate::{
@@ -34,6 +35,8 @@ enum ProposalError {
     Unsafe(#[from] VoteRefusal),
     #[error("the parent does not descend from the last committed block")]
     ConflictingParent,
+    #[error("the parent is older than a block that this operator has signed")]
+    ParentBeforeSignedBlock,
     #[error("the height or timestamp does not follow the parent's")]
     Sequence,
     #[error("the timestamp is stale")]
@@ -55,6 +58,7 @@ pub(crate) struct VoteInputs<'a> {
     pub verifier: &'a Verifier,
     pub is_switch_ready: bool,
     pub timeout_ms: u64,
+    pub min_parent_round: Round,
 }
 
 /// A proposal with a verified parent certificate.
@@ -172,6 +176,9 @@ impl Voter {
             block.parent.data.round,
             candidate.has_opening,
         )?;
+        if block.parent.data.round < inputs.min_parent_round {
+            return Err(ProposalError::ParentBeforeSignedBlock);
+        }
         let tip = match inputs.chain.compute_tip(&block.parent) {
             Ok(tip) => tip,
             Err(AncestryError::Missing(_)) => return Ok(None),

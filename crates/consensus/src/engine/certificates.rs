@@ -160,6 +160,7 @@ impl Consensus {
             return true;
         };
         if first.parent.data.block_hash != self.chain.committed.block_hash {
+            self.chain.has_conflict |= first.height == self.chain.committed.height.get_next();
             return false;
         }
         if let Some(certificate) = &certificate {

@@ -11,7 +11,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
     Block, BlockHash, BlsSignature, ChainPosition, Committee, Height, LeaderSchedule, Now,
-    OperatorId, SafetyState, TokenBucket, View, split_payload,
+    OperatorId, Round, SafetyState, TokenBucket, View, split_payload,
 };
 
 use crate::{
@@ -58,6 +58,9 @@ pub struct EpochStart {
     /// True if this process voted in the previous epoch, so that no earlier process can have voted
     /// in this one.
     pub is_continuation: bool,
+    /// The round of a block that this operator knows to be committed, even if its log has lost it.
+    /// Every certificate from that round on extends the block, so no vote has an older parent.
+    pub min_parent_round: Round,
     pub secret_seed: [u8; 32],
 }
 
@@ -110,6 +113,7 @@ pub struct Consensus {
     switch_ready_ms: Option<u64>,
     is_leader_withholding: bool,
     is_abstaining: bool,
+    min_parent_round: Round,
     view_start_ms: u64,
     /// The times of the first and the last commit since the last stall.
     commit_run_ms: RangeInclusive<u64>,
@@ -178,6 +182,7 @@ impl Consensus {
             switch_ready_ms: None,
             is_leader_withholding: false,
             is_abstaining: false,
+            min_parent_round: start.min_parent_round,
             view_start_ms: now_ms,
             commit_run_ms: now_ms..=now_ms,
             last_progress_sent_ms: 0,
@@ -286,6 +291,12 @@ impl Consensus {
         self.chain.committed.epoch != self.context.committee.epoch
     }
 
+    /// Returns whether a quorum has committed a block that conflicts with the own committed chain,
+    /// which takes more than `f` faulty or restored members.
+    pub fn has_conflict(&self) -> bool {
+        self.chain.has_conflict
+    }
+
     /// Returns whether this process has voted in this epoch.
     pub fn has_voted(&self) -> bool {
         self.voter.has_voted
@@ -293,7 +304,10 @@ impl Consensus {
 
     /// Returns whether this operator is a member that is caught up and remembers its votes.
     pub fn is_voting(&self) -> bool {
-        self.is_vote_log_confirmed() && self.is_caught_up() && !self.is_abstaining
+        self.is_vote_log_confirmed()
+            && self.is_caught_up()
+            && !self.is_abstaining
+            && !self.has_conflict()
     }
 
     /// Returns whether this operator is a member that is known to remember its votes.
@@ -488,6 +502,7 @@ impl Consensus {
             verifier: &self.verifier,
             is_switch_ready: self.switch_ready_ms.is_some(),
             timeout_ms: self.timeouts.get_timeout_ms(),
+            min_parent_round: self.min_parent_round,
         };
         self.voter.try_vote(&mut self.context, now, &mut inputs);
         let Some(candidate) = self

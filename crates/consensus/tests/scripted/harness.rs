@@ -176,6 +176,7 @@ impl Harness {
             safety,
             voted: voted.clone(),
             is_continuation,
+            min_parent_round: Round::default(),
             secret_seed: [1; 32],
         };
         let now = Now {

@@ -376,6 +376,7 @@ impl Running {
             safety: host.log.safety,
             voted: std::mem::take(&mut self.voted),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
+            min_parent_round: vidalia_types::Round::default(),
             secret_seed: host.rng.random(),
         };
         tracing::info!(epoch = %start.committee.epoch, height = %start.position.height, "starting consensus");
