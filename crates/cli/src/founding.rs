@@ -5,14 +5,14 @@ use std::{path::Path, str::FromStr, sync::Arc};
 use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_governance::{IdentityDocument, validate_genesis};
-use vidalia_ledger::{LedgerContext, SNAPSHOT_SUFFIX, write_genesis_state};
+use vidalia_ledger::LedgerContext;
 use vidalia_node::{config::Config, directories::Directories, files::write_json};
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{
     Genesis, OperatorIdentity, Parameters, ProtocolVersion, SiteDefinition, TestState,
 };
 
-use crate::{failure::UsageError, output::Progress};
+use crate::failure::UsageError;
 
 pub const CONFIG_FILE: &str = "config.toml";
 pub const IDENTITY_FILE: &str = "identity.json";
@@ -119,26 +119,6 @@ pub fn build_genesis(
     };
     validate_genesis(&genesis).map_err(|error| UsageError(format!("invalid genesis: {error}")))?;
     Ok(genesis)
-}
-
-/// Writes the state of height 0, unless the directories already hold a state.
-pub fn generate_genesis_state(context: &LedgerContext, progress: &Progress) -> Result<()> {
-    let has_snapshot = context
-        .data
-        .list_files()?
-        .iter()
-        .any(|name| name.ends_with(SNAPSHOT_SUFFIX));
-    ensure!(
-        !has_snapshot,
-        UsageError(format!(
-            "{} already holds a state",
-            context.data.get_location()
-        ))
-    );
-    write_genesis_state(context, |done_count, total_count| {
-        progress.report_step("records of the genesis state", done_count, total_count);
-    })?;
-    Ok(())
 }
 
 /// Returns a context that keeps the state and the terms of `genesis` in `directory`.

@@ -18,8 +18,7 @@ use anyhow::{Context, Result};
 use vidalia_cli::{
     failure::UsageError,
     founding::{
-        CONFIG_FILE, OperatorContact, build_genesis, generate_genesis_state, initialize_operator,
-        open_ledger_context,
+        CONFIG_FILE, OperatorContact, build_genesis, initialize_operator, open_ledger_context,
     },
     output::Progress,
 };
@@ -29,7 +28,9 @@ use vidalia_node::{
 };
 use vidalia_types::{Genesis, OperatorId, OperatorIdentity, TestState};
 
-use crate::{ClusterPlan, plan::get_machine_cpu_count, ports::get_addresses};
+use crate::{
+    ClusterPlan, generate_genesis_state, plan::get_machine_cpu_count, ports::get_addresses,
+};
 
 /// Number of operators from which their combined background work needs limits.
 const LARGE_CLUSTER_OPERATORS: usize = 16;

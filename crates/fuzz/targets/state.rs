@@ -7,13 +7,12 @@ mod fixture;
 use std::sync::Arc;
 
 use vidalia_crypto::derive_test_account_key;
+use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{
     Governance,
     testing::{TestChain, build_fake_ceremony, derive_genesis},
 };
-use vidalia_ledger::{
-    Ledger, LedgerContext, Manifest, read_manifests, verify_chunk, write_genesis_state,
-};
+use vidalia_ledger::{Ledger, LedgerContext, Manifest, read_manifests, verify_chunk};
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{limits::FORMAT_VERSION, *};
 
@@ -33,7 +32,7 @@ impl GenesisDisk {
             MemoryFileSystem::new(),
         );
         let disk = Self { genesis, files };
-        write_genesis_state(&disk.build_context(disk.files.clone()), |_, _| {}).unwrap();
+        write_test_state(&disk.build_context(disk.files.clone()), |_, _| {}).unwrap();
         disk
     }
 

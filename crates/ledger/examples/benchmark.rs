@@ -19,7 +19,8 @@ use std::{
 use clap::Parser;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vidalia_ledger::{Ledger, LedgerContext, LedgerReader, discard_snapshots, write_genesis_state};
+use vidalia_devnet_state::write_test_state;
+use vidalia_ledger::{Ledger, LedgerContext, LedgerReader, discard_snapshots};
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{limits::FORMAT_VERSION, *};
 
@@ -232,7 +233,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     if options.genesis {
         discard_snapshots(&context)?;
         return Ok(run_timed("genesis", || {
-            write_genesis_state(&context, |_, _| {})
+            write_test_state(&context, |_, _| {})
         })?);
     }
     let mut ledger = run_timed("load", || Ledger::load(&context))?

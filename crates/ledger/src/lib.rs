@@ -26,12 +26,13 @@ mod splits;
 mod state;
 mod tables;
 mod terms;
-mod test_state;
 mod views;
 mod window;
 
 pub use error::{LedgerError, LedgerResult};
-pub use genesis::{GenesisRecords, compute_genesis_summary, write_generated_state};
+pub use genesis::{
+    GenesisRecords, compute_genesis_summary, write_generated_state, write_genesis_state,
+};
 pub use ledger::{Ledger, LedgerContext};
 pub use queries::MAX_LISTING_LENGTH;
 pub use reader::LedgerReader;
@@ -40,5 +41,5 @@ pub use snapshot::{
     ChunkId, ChunkSource, Manifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler, SnapshotWriter,
     decode_governance, discard_snapshots, read_manifests, read_served_manifests, verify_chunk,
 };
+pub use tables::{get_account_capacity, get_receipt_capacity};
 pub use terms::TERMS_PER_CHUNK;
-pub use test_state::write_genesis_state;

@@ -20,13 +20,13 @@ use crate::{
 };
 
 /// Returns the bound of the sum of all receipt quotas. A terms index has 32 bits.
-pub(crate) fn get_receipt_capacity(parameters: &Parameters) -> u64 {
+pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
     parameters.receipt_capacity.min(u32::MAX.into())
 }
 
 /// Returns the bound of the sum of all account quotas. It leaves ids below `NO_PLEDGEE` for the
 /// warehouses.
-pub(crate) fn get_account_capacity(parameters: &Parameters) -> u32 {
+pub fn get_account_capacity(parameters: &Parameters) -> u32 {
     (parameters.account_capacity).min(u32::MAX - MAX_SITES as u32)
 }
 

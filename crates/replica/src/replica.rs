@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
-use vidalia_ledger::{Ledger, LedgerContext, LedgerResult, write_genesis_state};
+use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
 use vidalia_storage::{BlockLog, Recovered};
 use vidalia_sync::{
     SyncClient, SyncServer,
@@ -71,9 +71,8 @@ impl Replica {
 
     fn start_loading(&mut self, first_terms_segment: u64) {
         // At the founding no peer may have a snapshot. A registry with a key or a committed block
-        // is past that, and a generated test state is fetched like any other.
-        let should_create_genesis = self.host.context.genesis.test_state.is_none()
-            && self.host.get_trusted_group_key().is_none()
+        // is past that.
+        let should_create_genesis = self.host.get_trusted_group_key().is_none()
             && self.host.frontend.get_log().get_last_height() == Height(0);
         self.state = State::Loading;
         let context = self.host.context.clone();
@@ -334,8 +333,11 @@ fn load_ledger(
 ) -> LedgerResult<Option<Box<Ledger>>> {
     let mut ledger = Ledger::load_with_terms_from(context, first_terms_segment)?;
     if ledger.is_none() && should_create_genesis {
-        write_genesis_state(context, |_, _| ())?;
-        ledger = Ledger::load(context)?;
+        ledger = match write_genesis_state(context) {
+            // Such a state is fetched like any other.
+            Err(LedgerError::GeneratedRecords) => None,
+            result => result.and_then(|()| Ledger::load(context))?,
+        };
     }
     Ok(ledger.map(Box::new))
 }

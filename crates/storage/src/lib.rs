@@ -16,6 +16,7 @@ mod error;
 mod file_system;
 mod header;
 mod log;
+#[cfg(feature = "testing")]
 mod memory;
 mod terms;
 
@@ -25,5 +26,6 @@ pub use error::*;
 pub use file_system::*;
 pub use header::*;
 pub use log::*;
+#[cfg(feature = "testing")]
 pub use memory::*;
 pub use terms::*;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use vidalia_crypto::{SignatureScheme, VerifyingKey};
-use vidalia_ledger::compute_genesis_summary;
+use vidalia_ledger::{LedgerError, LedgerResult, compute_genesis_summary};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     BlsPublicKey, CHECKPOINT_DST, Checkpoint, Committee, Epoch, Genesis, Height, OperatorId,
@@ -62,7 +62,7 @@ struct PeerOffers {
 pub(crate) struct OfferTable {
     registry_id: RegistryId,
     genesis: Arc<Genesis>,
-    genesis_summary: OnceLock<Option<StateSummary>>,
+    genesis_summary: OnceLock<LedgerResult<StateSummary>>,
     scheme: Arc<dyn SignatureScheme>,
     /// Lower offers are not selected.
     pub(crate) min_height: Height,
@@ -141,9 +141,11 @@ impl OfferTable {
     /// The genesis state is unsigned, and more than `f` founders may have retired and lost their
     /// keys. Only a generated test state, which is expensive to compute, is not verified.
     fn is_genesis_state(&self, summary: &StateSummary) -> bool {
-        let compute_summary = || compute_genesis_summary(&self.genesis).ok();
-        self.genesis.test_state.is_some()
-            || *self.genesis_summary.get_or_init(compute_summary) == Some(*summary)
+        let compute_summary = || compute_genesis_summary(&self.genesis);
+        match self.genesis_summary.get_or_init(compute_summary) {
+            Ok(expected) => expected == summary,
+            Err(error) => matches!(error, LedgerError::GeneratedRecords),
+        }
     }
 
     pub(crate) fn expire_offers(&mut self, now_ms: u64) {

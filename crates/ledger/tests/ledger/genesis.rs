@@ -5,14 +5,15 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
+use vidalia_devnet_state::write_test_state;
 use vidalia_governance::testing::derive_genesis;
-use vidalia_ledger::{LedgerError, LedgerResult, write_genesis_state};
+use vidalia_ledger::{LedgerError, LedgerResult};
 use vidalia_types::{Outcome::*, *};
 
 use crate::{blocks::build_test_genesis, harness::*};
 
 fn write_state(genesis: Genesis) -> LedgerResult<()> {
-    write_genesis_state(&Disk::new(Arc::new(genesis)).get_context(), |_, _| {})
+    write_test_state(&Disk::new(Arc::new(genesis)).get_context(), |_, _| {})
 }
 
 fn build_real_genesis(warehouse_key: PublicKey) -> Genesis {
@@ -96,7 +97,7 @@ fn generate_incompressible_terms() {
 fn report_progress_to_completion() {
     let is_complete = AtomicBool::new(false);
     let context = Disk::new(Arc::new(build_test_genesis(100, 8, 10))).get_context();
-    write_genesis_state(&context, |done, total| {
+    write_test_state(&context, |done, total| {
         is_complete.store(done == total, Ordering::Relaxed)
     })
     .unwrap();

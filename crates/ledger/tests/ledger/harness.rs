@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use vidalia_crypto::{SigningKey, derive_test_account_key};
+use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{
     Change, GovernanceOperation, ProposalStatus,
     testing::{derive_proposal, sign_operation},
 };
-use vidalia_ledger::{Ledger, LedgerContext, LedgerReader, write_genesis_state};
+use vidalia_ledger::{Ledger, LedgerContext, LedgerReader};
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{
     limits::{FORMAT_VERSION, PERIOD_MS},
@@ -128,7 +129,7 @@ impl Harness {
 
     pub fn from_genesis(genesis: Genesis) -> Self {
         let disk = Disk::new(Arc::new(genesis));
-        write_genesis_state(&disk.get_context(), |_, _| {}).unwrap();
+        write_test_state(&disk.get_context(), |_, _| {}).unwrap();
         Self::load(disk, START_MS, 0)
     }
 

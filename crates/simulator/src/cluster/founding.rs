@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use vidalia_ceremony::OperatorSecrets;
-use vidalia_ledger::{LedgerContext, write_genesis_state};
+use vidalia_devnet_state::write_test_state;
+use vidalia_ledger::LedgerContext;
 use vidalia_replica::initialize_log;
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{
@@ -127,7 +128,7 @@ pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Gen
             data: disks.get_data(),
             bulk: disks.get_bulk(),
         };
-        write_genesis_state(&context, |_, _| ()).expect("the disk has no fault");
+        write_test_state(&context, |_, _| ()).expect("the disk has no fault");
     }
     Image {
         genesis,

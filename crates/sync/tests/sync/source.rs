@@ -3,8 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use vidalia_crypto::{Bls, SignatureScheme, derive_test_account_key, sign_request};
+use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{Change, GovernanceOperation, testing::*};
-use vidalia_ledger::{Ledger, LedgerContext, write_genesis_state};
+use vidalia_ledger::{Ledger, LedgerContext};
 use vidalia_storage::{BlockLog, MemoryFileSystem, Record, SEGMENT_TERMS};
 use vidalia_types::{limits::*, *};
 
@@ -65,7 +66,7 @@ static GENESIS_DISK: LazyLock<Disk> = LazyLock::new(|| {
         has_incompressible_terms: true,
     });
     let disk = Disk::new(Arc::new(genesis), MemoryFileSystem::new());
-    write_genesis_state(&disk.context, |_, _| {}).unwrap();
+    write_test_state(&disk.context, |_, _| {}).unwrap();
     disk
 });
 

@@ -7,10 +7,11 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     founding::{
         CONFIG_FILE, IDENTITY_FILE, OperatorContact, ParameterOverride, apply_overrides,
-        build_genesis, generate_genesis_state, initialize_operator,
+        build_genesis, initialize_operator,
     },
     output::{Output, Progress},
 };
+use vidalia_devnet::generate_genesis_state;
 use vidalia_governance::{IdentityDocument, compute_fingerprint};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{

@@ -2,8 +2,9 @@
 
 use std::{fs, sync::Arc};
 
-use vidalia_cli::founding::open_ledger_context;
-use vidalia_ledger::{Ledger, write_genesis_state};
+use vidalia_cli::{founding::open_ledger_context, output::Progress};
+use vidalia_devnet::generate_genesis_state;
+use vidalia_ledger::Ledger;
 use vidalia_node::files::read_json;
 use vidalia_storage::{BlockLog, DiskFileSystem, MemoryFileSystem, replace_file};
 use vidalia_types::{Genesis, Height, OperatorId, ParsedBatch, ProtocolVersion};
@@ -25,7 +26,7 @@ fn replay_released_log_from_genesis_to_recorded_roots() {
     let (log, _) = BlockLog::open(data.clone(), data, registry_id).unwrap();
     let log = log.get_reader();
     let context = open_ledger_context(genesis, &registry.workspace.get_path("replay")).unwrap();
-    write_genesis_state(&context, |_, _| ()).unwrap();
+    generate_genesis_state(&context, &Progress::start()).unwrap();
     let mut ledger = Ledger::load(&context).unwrap().unwrap();
     for (height, expected_root) in (1..).map(Height).zip(&registry.expected.state_roots) {
         let (block, _) = log.read_block(height).unwrap().unwrap();

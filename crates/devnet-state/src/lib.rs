@@ -10,17 +10,15 @@ use std::{
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
 use vidalia_crypto::derive_test_account_key;
+use vidalia_ledger::{
+    GenesisRecords, LedgerContext, LedgerResult, get_account_capacity, get_receipt_capacity,
+    write_generated_state, write_genesis_state,
+};
 use vidalia_storage::TermsChunk;
 use vidalia_types::{
     AccountId, ByteString, CommodityId, OutstandingTotal, Parameters, PublicKey, Receipt,
     ReceiptId, ReceiptStatus, Site, SiteId, SiteLimits, Terms, TestState, Unit,
     limits::MAX_QUANTITY,
-};
-
-use crate::{
-    GenesisRecords, LedgerContext, LedgerResult,
-    tables::{get_account_capacity, get_receipt_capacity},
-    write_generated_state,
 };
 
 /// The name and grade of commodities 0 to 3.
@@ -35,12 +33,12 @@ const NOTES: &str = "Received for storage in apparent good order, commingled wit
 
 /// Writes the state of height 0 with the records that `test_state` of the genesis names, if any.
 /// `report_progress(done, total)` counts generated records and may be called from any thread.
-pub fn write_genesis_state(
+pub fn write_test_state(
     context: &LedgerContext,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> LedgerResult<()> {
     let Some(test_state) = context.genesis.test_state else {
-        return crate::genesis::write_genesis_state(context);
+        return write_genesis_state(context);
     };
     let generator = TestStateGenerator {
         parameters: context.genesis.parameters,
