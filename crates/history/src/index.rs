@@ -24,6 +24,8 @@ const MAX_LEVEL: u8 = 2;
 const MAX_PENDING_BLOCKS: u64 = 36_000;
 /// Most blocks that are indexed while the lock is held.
 const BLOCKS_PER_STEP: usize = 64;
+/// Blocks, about a minute's, without progress after which a backfill is assumed to have ended.
+const BACKFILL_TIMEOUT_BLOCKS: u64 = 600;
 
 #[derive(Clone, Copy, Debug)]
 pub struct IndexSettings {
@@ -58,6 +60,8 @@ pub(crate) struct IndexState {
     is_cut_off: bool,
     /// `LogReader::get_diverged_end` when the indexed blocks were last known to be valid.
     diverged_end: Height,
+    /// `LogReader::get_first_height`, and the executed height at which it got that value.
+    log_first: (Height, Height),
 }
 
 /// Finds the blocks that name a receipt, an account or a request.
@@ -145,6 +149,7 @@ impl HistoryIndex {
             state_root: StateRoot::default(),
             is_cut_off: false,
             diverged_end: log.get_diverged_end(),
+            log_first: Default::default(),
         };
         let index = Self {
             log,
@@ -222,8 +227,14 @@ impl HistoryIndex {
     /// Starts again if the index is corrupt, may hold void results, or lacks blocks that the log has.
     fn restart_outdated_index(&self, state: &mut IndexState) -> StorageResult<()> {
         let log_first = self.log.get_first_height();
+        let executed_height = self.log.get_executed_height();
+        if state.log_first.0 != log_first {
+            state.log_first = (log_first, executed_height);
+        }
+        let has_backfill_ended = log_first == Height(1)
+            || executed_height.0 >= state.log_first.1.0 + BACKFILL_TIMEOUT_BLOCKS;
         // An index that its size limit cut off before the start has more than half of that size.
-        let is_incomplete = log_first == Height(1)
+        let is_incomplete = has_backfill_ended
             && state.get_first_height() > log_first
             && !state.is_cut_off
             && state.get_byte_count() < self.settings.max_bytes / 2;

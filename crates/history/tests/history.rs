@@ -8,7 +8,7 @@ use common::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_history::*;
-use vidalia_storage::{FileSystem, HEADER_BYTES, MemoryFileSystem};
+use vidalia_storage::{FileSystem, HEADER_BYTES, MemoryFileSystem, Record};
 use vidalia_types::{queries::*, *};
 
 const SETTINGS: IndexSettings = IndexSettings {
@@ -521,4 +521,29 @@ fn answer_from_partial_history_only_for_receipt_created_in_it() {
     }
     let page = index.read_receipt_changes(FIRST_RECEIPT, query, None);
     assert_eq!(page.unwrap().changes.len(), 2);
+}
+
+#[test]
+fn index_backfill_that_ends_above_height_1() {
+    let mut harness = Harness::new(12);
+    harness.log.height = Height(99);
+    let index = harness.open_index(SETTINGS);
+    harness.append_and_index(&index, 10);
+    let mut peer = TestLog::open(Arc::new(MemoryFileSystem::new()));
+    peer.height = Height(98);
+    peer.append_block(&[]);
+    let reader = peer.log.get_reader();
+    let records = [
+        Record::Committed {
+            block: Arc::new(reader.read_block(peer.height).unwrap().unwrap().0),
+            batches: Vec::new(),
+            certificate: None,
+        },
+        Record::Executed(reader.read_execution(peer.height).unwrap().unwrap()),
+    ];
+    harness.log.log.get_archive().add_history(&records).unwrap();
+    harness.append_and_index(&index, 100);
+    assert_eq!(harness.check_index(&index), Height(100));
+    harness.append_and_index(&index, 600);
+    assert_eq!(harness.check_index(&index), Height(99));
 }

@@ -1,6 +1,6 @@
 //! Fills the gaps among the log's blocks and execution records, from the top down, page by page.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use vidalia_peers::Verdict;
 use vidalia_storage::{LogReader, Record, StorageResult};
@@ -17,6 +17,8 @@ use crate::{Item, action::Event};
 
 /// Interval at which the log is checked for gaps.
 const CHECK_INTERVAL_MS: u64 = 2_000;
+/// Interval at which a gap that no member could fill is requested again.
+const RETRY_INTERVAL_MS: u64 = 30_000;
 /// Limits the backfill to 16 MB/s.
 const MAX_BYTES_PER_MS: u64 = 16_000;
 /// Size, and age of the first, at which accepted pages are written as a segment.
@@ -74,10 +76,8 @@ pub(crate) struct BlockBackfill {
     is_pruning: bool,
     step: Step,
     gap: Option<Gap>,
-    /// The current pass over the gaps continues with those that start below this height.
-    pass_end: Height,
-    /// The lowest height of each gap that the members could not fill at the last attempt.
-    unavailable_starts: BTreeSet<Height>,
+    /// The time of the next attempt at each gap that the members could not fill, by lowest height.
+    retry_times_ms: BTreeMap<Height, u64>,
     is_complete: bool,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
@@ -94,8 +94,7 @@ impl BlockBackfill {
             is_pruning,
             step: Step::Paused(0),
             gap: None,
-            pass_end: Height(u64::MAX),
-            unavailable_starts: BTreeSet::new(),
+            retry_times_ms: BTreeMap::new(),
             is_complete: false,
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
@@ -168,7 +167,8 @@ impl BlockBackfill {
     }
 
     fn select_gap(&mut self, context: &mut Context) {
-        let (log, is_pruning, pass_end) = (self.log.clone(), self.is_pruning, self.pass_end);
+        let (log, is_pruning, now_ms) = (self.log.clone(), self.is_pruning, context.now_ms);
+        let retry_times_ms = self.retry_times_ms.clone();
         let should_add_frontiers = self.should_add_frontiers;
         self.run_job(context, "find_history_gap", move || {
             if should_add_frontiers && add_missing_frontiers(&log)? {
@@ -177,7 +177,9 @@ impl BlockBackfill {
             let mut gaps = log.list_gaps();
             gaps.retain(|gap| !is_pruning || gap.start > Height(1));
             let mut selected = None;
-            for gap in gaps.iter().rev().filter(|gap| gap.start < pass_end) {
+            let get_retry_ms = |gap: &Range<Height>| retry_times_ms.get(&gap.start).copied();
+            gaps.sort_by_key(|gap| (get_retry_ms(gap), Reverse(gap.start)));
+            for gap in gaps.iter().filter(|gap| get_retry_ms(gap) <= Some(now_ms)) {
                 selected = Anchor::read(&log, gap.end)?.map(|anchor| (gap.start, anchor));
                 if selected.is_some() {
                     break;
@@ -194,7 +196,7 @@ impl BlockBackfill {
         let Some(gap) = &mut self.gap else {
             return false;
         };
-        let was_unavailable = self.unavailable_starts.contains(&gap.start);
+        let was_unavailable = self.retry_times_ms.contains_key(&gap.start);
         if !was_unavailable && context.now_ms < gap.progress_ms + SURVEY_DELAY_MS {
             return false;
         }
@@ -216,16 +218,19 @@ impl BlockBackfill {
             && context.now_ms >= holders.started_ms + timeout_ms
     }
 
-    /// Leaves the current gap to the next pass.
+    /// Leaves the current gap to a later attempt.
     fn skip_gap(&mut self, now_ms: u64) {
         if let Some(Gap { start, anchor, .. }) = self.gap.take() {
-            if self.unavailable_starts.insert(start) {
+            if self
+                .retry_times_ms
+                .insert(start, now_ms + RETRY_INTERVAL_MS)
+                .is_none()
+            {
                 tracing::warn!(
                     "no member provides the history from height {start} to before {}",
                     anchor.height
                 );
             }
-            self.pass_end = start;
         }
         self.step = Step::Paused(now_ms);
     }
@@ -265,9 +270,9 @@ impl BlockBackfill {
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: BlockEvent) {
         match event {
             BlockEvent::GapsListed { starts, selected } => {
-                self.unavailable_starts
-                    .retain(|start| starts.contains(start));
-                self.is_complete = self.unavailable_starts == starts;
+                self.retry_times_ms
+                    .retain(|start, _| starts.contains(start));
+                self.is_complete = self.retry_times_ms.len() == starts.len();
                 self.should_add_frontiers = false;
                 self.start_gap(context.now_ms, selected);
             }
@@ -289,11 +294,10 @@ impl BlockBackfill {
 
     fn start_gap(&mut self, now_ms: u64, selected: Option<(Height, Anchor)>) {
         let Some((start, anchor)) = selected else {
-            (self.pass_end, self.step) =
-                (Height(u64::MAX), Step::Paused(now_ms + CHECK_INTERVAL_MS));
+            self.step = Step::Paused(now_ms + CHECK_INTERVAL_MS);
             return;
         };
-        if !self.unavailable_starts.contains(&start) {
+        if !self.retry_times_ms.contains_key(&start) {
             tracing::info!(
                 "backfilling the history from height {start} to before {}",
                 anchor.height
@@ -414,7 +418,7 @@ impl BlockBackfill {
             (gap.anchor, gap.holders) = (page.anchor, None);
             if page.is_full {
                 self.is_complete = false;
-                self.unavailable_starts.remove(&gap.start);
+                self.retry_times_ms.remove(&gap.start);
                 (gap.progress_ms, gap.first_survey_ms) = (now_ms, None);
             }
         }

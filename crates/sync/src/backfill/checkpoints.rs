@@ -16,8 +16,10 @@ use super::{
 };
 use crate::{Item, action::Event, offers::CheckpointVerifier};
 
-/// Interval at which the newest periods are scanned and one remaining gap is requested again.
+/// Interval at which the newest periods are scanned.
 const CHECK_INTERVAL_MS: u64 = 5_000;
+/// The pause between requests for remaining gaps grows until a pass over them takes this long.
+const MAX_RETRY_PASS_MS: u64 = 600_000;
 /// Most signed periods that one job scans.
 const SCAN_PERIOD_COUNT: usize = 8_192;
 /// Time after which all members are asked instead of one.
@@ -58,6 +60,9 @@ pub(crate) struct CheckpointBackfill {
     new_gaps: Vec<Range<Period>>,
     /// The gaps for which no member has sent a checkpoint, the least recently requested first.
     remaining_gaps: VecDeque<Range<Period>>,
+    next_retry_ms: u64,
+    /// When the members were last asked for a new gap.
+    last_new_gap_ms: u64,
     /// Verified checkpoints that are not yet written.
     records: Vec<Record>,
     is_complete: bool,
@@ -132,6 +137,8 @@ impl CheckpointBackfill {
             unscanned: None,
             new_gaps: Vec::new(),
             remaining_gaps: VecDeque::new(),
+            next_retry_ms: 0,
+            last_new_gap_ms: 0,
             records: Vec::new(),
             is_complete: false,
         }
@@ -191,7 +198,7 @@ impl CheckpointBackfill {
                 periods,
                 deadline_ms,
             };
-            self.is_complete = false;
+            (self.is_complete, self.last_new_gap_ms) = (false, context.now_ms);
         } else if let Some(periods) = self.unscanned.take() {
             let log = self.log.clone();
             self.step = Step::Working;
@@ -215,7 +222,12 @@ impl CheckpointBackfill {
             self.remaining_gaps.clear();
         }
         self.unscanned = Some(self.scanned_end..Period(u64::MAX));
-        if let Some(periods) = self.remaining_gaps.pop_front() {
+        if context.now_ms >= self.next_retry_ms
+            && let Some(periods) = self.remaining_gaps.pop_front()
+        {
+            let max_pause_ms = MAX_RETRY_PASS_MS / (self.remaining_gaps.len() as u64 + 1);
+            self.next_retry_ms =
+                context.now_ms + ((context.now_ms - self.last_new_gap_ms) / 2).min(max_pause_ms);
             self.step = start_survey(context, periods);
         }
     }
