@@ -52,3 +52,15 @@ An old result is not proved. That would need the block's signature or a path in 
 The account filter scanned the log, 32 MiB a page, so its time followed the registry's traffic. The index now also has an entry for each account that a change names, and one for each enforcement, which every account's feed includes. A transfer takes up to 32 bytes instead of 16, which halves the history that 16 GiB covers. The indexing time was not measured again by itself. A cursor that is older than the index still scans the log.
 
 A local cluster of fewer than 16 operators now indexes from its start.
+
+## A damaged index gave wrong answers
+
+Only absence rests on the index, and the checksums did not protect absence. Each page had a valid checksum by itself, so a run that was cut at a page boundary, had two pages exchanged, was overwritten by another run or came from another log reported committed requests as unknown.
+
+| Option | Result |
+|---|---|
+| One hash of the whole run, checked at open | Reads up to 16 GiB at each start, and misses damage while the file is open. |
+| A footer with the length and range | Misses exchanged pages, and an overwrite while the file is open. |
+| The range, the last state root and the page index under each page's checksum, and a last page that is always short | Chosen. No additional bytes except an empty last page, and one page read for each run at open. |
+
+The index was also rebuilt only when a backfill reached height 1, so never in a registry whose oldest blocks are gone. It now also is after 600 blocks without progress of the backfill. A gap among the indexed heights no longer removes runs: a lookup reads only the blocks that match, and fails if one of those is missing.

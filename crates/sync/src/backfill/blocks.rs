@@ -220,17 +220,12 @@ impl BlockBackfill {
 
     /// Leaves the current gap to a later attempt.
     fn skip_gap(&mut self, now_ms: u64) {
-        if let Some(Gap { start, anchor, .. }) = self.gap.take() {
-            if self
-                .retry_times_ms
-                .insert(start, now_ms + RETRY_INTERVAL_MS)
-                .is_none()
-            {
-                tracing::warn!(
-                    "no member provides the history from height {start} to before {}",
-                    anchor.height
-                );
-            }
+        let retry_ms = now_ms + RETRY_INTERVAL_MS;
+        if let Some(Gap { start, anchor, .. }) = self.gap.take()
+            && self.retry_times_ms.insert(start, retry_ms).is_none()
+        {
+            let end = anchor.height;
+            tracing::warn!("no member provides the history from height {start} to before {end}");
         }
         self.step = Step::Paused(now_ms);
     }
