@@ -64,6 +64,8 @@ pub struct Connection {
     is_closing: bool,
     pub is_outbound: bool,
     pub established_at: Instant,
+    /// Bytes read from the socket since the owner last reset this count.
+    pub read_bytes: usize,
     pub last_read_at: Instant,
     pub last_write_at: Instant,
 }
@@ -94,6 +96,7 @@ impl Connection {
             is_closing: false,
             is_outbound: session.is_outbound,
             established_at: now,
+            read_bytes: 0,
             last_read_at: now,
             last_write_at: now,
         })
@@ -122,6 +125,7 @@ impl Connection {
             result => result?,
         };
         self.last_read_at = now;
+        self.read_bytes += byte_count;
         // rustls takes 4 KiB per call; reading the socket directly would cost a system call each.
         let mut ciphertext = &buffer[..byte_count];
         while !ciphertext.is_empty() {

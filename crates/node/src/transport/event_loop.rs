@@ -192,7 +192,9 @@ impl EventLoop {
                 }
                 let previous_count = messages.len();
                 let is_readable = read_link(link, buffer, &self.context.statistics, messages, now);
-                link.charge_messages(messages.len() - previous_count);
+                let byte_count = (link.connection.as_mut())
+                    .map_or(0, |connection| std::mem::take(&mut connection.read_bytes));
+                link.charge_messages(messages.len() - previous_count, byte_count);
                 is_readable
             })
         });

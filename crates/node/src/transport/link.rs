@@ -31,6 +31,10 @@ const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 pub const MESSAGES_PER_SECOND: u64 = 4_000;
 /// A `Bulk` link is not read while the core has not taken this many of its bytes.
 pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
+/// Former members are outside the fault limit. Each of their messages counts this many times, and
+/// once more for each `FORMER_BYTES_PER_MESSAGE`: 100 messages or 128 KB a second.
+const FORMER_MESSAGE_COST: usize = 40;
+const FORMER_BYTES_PER_MESSAGE: usize = 32;
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
 /// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
@@ -112,8 +116,12 @@ impl Link {
             && self.message_budget.try_take(now_ms, 0)
     }
 
-    pub fn charge_messages(&mut self, message_count: usize) {
-        self.message_budget.charge(message_count);
+    pub fn charge_messages(&mut self, message_count: usize, byte_count: usize) {
+        self.message_budget.charge(if self.peer.is_former {
+            message_count * FORMER_MESSAGE_COST + byte_count / FORMER_BYTES_PER_MESSAGE
+        } else {
+            message_count
+        });
     }
 
     pub fn flush_frames(&mut self, now: Instant) {

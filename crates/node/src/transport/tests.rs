@@ -472,7 +472,7 @@ fn stop_reading_bulk_link_until_its_messages_are_taken() {
 }
 
 #[test]
-fn answer_former_member_without_broadcasting_to_it() {
+fn answer_former_member_without_broadcasts_and_read_it_slowly() {
     let mut network = Network::start(2);
     let mut table = network.table.clone();
     table.get_mut(&OperatorId(1)).unwrap().is_former = true;
@@ -488,4 +488,11 @@ fn answer_former_member_without_broadcasting_to_it() {
             .inbox
             .contains(&(OperatorId(0), broadcast))
     );
+
+    let (started_at, message) = (Instant::now(), TestMessage(Channel::Lane, vec![0; 500_000]));
+    let transport = &mut network.endpoints[1].transport;
+    transport.queue_message(Recipient::All, message.clone());
+    let expected = (OperatorId(1), message);
+    network.run_until(|network| network.endpoints[0].inbox.contains(&expected));
+    assert!(started_at.elapsed() > Duration::from_secs(2));
 }
