@@ -14,8 +14,9 @@ use vidalia_node::{
 use vidalia_storage::{BlockLog, DiskFileSystem, FileSystem, Record, SEGMENT_TERMS, TermsStore};
 use vidalia_sync::{Item, Message, SyncServer};
 use vidalia_types::{
-    Acknowledgment, ByteString, Genesis, Height, OperatorIdentity, ReceiptId, ReceiptProof, SiteId,
-    Terms, api::RegistryFile, encode, hash_parts,
+    AccountId, Acknowledgment, ByteString, Genesis, Height, OperatorIdentity, ReceiptId,
+    ReceiptProof, ResultDetail, ResultDetails, SiteId, Terms, api::RegistryFile, encode,
+    hash_parts,
 };
 use vidalia_verify::{Expectation, Freshness, GroupKey, Verifier};
 
@@ -173,8 +174,26 @@ fn write_expected_sealed_segments_and_history_index() {
     while !index.run_maintenance().unwrap() {}
 
     log.set_segment_bytes(1);
-    log.append(&[Record::Diverged(Height(2)..Height(3))], true)
+    let mut execution = log
+        .get_reader()
+        .read_execution(Height(17))
+        .unwrap()
         .unwrap();
+    execution.frontier = Some(vec![hash_parts(&[])]);
+    execution.details = ResultDetails::Listed(vec![ResultDetail {
+        result_index: 1,
+        operation_index: 2,
+        first_receipt: ReceiptId(3),
+        first_account: AccountId(4),
+    }]);
+    log.append(
+        &[
+            Record::Diverged(Height(2)..Height(3)),
+            Record::Executed(execution),
+        ],
+        true,
+    )
+    .unwrap();
 
     let mut store = TermsStore::open(data.clone()).unwrap();
     let terms = (store.get_count()..=SEGMENT_TERMS).map(|index| Terms {

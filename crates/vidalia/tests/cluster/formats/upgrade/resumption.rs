@@ -56,3 +56,11 @@ async fn resume_after_all_operators_have_found_their_roots_wrong() {
         cluster.check_recorded_answers(operator).await;
     }
 }
+
+#[tokio::test]
+async fn backfill_history_of_release_to_empty_disk() {
+    let release = ReleasedRegistry::copy_files();
+    std::fs::remove_dir_all(release.get_data_directory(MEMBERS[0])).unwrap();
+    let cluster = UpgradedCluster::start(release, &MEMBERS).await;
+    cluster.check_recorded_answers(MEMBERS[0]).await;
+}

@@ -4,10 +4,13 @@ use std::{fs, sync::Arc};
 
 use vidalia_cli::{founding::open_ledger_context, output::Progress};
 use vidalia_devnet::generate_genesis_state;
+use vidalia_history::read_results;
 use vidalia_ledger::Ledger;
 use vidalia_node::files::read_json;
 use vidalia_storage::{BlockLog, DiskFileSystem, MemoryFileSystem, replace_file};
-use vidalia_types::{Genesis, Height, OperatorId, ParsedBatch, ProtocolVersion};
+use vidalia_types::{
+    Genesis, Height, OperatorId, ParsedBatch, ProtocolVersion, ResultDetail, ResultDetails,
+};
 
 use super::release::{RecordedVote, ReleasedRegistry};
 use crate::formats::get_fixture_path;
@@ -35,8 +38,13 @@ fn replay_released_log_from_genesis_to_recorded_roots() {
             .map(|batch| Arc::new(ParsedBatch::parse(&registry_id, batch).unwrap()))
             .collect();
         let block_hash = block.compute_hash(&registry_id);
-        ledger.execute_block(&block, block_hash, &batches).unwrap();
+        let execution = ledger.execute_block(&block, block_hash, &batches).unwrap();
         assert_eq!(ledger.get_state_root(), *expected_root, "height {height}");
+        if height <= log.get_executed_height() {
+            let (_, results) = read_results(&log, height).unwrap();
+            let recovered = ResultDetails::Listed(ResultDetail::from_results(&results));
+            assert_eq!(recovered, execution.details, "height {height}");
+        }
     }
     let governance = ledger.get_governance();
     assert_eq!(governance.get_rules().version, ProtocolVersion::V1);
