@@ -6,8 +6,8 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Height, ParsedBatch, QuorumCertificate, VoteData,
 };
 
-/// Most blocks kept without a vote while a distant commit is known. Beyond it the lowest are
-/// dropped, and catch-up fetches them.
+/// Most blocks kept without a vote while a distant commit is known. Beyond it each new highest
+/// block replaces the lowest, which is fetched again later.
 const MAX_UNVOTED_BLOCKS: usize = 128;
 
 /// A block for which this operator votes, and all of its batches.
@@ -101,6 +101,7 @@ impl Chain {
         if block.height <= self.committed.height {
             return;
         }
+        let is_highest = (self.blocks.values()).all(|entry| entry.block.height < block.height);
         let entry = self.blocks.entry(hash).or_insert(Entry {
             block,
             batches: None,
@@ -111,7 +112,8 @@ impl Chain {
                 .iter()
                 .filter(|(_, entry)| entry.batches.is_none())
         };
-        if unvoted().count() > MAX_UNVOTED_BLOCKS
+        if is_highest
+            && unvoted().count() > MAX_UNVOTED_BLOCKS
             && !self.is_near_commit_target(MAX_UNVOTED_BLOCKS as u64)
             && let Some(lowest) = unvoted()
                 .min_by_key(|(_, entry)| entry.block.height)
@@ -189,13 +191,11 @@ impl Chain {
             .is_none_or(|target| target.data.height <= max_height)
     }
 
-    /// Returns a block that is needed to reach the highest certificate, unless the commit target
-    /// is more than `max_distance` blocks away.
-    pub fn find_missing_block(&self, max_distance: u64) -> Option<BlockHash> {
-        let is_near = self.is_near_commit_target(max_distance);
+    /// Returns a block that is needed to reach the highest certificate.
+    pub fn find_missing_block(&self) -> Option<BlockHash> {
         match self.trace_ancestry(self.highest.data.block_hash) {
             Err(AncestryError::Missing(hash))
-                if is_near && self.highest.data.height > self.committed.height =>
+                if self.highest.data.height > self.committed.height =>
             {
                 Some(hash)
             }

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_crypto::{BlsSecretKey, ShareSet, SignatureScheme, Signers, SigningKey};
+use vidalia_peers::PeerScore;
 use vidalia_types::{
-    BlsSignature, Committee, Job, Multisignature, OperatorId, Parameters, Recipient, RegistryId,
-    SafetyState,
+    BlsSignature, Committee, Job, MemberCount, Multisignature, OperatorId, Parameters, Recipient,
+    RegistryId, SafetyState,
 };
 
 use crate::{Body, CONSENSUS_DST, CommittedBlock, Message, Statement, VerifiedBatches, VotedBlock};
 
-/// How long certificates from a peer are ignored after it sent an invalid one.
-const INVALID_CERTIFICATE_PENALTY_MS: u64 = 10_000;
 /// Encoded size of a single transfer in a batch; converts request rates to byte rates.
 pub(crate) const TRANSFER_BYTES: u64 = 139;
 
@@ -68,7 +67,8 @@ pub(crate) struct Context {
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     signers: Signers,
-    ignored_until_ms: Vec<u64>,
+    /// Bans the senders of invalid certificates.
+    score: PeerScore,
 }
 
 impl Context {
@@ -94,7 +94,7 @@ impl Context {
             own_member: committee.find_index(local.id),
             rng,
             actions: Vec::new(),
-            ignored_until_ms: vec![0; keys.len()],
+            score: PeerScore::default(),
             signers,
             local,
             committee,
@@ -107,6 +107,10 @@ impl Context {
 
     pub fn get_operator(&self, member: usize) -> OperatorId {
         self.committee.members[member].id
+    }
+
+    pub fn count_members<'a>(&self, members: impl IntoIterator<Item = &'a usize>) -> MemberCount {
+        (self.committee).count_members(members.into_iter().map(|member| self.get_operator(*member)))
     }
 
     /// Returns the payload bytes that blocks may order per second.
@@ -122,9 +126,13 @@ impl Context {
     }
 
     pub fn send_message(&mut self, member: usize, body: Body) {
-        let to = Recipient::Operator(self.get_operator(member));
+        self.send_to_operator(self.get_operator(member), body);
+    }
+
+    /// Sends `body` to `operator`, which need not be a member.
+    pub fn send_to_operator(&mut self, operator: OperatorId, body: Body) {
         self.actions.push(Action::Send {
-            to,
+            to: Recipient::Operator(operator),
             message: self.build_message(body),
         });
     }
@@ -190,7 +198,7 @@ impl Context {
         if sender.is_some() && sender == self.own_member {
             return true;
         }
-        if sender.is_some_and(|sender| now_ms < self.ignored_until_ms[sender]) {
+        if sender.is_some_and(|sender| self.score.is_banned(now_ms, self.get_operator(sender))) {
             return false;
         }
         let is_valid = self.signers.verify_multisignature(
@@ -200,7 +208,7 @@ impl Context {
         );
         if let Some(sender) = sender.filter(|_| !is_valid) {
             tracing::warn!(operator = %self.get_operator(sender), ?statement, "invalid certificate");
-            self.ignored_until_ms[sender] = now_ms + INVALID_CERTIFICATE_PENALTY_MS;
+            self.score.ban_peer(now_ms, self.get_operator(sender));
         }
         is_valid
     }

@@ -13,7 +13,7 @@ use crate::{
     chain::Chain,
     context::Context,
     lanes::Lanes,
-    ordering::{Selector, compute_allowance},
+    ordering::{Selector, compute_allowance, may_order_batches},
     peers::Peers,
     safety::{MAX_OPENING_INDEX, build_vote_data},
 };
@@ -222,7 +222,10 @@ impl Leader {
     ) -> Option<(Block, bool)> {
         let tip = inputs.chain.compute_tip(&inputs.chain.highest).ok()?;
         let timestamp_ms = now.unix_ms.max(tip.position.timestamp_ms + 1);
-        let batches = if tip.is_final || !inputs.has_capacity {
+        let batches = if tip.is_final
+            || !inputs.has_capacity
+            || !may_order_batches(round, inputs.chain.committed.round)
+        {
             Vec::new()
         } else {
             let allowance = compute_allowance(context, timestamp_ms - tip.position.timestamp_ms);

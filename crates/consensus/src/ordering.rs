@@ -6,7 +6,7 @@ use std::{
 };
 
 use vidalia_types::{
-    BatchReference, ChainPosition,
+    BatchReference, ChainPosition, Round,
     limits::{MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES},
 };
 
@@ -32,6 +32,17 @@ const MAX_REPORT_DELAY_MS: u64 = 350;
 const FORKED_BATCH_INTERVAL_MS: u64 = 1_000;
 /// A lane is starved once its next batch has waited this much longer than its equal share needs.
 const STARVATION_MS: u64 = 2_000;
+/// Views after that of the last commit in which blocks may have batches.
+const MAX_UNCOMMITTED_VIEWS: u64 = 3;
+/// Rounds after which a view has committed a block, unless it is opened again.
+const ROUNDS_UNTIL_COMMIT: u64 = 2;
+
+/// Returns whether a block of `round` may have batches, if the last committed one is of
+/// `committed_round`. This bounds the bytes that voters log between two commits.
+pub(crate) fn may_order_batches(round: Round, committed_round: Round) -> bool {
+    let view_count = round.view.0.saturating_sub(committed_round.view.0);
+    view_count == 0 || (view_count <= MAX_UNCOMMITTED_VIEWS && round.index <= ROUNDS_UNTIL_COMMIT)
+}
 
 /// Returns the payload bytes after which a block, `elapsed_ms` after its parent, is full. Its
 /// last batch may end beyond that.

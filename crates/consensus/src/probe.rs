@@ -3,6 +3,9 @@
 //! The operator asks every peer, with a nonce, for the latest vote of its own that the peer has
 //! seen. A vote beyond the log, or a missing log, means amnesia: the operator then abstains until
 //! a block beyond every round in which it can have voted is committed.
+//!
+//! A newcomer without a log does the same before it is a member. That commit shows that the epoch
+//! had not ended when the process started, so the newcomer has voted in no later one.
 
 use std::collections::BTreeSet;
 
@@ -92,9 +95,10 @@ impl Probe {
         if reply.is_authoritative {
             self.authoritative_repliers.insert(member);
         }
+        let is_first_reply = self.repliers.insert(member);
         let Some(own) = context
             .own_member
-            .filter(|_| self.repliers.insert(member) && !safety.is_vote_log_incomplete)
+            .filter(|_| is_first_reply && !safety.is_vote_log_incomplete)
         else {
             return;
         };
@@ -132,7 +136,7 @@ impl Probe {
     ) -> bool {
         let other_count = context.get_member_count() - 1;
         if !safety.is_vote_log_incomplete {
-            let has_honest_reply = self.repliers.len() > context.committee.get_fault_limit();
+            let has_honest_reply = context.count_members(&self.repliers).has_honest_member();
             if self.repliers.len() == other_count || (has_honest_reply && now_ms >= self.timeout_ms)
             {
                 return true;
@@ -144,7 +148,10 @@ impl Probe {
                 context.persist_state(safety, None, None);
             }
             return has_passed;
-        } else if self.authoritative_repliers.len() >= context.committee.get_quorum() {
+        } else if context
+            .count_members(&self.authoritative_repliers)
+            .has_quorum()
+        {
             let fence =
                 safety::compute_fence(safety.view_certificate.view, chain.highest.data.round);
             tracing::info!(%fence, "abstaining until a later round commits");

@@ -12,7 +12,7 @@ use crate::{
     chain::{AncestryError, Chain, Tip},
     context::Context,
     lanes::{Lanes, Repair, Verifier},
-    ordering::compute_allowance,
+    ordering::{compute_allowance, may_order_batches},
     safety::{self, VoteRefusal},
 };
 
@@ -189,6 +189,12 @@ impl Voter {
             &tip,
             compute_min_timestamp_ms(block, now, inputs.timeout_ms),
         )?;
+        // The leader may know a commit that is still on its way here.
+        if !block.batches.is_empty()
+            && !may_order_batches(block.round, inputs.chain.committed.round)
+        {
+            return Ok(None);
+        }
         let Some(batches) =
             self.collect_batches(context, now.monotonic_ms, inputs, candidate, &tip)?
         else {

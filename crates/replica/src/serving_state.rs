@@ -102,8 +102,12 @@ impl Restriction {
                 Vote | Sign | ReadGovernance | ReadLatestCheckpoint
             ),
             // Consensus reports these and abstains by itself, so it votes as soon as they end.
-            Self::NotMember | Self::VoteLogUnconfirmed => {
-                matches!(capability, Sign | AdmitClients | AdmitGovernance)
+            Self::NotMember => matches!(capability, Sign | AdmitClients | AdmitGovernance),
+            Self::VoteLogUnconfirmed => {
+                matches!(
+                    capability,
+                    Sign | AdmitClients | AdmitGovernance | ReportReady
+                )
             }
             Self::HistoryIncomplete => capability == ReportReady,
             Self::NoShare => capability == Sign,

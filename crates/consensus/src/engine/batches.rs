@@ -84,7 +84,7 @@ impl Consensus {
                 [slot.batch.get_batch(), &batch].map(|batch| (batch.header, batch.signature));
             if slot.batch.get_digest() != digest
                 && state.is_new_fork(now_ms, sequence)
-                && self.request_budgets[sender].try_take(now_ms, 1)
+                && self.request_budgets.try_take(now_ms, sender, 1)
             {
                 return self.handle_fork_evidence(now_ms, &ForkEvidence(headers), true);
             }

@@ -65,9 +65,31 @@ impl Consensus {
         self.try_commit(now)
     }
 
+    /// Returns the next ancestor of the highest certificate to fetch by its hash. A distant commit
+    /// is left to catch-up, but only if an honest member is ahead: it may be known to nobody else.
+    fn find_missing_block(&self, now: Now) -> Option<BlockHash> {
+        let hash = self.chain.find_missing_block()?;
+        let ahead = (self
+            .peers
+            .iterate_live(now.monotonic_ms, self.timeouts.get_timeout_ms()))
+        .filter(|(_, progress)| progress.committed_height > self.chain.committed.height)
+        .map(|(member, _)| self.context.get_operator(member));
+        (self.is_near_commit()
+            || !self
+                .context
+                .committee
+                .count_members(ahead)
+                .has_honest_member())
+        .then_some(hash)
+    }
+
+    pub(super) fn is_near_commit(&self) -> bool {
+        self.chain.is_near_commit_target(MAX_UNCOMMITTED_BLOCKS)
+    }
+
     /// Stores `block` if it is a missing ancestor of the highest certificate.
     pub(super) fn handle_block(&mut self, now: Now, block: Arc<Block>) {
-        let Some(missing) = self.chain.find_missing_block(MAX_UNCOMMITTED_BLOCKS) else {
+        let Some(missing) = self.find_missing_block(now) else {
             return;
         };
         if block.compute_hash(&self.context.local.registry_id) == missing {
@@ -82,7 +104,7 @@ impl Consensus {
 
     pub(super) fn request_missing_block(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
-        let missing = self.chain.find_missing_block(MAX_UNCOMMITTED_BLOCKS);
+        let missing = self.find_missing_block(now);
         let Some(hash) = missing.filter(|_| !self.has_ended()) else {
             return;
         };
@@ -101,44 +123,6 @@ impl Consensus {
         {
             self.context.send_message(member, Body::BlockRequest(hash));
         }
-    }
-
-    /// Commits consecutive `blocks` from catch-up, the last of which `certificate` commits.
-    /// Returns false if they are not a valid continuation of the committed chain.
-    pub fn handle_committed_blocks(
-        &mut self,
-        now: Now,
-        blocks: Vec<Arc<Block>>,
-        certificate: &QuorumCertificate,
-    ) -> bool {
-        let mut chain: Vec<(BlockHash, Arc<Block>)> = Vec::new();
-        let mut last_hash = self.chain.committed.block_hash;
-        for block in blocks
-            .into_iter()
-            .filter(|block| block.height > self.chain.committed.height)
-        {
-            if block.parent.data.block_hash != last_hash {
-                return false;
-            }
-            last_hash = block.compute_hash(&self.context.local.registry_id);
-            chain.push((last_hash, block));
-        }
-        if chain.is_empty() || self.has_ended() {
-            return true;
-        }
-        let is_valid = certificate.get_committed_hash() == Some(last_hash)
-            && self.context.verify_quorum(
-                now.monotonic_ms,
-                None,
-                Statement::Vote(certificate.data),
-                &certificate.votes,
-            );
-        if is_valid {
-            self.evidence.record_certificate(certificate);
-            let committed = self.chain.commit_blocks(chain, Some(*certificate));
-            self.emit_commits(now, committed);
-        }
-        is_valid
     }
 
     /// Returns whether a quorum of this epoch has signed `certificate`.

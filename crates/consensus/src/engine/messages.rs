@@ -11,18 +11,17 @@ use crate::{
 impl Consensus {
     /// Handles `message` from the authenticated peer `from`. Invalid messages are dropped.
     pub fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
-        let Some(sender) = self.context.committee.find_index(from) else {
-            return;
-        };
         if message.epoch != self.context.committee.epoch || self.has_ended() {
             return;
         }
         let now_ms = now.monotonic_ms;
-        if Some(sender) != self.context.own_member {
-            self.timeouts
-                .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
-        }
-        self.peers.record_contact(now_ms, sender);
+        let Some(sender) = self.context.committee.find_index(from) else {
+            if let Body::ProbeRequest { nonce } = message.body {
+                self.answer_probe(now_ms, from, nonce);
+            }
+            return;
+        };
+        self.record_contact(now_ms, sender);
         match message.body {
             Body::Proposal(_) | Body::Block(_)
                 if self.get_backlog_blocks() >= MAX_UNEXECUTED_BLOCKS => {}
@@ -68,8 +67,8 @@ impl Consensus {
             }
             Body::Block(block) => self.handle_relayed_block(now, sender, block),
             Body::ProbeReply(reply) => self.handle_probe_reply(now, sender, &reply),
-            Body::ForkEvidence(_) | Body::BlockRequest(_) | Body::ProbeRequest { .. }
-                if !self.request_budgets[sender].try_take(now_ms, 1) => {}
+            Body::ForkEvidence(_) | Body::BlockRequest(_)
+                if !self.request_budgets.try_take(now_ms, sender, 1) => {}
             Body::ForkEvidence(evidence) => _ = self.handle_fork_evidence(now_ms, &evidence, false),
             Body::BlockRequest(hash) => {
                 if let Some(block) = self.chain.get_block(&hash) {
@@ -77,8 +76,16 @@ impl Consensus {
                         .send_message(sender, Body::Block(block.clone()));
                 }
             }
-            Body::ProbeRequest { nonce } => self.answer_probe(sender, nonce),
+            Body::ProbeRequest { nonce } => self.answer_probe(now_ms, from, nonce),
         }
+    }
+
+    fn record_contact(&mut self, now_ms: u64, sender: usize) {
+        if Some(sender) != self.context.own_member {
+            self.timeouts
+                .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
+        }
+        self.peers.record_contact(now_ms, sender);
     }
 
     fn handle_vote(&mut self, sender: usize, data: VoteData, signature: BlsSignature) {
@@ -119,7 +126,7 @@ impl Consensus {
 
     fn handle_progress(&mut self, now: Now, sender: usize, progress: Progress) {
         if progress.view < self.get_view()
-            && self.request_budgets[sender].try_take(now.monotonic_ms, 1)
+            && self.request_budgets.try_take(now.monotonic_ms, sender, 1)
         {
             self.context
                 .send_message(sender, Body::ViewCertificate(self.safety.view_certificate));
@@ -150,7 +157,7 @@ impl Consensus {
         }
         if block.round == self.safety.last_vote.round
             && self.is_voting()
-            && self.request_budgets[sender].try_take(now_ms, 1)
+            && self.request_budgets.try_take(now_ms, sender, 1)
         {
             return Voter::resend_vote(&mut self.context, &self.safety, sender);
         }
@@ -159,7 +166,7 @@ impl Consensus {
             .candidate
             .as_ref()
             .is_none_or(|candidate| candidate.block.round < block.round);
-        if !is_new || !self.request_budgets[sender].try_take(now_ms, 0) {
+        if !is_new || !self.request_budgets.try_take(now_ms, sender, 0) {
             return;
         }
         if block.parent.data.round < self.chain.highest.data.round && opening.is_some() {
@@ -167,9 +174,11 @@ impl Consensus {
                 .send_message(sender, Body::Certificate(self.chain.highest));
         }
         // Only a proposal that needs checks beyond its new certificate is charged.
-        self.request_budgets[sender].charge(usize::from(
-            opening.is_some() || block.parent != self.chain.highest,
-        ));
+        self.request_budgets.charge_tokens(
+            now_ms,
+            sender,
+            usize::from(opening.is_some() || block.parent != self.chain.highest),
+        );
         let is_valid = self.verify_parent(now, sender, &block.parent)
             && opening.as_ref().is_none_or(|opening| {
                 self.context.verify_quorum(
@@ -201,8 +210,13 @@ impl Consensus {
         self.voter.set_candidate(now_ms, candidate);
     }
 
-    fn answer_probe(&mut self, sender: usize, nonce: u128) {
-        let (last_certificate, last_vote) = self.evidence.get_evidence(sender);
+    fn answer_probe(&mut self, now_ms: u64, from: OperatorId, nonce: u128) {
+        if !self.probe_budgets.try_take(now_ms, from, 1) {
+            return;
+        }
+        let member = self.context.committee.find_index(from);
+        let (last_certificate, last_vote) =
+            (member.map(|member| self.evidence.get_evidence(member))).unwrap_or_default();
         let reply = ProbeReply {
             nonce,
             is_authoritative: self.context.own_member.is_some() && self.probe.is_none(),
@@ -212,7 +226,7 @@ impl Consensus {
             last_vote,
         };
         self.context
-            .send_message(sender, Body::ProbeReply(Box::new(reply)));
+            .send_to_operator(from, Body::ProbeReply(Box::new(reply)));
     }
 
     fn handle_probe_reply(&mut self, now: Now, sender: usize, reply: &ProbeReply) {

@@ -9,9 +9,10 @@ mod views;
 use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use vidalia_peers::RateLimiter;
 use vidalia_types::{
     Block, BlockHash, BlsSignature, ChainPosition, Committee, Height, LeaderSchedule, Now,
-    OperatorId, Round, SafetyState, TokenBucket, View, split_payload,
+    OperatorId, Round, SafetyState, View, split_payload,
 };
 
 use crate::{
@@ -107,7 +108,9 @@ pub struct Consensus {
     certified_leader: Option<usize>,
     /// Each member's latest `NewView`, which may arrive before this operator enters the view.
     new_views: Vec<Option<(View, BlsSignature)>>,
-    request_budgets: Vec<TokenBucket>,
+    request_budgets: RateLimiter<usize>,
+    /// Newcomers probe too.
+    probe_budgets: RateLimiter<OperatorId>,
     executed_height: Height,
     /// When the executed state allowed a final block.
     switch_ready_ms: Option<u64>,
@@ -144,8 +147,8 @@ impl Consensus {
             context.get_member_count(),
             Lanes::new(&context, &start.position),
         );
-        let needs_probe = context.own_member.is_some()
-            && (!start.is_continuation || safety.is_vote_log_incomplete);
+        let needs_probe = (context.own_member.is_some() && !start.is_continuation)
+            || (safety.is_vote_log_incomplete && start.safety.epoch <= epoch);
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
             own_lane: OwnLane::new(
@@ -171,13 +174,8 @@ impl Consensus {
             previous_leader: None,
             relayed_blocks: vec![None; member_count],
             new_views: vec![None; member_count],
-            request_budgets: vec![
-                TokenBucket::new(
-                    PEER_REQUESTS_PER_SECOND,
-                    PEER_REQUESTS_PER_SECOND
-                );
-                member_count
-            ],
+            request_budgets: RateLimiter::new(PEER_REQUESTS_PER_SECOND, PEER_REQUESTS_PER_SECOND),
+            probe_budgets: RateLimiter::new(PEER_REQUESTS_PER_SECOND, PEER_REQUESTS_PER_SECOND),
             executed_height: start.position.height,
             switch_ready_ms: None,
             is_leader_withholding: false,
@@ -304,21 +302,21 @@ impl Consensus {
 
     /// Returns whether this operator is a member that is caught up and remembers its votes.
     pub fn is_voting(&self) -> bool {
-        self.is_vote_log_confirmed()
+        self.context.own_member.is_some()
+            && self.is_vote_log_confirmed()
             && self.is_caught_up()
             && !self.is_abstaining
             && !self.has_conflict()
     }
 
-    /// Returns whether this operator is a member that is known to remember its votes.
+    /// Returns whether this operator is known to remember its votes.
     pub fn is_vote_log_confirmed(&self) -> bool {
-        self.context.own_member.is_some() && self.probe.is_none()
+        self.probe.is_none()
     }
 
     /// Returns whether execution is close to the highest certificate that this operator knows.
     pub fn is_caught_up(&self) -> bool {
-        self.get_backlog_blocks() <= MAX_VOTER_BACKLOG_BLOCKS
-            && self.chain.is_near_commit_target(MAX_UNCOMMITTED_BLOCKS)
+        self.get_backlog_blocks() <= MAX_VOTER_BACKLOG_BLOCKS && self.is_near_commit()
     }
 
     fn get_backlog_blocks(&self) -> u64 {

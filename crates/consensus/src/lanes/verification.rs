@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
 use vidalia_crypto::SignatureBatch;
+use vidalia_peers::PeerScore;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchDigest, BatchHeader, Committee, Epoch, Job, OperatorId,
     ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId,
@@ -20,16 +21,11 @@ const MAX_DELAY_MS: u64 = 25;
 const MAX_RUNNING_JOBS: usize = 4;
 /// Most batches of one sender that wait for a verdict.
 const MAX_PENDING_BATCHES: usize = 512;
-/// How long batches from a sender are dropped after it sent an invalid one.
-const INVALID_BATCH_PENALTY_MS: u64 = 10_000;
 
 #[derive(Default)]
 struct Sender {
     /// Header and weight of each batch that waits for a verdict.
     pending: BTreeMap<BatchDigest, (BatchHeader, usize)>,
-    /// Nonzero once the sender has sent an invalid batch. From then on its batches are verified
-    /// apart from the others, so that it cannot make a combined check fail again.
-    ignored_until_ms: u64,
     /// Virtual finish time of the sender's last queued batch, in bytes (self-clocked fair queueing).
     virtual_finish: u64,
     equal_share: EqualShare,
@@ -68,6 +64,9 @@ pub struct VerifiedBatches {
 #[derive(Default)]
 pub(crate) struct Verifier {
     senders: BTreeMap<usize, Sender>,
+    /// Bans the senders of invalid batches. Their batches are verified apart from the others from
+    /// then on, so that they cannot make a combined check fail again.
+    score: PeerScore,
     /// Waiting batches by virtual finish time and sender, each with whether it exceeds its
     /// sender's equal share.
     queue: BTreeMap<(u64, usize), (BatchDigest, Batch, bool)>,
@@ -99,8 +98,9 @@ impl Verifier {
             .map(|(_, size)| size);
         let is_full =
             sizes.clone().count() >= MAX_PENDING_BATCHES || sizes.sum::<usize>() >= max_bytes;
-        if is_full || now_ms < state.ignored_until_ms || state.pending.contains_key(&digest) {
-            return !is_full && now_ms >= state.ignored_until_ms;
+        let is_banned = self.score.is_banned(now_ms, context.get_operator(sender));
+        if is_full || is_banned || state.pending.contains_key(&digest) {
+            return !is_full && !is_banned;
         }
         let weight = compute_weight(&batch.payload);
         state.pending.insert(digest, (batch.header, weight));
@@ -162,14 +162,14 @@ impl Verifier {
                 || self.queued_bytes >= JOB_BYTES
                 || (is_urgent && self.running_job_count == 0)
         }) {
-            let groups = self.take_groups(lanes);
+            let groups = self.take_groups(context, lanes);
             self.start_job(context, groups);
         }
     }
 
     /// Removes one job's batches from the queue: those that the proposal names, then those within
     /// an equal share, then in fair order.
-    fn take_groups(&mut self, lanes: &Lanes) -> Vec<Group> {
+    fn take_groups(&mut self, context: &Context, lanes: &Lanes) -> Vec<Group> {
         let mut keys: Vec<_> = self
             .queue
             .iter()
@@ -189,7 +189,9 @@ impl Verifier {
             }
             let group = groups.entry(sender).or_insert_with(|| Group {
                 sender,
-                is_isolated: self.senders[&sender].ignored_until_ms != 0,
+                is_isolated: self
+                    .score
+                    .has_sent_invalid_data(context.get_operator(sender)),
                 digests: Vec::new(),
                 batches: Vec::new(),
             });
@@ -250,7 +252,7 @@ impl Verifier {
                 valid.extend(batches.into_iter().map(|batch| (sender, batch)));
             } else {
                 tracing::warn!(operator = %context.get_operator(sender), "invalid batch");
-                state.ignored_until_ms = now_ms + INVALID_BATCH_PENALTY_MS;
+                self.score.ban_peer(now_ms, context.get_operator(sender));
             }
         }
         valid

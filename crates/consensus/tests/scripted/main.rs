@@ -7,6 +7,7 @@ mod lanes;
 mod leading;
 mod restart;
 mod takeover;
+mod uncommitted;
 mod verification;
 mod views;
 mod voting;

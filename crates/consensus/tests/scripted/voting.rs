@@ -153,24 +153,20 @@ fn accept_only_certified_linked_blocks_from_catch_up() {
     let first = harness.build_block(None, 0, 1);
     let second = harness.build_block(Some(&first), 0, 2);
     let certificate = certify_block(&harness.build_block(Some(&second), 0, 3));
-    let altered = Block {
-        timestamp_ms: 1,
-        ..first.clone()
-    };
     let unsigned = QuorumCertificate {
         votes: second.parent.votes,
         ..certificate
     };
-    for (blocks, certificate, is_valid) in [
-        ([&altered, &second], certificate, false),
-        ([&first, &second], unsigned, false),
-        ([&first, &second], certificate, true),
-    ] {
-        let blocks = blocks.map(|block| block.clone().into()).to_vec();
+    assert!(!harness.consensus.verify_commit(harness.now, &unsigned));
+    assert!(harness.consensus.verify_commit(harness.now, &certificate));
+    for (blocks, is_valid) in [(vec![&second], false), (vec![&first, &second], true)] {
+        let mut harness = Harness::start_fresh(3);
+        let add_hash = |block: &Block| (block.compute_hash(&REGISTRY_ID), block.clone().into());
+        let blocks = blocks.into_iter().map(add_hash).collect();
         assert_eq!(
             harness
                 .consensus
-                .handle_committed_blocks(harness.now, blocks, &certificate),
+                .commit_verified_blocks(harness.now, blocks, Some(certificate)),
             is_valid
         );
         assert_eq!(

@@ -65,7 +65,7 @@ impl Running {
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::NotMember, !is_member),
-            (Restriction::VoteLogUnconfirmed, is_member && !consensus.is_vote_log_confirmed()),
+            (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
             (Restriction::HistoryIncomplete, is_removing_member && !self.repair.is_history_complete()),
             (Restriction::Recovering, !self.recovery.has_caught_up),

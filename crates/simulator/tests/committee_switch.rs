@@ -1,0 +1,86 @@
+//! Committee switches that a faulty leader or newcomers without a vote log could stop.
+
+use std::cell::Cell;
+
+use vidalia_consensus::Body;
+use vidalia_governance::GovernanceOperation;
+use vidalia_replica::Message;
+use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_types::{Epoch, OperatorId};
+
+#[test]
+fn sign_after_adding_newcomers_that_have_no_vote_log() -> Result<(), Violation> {
+    for newcomer_count in [2, 3] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        let added = OperatorSet::from_iter((0..newcomer_count).map(|_| cluster.create_newcomer()));
+        added
+            .iter()
+            .for_each(|newcomer| cluster.get_disks(*newcomer).wipe_data());
+        cluster.propose_membership(&added, &OperatorSet::new());
+        cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(0)))?;
+        cluster.run_until_checkpoint(&added, 5_000)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn switch_when_only_an_operator_without_its_batch_sees_the_final_commit() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (final_height, has_committed) = (&Cell::new(None), &Cell::new(false));
+    let mut cluster = Cluster::open(&scenario)?;
+    let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+    let leader = status.consensus.as_ref().unwrap().leader;
+    let honest = OperatorSet::from_iter((0..4).map(OperatorId).filter(|id| *id != leader));
+    let observer = *honest.first().unwrap();
+    cluster.set_filter(move |envelope| {
+        let body = match envelope.message {
+            Message::Consensus(message) => Some(&message.body),
+            _ => None,
+        };
+        let is_delivered = match body {
+            Some(Body::Batch(batch)) => envelope.to != observer || batch.header.lane != leader,
+            _ if envelope.from != leader => true,
+            Some(Body::Proposal(proposal)) => {
+                if proposal.block.is_final {
+                    assert!(
+                        proposal
+                            .block
+                            .batches
+                            .iter()
+                            .any(|batch| batch.lane == leader)
+                    );
+                    final_height.set(Some(proposal.block.height));
+                }
+                true
+            }
+            Some(Body::Certificate(certificate))
+                if certificate.data.block_hash == certificate.data.parent_hash =>
+            {
+                has_committed.set(true);
+                envelope.to == observer
+            }
+            _ => final_height.get().is_none(),
+        };
+        if is_delivered {
+            Delivery::Deliver
+        } else {
+            Delivery::Drop
+        }
+    });
+    cluster.submit_governance(
+        leader,
+        leader,
+        &GovernanceOperation::RequestReshare { epoch: Epoch(1) },
+    )?;
+    cluster.run_until(30_000, |cluster| {
+        let rejected = GovernanceOperation::RequestReshare { epoch: Epoch(0) };
+        cluster
+            .submit_governance(leader, leader, &rejected)
+            .unwrap();
+        has_committed.get()
+    })?;
+    cluster.stop_operator(leader);
+    cluster.run_until_checkpoint(&honest, 10_000)
+}
