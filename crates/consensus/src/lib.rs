@@ -31,4 +31,3 @@ pub use context::{Action, LocalOperator};
 pub use engine::{Consensus, ConsensusStatus, EpochStart, MAX_UNEXECUTED_BLOCKS};
 pub use lanes::{VerifiedBatches, compute_batch_limit, compute_request_weight, sign_batch};
 pub use message::*;
-pub use peers::PeerSelector;

@@ -24,8 +24,9 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {
     pub min_timeout_ms: u64,
-    /// Also the longest time for which a peer that has timed out gets no request at all.
     pub max_timeout_ms: u64,
+    /// Longest time for which a peer that has timed out gets no request at all.
+    pub max_pause_ms: u64,
     /// Most requests that may be outstanding at a peer that is new or has timed out; at least 1.
     pub min_window: usize,
     /// Most requests that may be outstanding at a peer that answers promptly.
@@ -279,7 +280,7 @@ impl<I: Ord + Clone> Fetcher<I> {
         });
         for (peer, item) in Vec::from_iter(expired) {
             // The response may still be on a slow link, where a further request only adds load.
-            (self.score).record_failure(now_ms, peer, timeout_ms, self.limits.max_timeout_ms);
+            (self.score).record_failure(now_ms, peer, timeout_ms, self.limits.max_pause_ms);
             self.release_item(peer, &item);
         }
     }

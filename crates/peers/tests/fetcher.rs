@@ -11,6 +11,7 @@ use vidalia_types::{Committee, Epoch, OperatorId, OperatorIdentity};
 const LIMITS: FetchLimits = FetchLimits {
     min_timeout_ms: 300,
     max_timeout_ms: 10_000,
+    max_pause_ms: 10_000,
     min_window: 1,
     max_window: 16,
     max_fanout: 4,

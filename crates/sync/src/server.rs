@@ -90,9 +90,10 @@ impl SyncServer {
         let item = match request {
             Message::Request(item) => Some(item),
             Message::ListPeers(known) => {
-                let unknown = self.peers.iter().filter(|peer| !known.contains(&peer.id));
-                let reply = Message::Peers(unknown.cloned().collect());
+                let peers = self.peers.clone();
                 return Job::new(Queue::Transfer, "serve_sync", move || {
+                    let unknown = peers.iter().filter(|peer| !known.contains(&peer.id));
+                    let reply = Message::Peers(unknown.cloned().collect());
                     let byte_count = encode(&reply).len();
                     (reply, byte_count)
                 });
@@ -189,7 +190,7 @@ impl SyncServer {
         }
         let segment = range.start / SEGMENT_TERMS;
         let mut salvaged = salvage_terms_segment(&*self.context.bulk, segment, [range.clone()])?;
-        *scanned_bytes += 8 << 20;
+        *scanned_bytes += salvaged.file_bytes;
         Ok(salvaged
             .chunks
             .pop()

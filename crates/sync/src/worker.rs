@@ -18,6 +18,7 @@ const MAX_OUTSTANDING: usize = 128;
 const FETCH_LIMITS: FetchLimits = FetchLimits {
     min_timeout_ms: 1_000,
     max_timeout_ms: 30_000,
+    max_pause_ms: 30_000,
     min_window: 1,
     max_window: MAX_WINDOW,
     max_fanout: 1,

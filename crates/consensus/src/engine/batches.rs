@@ -127,7 +127,7 @@ impl Consensus {
     }
 
     pub fn handle_verified_batches(&mut self, now: Now, result: VerifiedBatches) {
-        for (sender, batch) in self
+        for (_, batch) in self
             .verifier
             .finish_job(&self.context, now.monotonic_ms, result)
         {
@@ -136,9 +136,6 @@ impl Consensus {
                 .committee
                 .find_index(batch.get_batch().header.lane)
                 .expect("the owner's signature is verified");
-            if sender != lane {
-                self.repair.record_delivery(sender);
-            }
             if let Some(evidence) = self.lanes.insert_batch(now.monotonic_ms, lane, batch) {
                 self.handle_fork_evidence(now.monotonic_ms, &evidence, true);
             }

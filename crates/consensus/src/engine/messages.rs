@@ -174,11 +174,8 @@ impl Consensus {
                 .send_message(sender, Body::Certificate(self.chain.highest));
         }
         // Only a proposal that needs checks beyond its new certificate is charged.
-        self.request_budgets.charge_tokens(
-            now_ms,
-            sender,
-            usize::from(opening.is_some() || block.parent != self.chain.highest),
-        );
+        let cost = usize::from(opening.is_some() || block.parent != self.chain.highest);
+        self.request_budgets.charge_tokens(now_ms, sender, cost);
         let is_valid = self.verify_parent(now, sender, &block.parent)
             && opening.as_ref().is_none_or(|opening| {
                 self.context.verify_quorum(

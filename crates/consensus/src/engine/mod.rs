@@ -161,7 +161,7 @@ impl Consensus {
             ),
             intake: Intake::default(),
             verifier: Verifier::default(),
-            repair: Repair::new(&lanes),
+            repair: Repair::new(&mut context, &lanes),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),
             leader: None,

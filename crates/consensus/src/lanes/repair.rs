@@ -3,15 +3,17 @@
 //! This keeps a batch that its owner sent to only some operators off the voting path, and lets an
 //! operator assume that the leader holds every batch that it has reported for long enough.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::RngExt;
+use vidalia_peers::{FetchLimits, Fetcher, RateLimiter, Verdict};
+use vidalia_types::{
+    Height, OperatorId, Tally,
+    limits::{MAX_BLOCK_BATCHES, MAX_OPERATORS},
 };
 
-use vidalia_types::{Height, TokenBucket, limits::MAX_BLOCK_BATCHES};
-
 use super::{InFlight, Lanes, Verifier, WINDOW_BATCHES, compute_quota};
-use crate::{BatchQuery, Body, PeerSelector, chain::Chain, context::Context, peers::Peers};
+use crate::{BatchQuery, Body, chain::Chain, context::Context, peers::Peers};
 
 /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
 const SCAN_INTERVAL_MS: u64 = 75;
@@ -23,8 +25,16 @@ const REQUEST_TIMEOUT_MS: u64 = 220;
 const MAX_REPORT_AGE_MS: u64 = 1_000;
 /// Peers that have committed this many more blocks no longer hold what this operator lacks.
 const MAX_HEIGHT_LEAD: u64 = 3;
-/// Most peers that are asked for all overdue batches; half as many may be asked for a part.
-const MAX_FULL_HOLDERS: usize = 4;
+/// The timeout is fixed, because the deadline of the leader depends on it. One peer may be the only
+/// holder for every lane.
+const FETCH_LIMITS: FetchLimits = FetchLimits {
+    min_timeout_ms: REQUEST_TIMEOUT_MS,
+    max_timeout_ms: REQUEST_TIMEOUT_MS,
+    max_pause_ms: 6_400,
+    min_window: MAX_OPERATORS,
+    max_window: MAX_OPERATORS,
+    max_fanout: 6,
+};
 const MAX_BATCHES_PER_LANE: u64 = 8;
 /// How long a relayed batch is accepted after it was requested.
 const PENDING_REQUEST_MS: u64 = 2_000;
@@ -35,8 +45,23 @@ const SERVED_WINDOWS_PER_SECOND: u64 = 2;
 /// Charged for each query, so that misses are limited too.
 const QUERY_COST_BYTES: usize = 256;
 
-/// A peer, and the sequence up to which it reports to hold a lane.
-type Claim = (usize, u64);
+/// A request for batches of one lane.
+struct LaneRequest {
+    /// The sequence up to which the peer must deliver.
+    owed_sequence: u64,
+    deadline_ms: u64,
+    /// Whether a batch has arrived, and whether the fetcher has accepted that as the response.
+    has_reply: bool,
+    is_accepted: bool,
+}
+
+/// What is requested for one lane in this scan.
+struct Plan {
+    queries: Vec<BatchQuery>,
+    owed_sequence: u64,
+    /// The sequence up to which each peer that is ahead reports to hold the lane.
+    claims: Tally<u64>,
+}
 
 /// A lane of which peers report more than this operator holds.
 #[derive(Default)]
@@ -45,17 +70,14 @@ struct Gap {
     sequence: u64,
     /// For each recent scan, the highest sequence that an honest peer reported; oldest first.
     honest_sequences: VecDeque<u64>,
-    /// The peers of the last request, each with the sequence up to which it must deliver.
-    asked: Vec<Claim>,
-    retry_ms: u64,
+    /// The latest request to each member, until the lane has the batches that one of them owes.
+    requests: BTreeMap<usize, LaneRequest>,
 }
 
 impl Gap {
     /// Records the `claims` of this scan, and returns the highest overdue sequence.
-    fn record_claims(&mut self, claims: &[Claim], fault_limit: usize) -> u64 {
-        let mut sequences: Vec<_> = claims.iter().map(|(_, held)| *held).collect();
-        let index = sequences.len().checked_sub(fault_limit + 1);
-        let honest_sequence = index.map_or(0, |index| *sequences.select_nth_unstable(index).1);
+    fn record_claims(&mut self, claims: &Tally<u64>) -> u64 {
+        let honest_sequence = claims.find_honest_bound(|held| Some(*held)).unwrap_or(0);
         self.honest_sequences.push_back(honest_sequence);
         if self.honest_sequences.len() <= OVERDUE_SCANS {
             return 0;
@@ -92,19 +114,25 @@ pub(crate) struct Repair {
     gaps: BTreeMap<usize, Gap>,
     /// Keyed by `(sender, lane)`.
     pending_requests: BTreeMap<(usize, usize), PendingRequest>,
-    selector: PeerSelector<usize>,
-    served: Vec<TokenBucket>,
+    /// Its items are lanes.
+    fetcher: Fetcher<usize>,
+    served: RateLimiter<usize>,
     next_scan_ms: u64,
 }
 
 impl Repair {
-    pub fn new(lanes: &Lanes) -> Self {
+    pub fn new(context: &mut Context, lanes: &Lanes) -> Self {
         let rate = lanes.window_bytes as u64 * SERVED_WINDOWS_PER_SECOND;
         Self {
             gaps: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
-            selector: PeerSelector::default(),
-            served: vec![TokenBucket::new(rate, rate); lanes.lanes.len()],
+            fetcher: Fetcher::new(
+                FETCH_LIMITS,
+                &context.committee,
+                context.local.id,
+                context.rng.random(),
+            ),
+            served: RateLimiter::new(rate, rate),
             next_scan_ms: 0,
         }
     }
@@ -117,16 +145,16 @@ impl Repair {
 
     /// Counts a batch of `lane` from `sender` as a reply, however late, if a query is unanswered.
     pub fn try_record_reply(&mut self, sender: usize, lane: usize) -> bool {
+        if let Some(request) =
+            (self.gaps.get_mut(&lane)).and_then(|gap| gap.requests.get_mut(&sender))
+        {
+            request.has_reply = true;
+        }
         let pending_request = self.pending_requests.get_mut(&(sender, lane));
         pending_request
             .filter(|pending_request| pending_request.unanswered_count > 0)
             .map(|pending_request| pending_request.unanswered_count -= 1)
             .is_some()
-    }
-
-    /// Records that `sender` relayed a valid batch.
-    pub fn record_delivery(&mut self, sender: usize) {
-        self.selector.record_success(sender);
     }
 
     /// Asks `peer` for `queries`.
@@ -168,47 +196,89 @@ impl Repair {
                 progress.committed_height.0 <= committed_height.0 + MAX_HEIGHT_LEAD
             })
             .collect();
-        let mut requests = BTreeMap::<usize, Vec<BatchQuery>>::new();
+        let mut plans = BTreeMap::new();
         for (index, lane) in lanes.lanes.iter().enumerate() {
-            let claims: Vec<Claim> = (reports.iter())
+            let mut claims = (reports.iter())
                 .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
                 .filter(|(_, held)| *held > lane.held_sequence)
-                .collect();
+                .peekable();
             let in_flight = InFlight {
                 context,
                 lanes,
                 verifier,
             };
+            self.judge_requests(in_flight, now_ms, index);
             let sequence = lane.held_sequence + 1;
-            if (claims.first())
+            if (claims.peek())
                 .is_none_or(|(holder, _)| !in_flight.may_verify(*holder, index, sequence))
                 || lane.is_forked(now_ms)
                 || !lanes.has_room(index, sequence)
             {
                 self.gaps.remove(&index);
+                self.fetcher.remove_item(&index);
                 continue;
             }
-            let Some((queries, owed_sequence)) = self.plan_request(in_flight, index, &claims)
-            else {
-                continue;
-            };
-            for peer in self.select_holders(context, now_ms, (index, owed_sequence), &claims) {
-                requests.entry(peer).or_default().extend(&queries);
+            let claims = claims.map(|(peer, held)| (context.get_operator(peer), held));
+            let claims = context.committee.tally_values(claims);
+            if let Some(plan) = self.plan_request(in_flight, index, claims) {
+                self.fetcher.add_item(index);
+                plans.insert(index, plan);
             }
         }
-        for (peer, queries) in requests {
+        for (peer, queries) in self.assign_requests(context, now_ms, &plans) {
             self.request_batches(context, now_ms, peer, queries);
         }
     }
 
-    /// Updates the gap of `lane` with `claims`, and returns the queries and the highest sequence
-    /// that a peer must deliver. There are none while the lane advances and no batch is overdue.
+    /// Tells the fetcher which peers have delivered what they owe of `lane`, and which only a part.
+    fn judge_requests(&mut self, in_flight: InFlight<'_>, now_ms: u64, lane: usize) {
+        let Some(gap) = self.gaps.get_mut(&lane) else {
+            return;
+        };
+        let (context, held_sequence) =
+            (in_flight.context, in_flight.lanes.lanes[lane].held_sequence);
+        let is_met = |request: &LaneRequest| request.owed_sequence <= held_sequence;
+        for (member, request) in &mut gap.requests {
+            let (peer, owner) = (context.get_operator(*member), context.get_operator(lane));
+            let is_pending = in_flight
+                .verifier
+                .count_pending(*member, owner, held_sequence + 1)
+                > 0;
+            if request.has_reply || is_pending {
+                request.is_accepted |= self.fetcher.accept_response(now_ms, peer, &lane);
+            }
+            if now_ms >= request.deadline_ms
+                && !is_pending
+                && !is_met(request)
+                && std::mem::take(&mut request.is_accepted)
+            {
+                self.fetcher
+                    .record_verdict(now_ms, peer, &lane, Verdict::Incomplete);
+            }
+        }
+        if gap.requests.values().any(is_met) {
+            self.fetcher.remove_item(&lane);
+            for (member, request) in std::mem::take(&mut gap.requests) {
+                if request.is_accepted && is_met(&request) {
+                    self.fetcher.record_verdict(
+                        now_ms,
+                        context.get_operator(member),
+                        &lane,
+                        Verdict::Complete,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Updates the gap of `lane` with `claims`, and returns what to request: nothing while the
+    /// lane advances and no batch is overdue.
     fn plan_request(
         &mut self,
         in_flight: InFlight<'_>,
         lane: usize,
-        claims: &[Claim],
-    ) -> Option<(Vec<BatchQuery>, u64)> {
+        claims: Tally<u64>,
+    ) -> Option<Plan> {
         let InFlight {
             context,
             lanes,
@@ -219,13 +289,11 @@ impl Repair {
             lanes.lanes[lane].held_sequence + 1,
         );
         let gap = self.gaps.entry(lane).or_default();
-        gap.asked
-            .retain(|(_, owed_sequence)| first <= *owed_sequence);
-        let last_overdue = gap.record_claims(claims, context.committee.get_fault_limit());
+        let last_overdue = gap.record_claims(&claims);
         // Fetching what only waits for verification would add load to a busy operator. An
         // invalid batch delays the fetch once, because its sender is then ignored.
         let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
-        if gap.asked.iter().any(|(peer, _)| is_pending(*peer, first)) {
+        if gap.requests.keys().any(|peer| is_pending(*peer, first)) {
             return None;
         }
         // Deferred batches are requested too, because replies are verified only in sequence.
@@ -240,7 +308,6 @@ impl Repair {
                 None if gap.sequence == first => (compute_last(false), first),
                 None => {
                     gap.sequence = first;
-                    gap.asked.clear();
                     return None;
                 }
             };
@@ -251,45 +318,54 @@ impl Repair {
                 sequence,
                 digest: None,
             });
-        Some((queries.collect(), owed_sequence))
+        Some(Plan {
+            queries: queries.collect(),
+            owed_sequence,
+            claims,
+        })
     }
 
-    /// Returns the peers to ask now for `lane` up to `owed_sequence`: more after each timeout.
-    fn select_holders(
+    /// Returns the queries of `plans` that are due for each member.
+    fn assign_requests(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         now_ms: u64,
-        (lane, owed_sequence): (usize, u64),
-        claims: &[Claim],
-    ) -> Vec<usize> {
-        let gap = self.gaps.entry(lane).or_default();
-        if !gap.asked.is_empty() && now_ms < gap.retry_ms {
-            return Vec::new();
-        }
-        for (peer, _) in &gap.asked {
-            self.selector.record_failure(now_ms, *peer);
-        }
-        let peer_count = (gap.asked.len() * 2).clamp(1, MAX_FULL_HOLDERS);
-        let mut select_peers = |range: Range<u64>, count| {
-            let holders = (claims.iter()).filter_map(|(peer, held)| {
-                range.contains(&owed_sequence.min(*held)).then_some(*peer)
-            });
-            self.selector
-                .select_peers(now_ms, &mut context.rng, holders, count)
+        plans: &BTreeMap<usize, Plan>,
+    ) -> BTreeMap<usize, Vec<BatchQuery>> {
+        let find_owed_sequence = |peer: OperatorId, lane: &usize| {
+            let plan = plans.get(lane)?;
+            Some(plan.owed_sequence.min(*plan.claims.get_value(peer)?))
         };
-        // Byzantine peers can be most of the full holders or most of the partial ones, so a retry asks both.
-        let mut peers = select_peers(owed_sequence..u64::MAX, peer_count);
-        peers.extend(select_peers(
-            0..owed_sequence,
-            (peer_count / 2).max(peer_count - peers.len()),
-        ));
-        gap.asked = claims
-            .iter()
-            .filter(|(peer, _)| peers.contains(peer))
-            .map(|(peer, held)| (*peer, owed_sequence.min(*held)))
-            .collect();
-        gap.retry_ms = now_ms + REQUEST_TIMEOUT_MS;
-        peers
+        // Byzantine peers can be most of the full holders, so a retry also asks partial ones.
+        let is_source = |peer, lane: &usize| {
+            find_owed_sequence(peer, lane).is_some_and(|sequence| {
+                sequence == plans[lane].owed_sequence || !self.gaps[lane].requests.is_empty()
+            })
+        };
+        let mut queries = BTreeMap::<usize, Vec<BatchQuery>>::new();
+        for (peer, lane) in self.fetcher.poll_requests(now_ms, usize::MAX, is_source) {
+            let source = context
+                .committee
+                .find_index(peer)
+                .zip(find_owed_sequence(peer, &lane));
+            let (member, owed_sequence) = source.expect("a source is a member with a claim");
+            let request = LaneRequest {
+                owed_sequence,
+                deadline_ms: now_ms + REQUEST_TIMEOUT_MS,
+                has_reply: false,
+                is_accepted: false,
+            };
+            self.gaps
+                .entry(lane)
+                .or_default()
+                .requests
+                .insert(member, request);
+            queries
+                .entry(member)
+                .or_default()
+                .extend(&plans[&lane].queries);
+        }
+        queries
     }
 
     /// Sends `peer` the batches of `queries` that this operator holds, within the rate limit.
@@ -305,7 +381,7 @@ impl Repair {
             let Some(lane) = context
                 .committee
                 .find_index(query.lane)
-                .filter(|_| self.served[peer].try_take(now_ms, QUERY_COST_BYTES))
+                .filter(|_| self.served.try_take(now_ms, peer, QUERY_COST_BYTES))
             else {
                 return;
             };
@@ -320,7 +396,8 @@ impl Repair {
                     .map(|slot| &slot.batch),
             };
             if let Some(batch) = batch {
-                self.served[peer].charge(batch.get_batch().payload.len());
+                self.served
+                    .charge_tokens(now_ms, peer, batch.get_batch().payload.len());
                 context.send_message(peer, Body::Batch(batch.get_batch().clone()));
             }
         }

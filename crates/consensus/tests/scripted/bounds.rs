@@ -1,6 +1,5 @@
 //! Limits that must neither be evaded nor halt the committee.
 
-use rand::SeedableRng;
 use vidalia_consensus::*;
 use vidalia_types::*;
 
@@ -80,17 +79,6 @@ fn limit_commits_while_execution_is_stalled() {
         (harness.consensus).set_executed_state(now, Height(0), &schedule, false);
     }
     assert_eq!(harness.commits.len() as u64, MAX_UNEXECUTED_BLOCKS);
-}
-
-#[test]
-fn select_failed_peer_again_beside_peer_without_failure() {
-    let mut selector = PeerSelector::default();
-    let mut rng = rand_chacha::ChaCha12Rng::from_seed([0; 32]);
-    selector.record_failure(0, 1);
-    let mut is_selected =
-        |now_ms| (0..32).any(|_| selector.select_peers(now_ms, &mut rng, 0..2, 1) == [1]);
-    assert!(!is_selected(1_000));
-    assert!(is_selected(11_000));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use super::{claims::HeightClaims, message::Request};
 const FETCH_LIMITS: FetchLimits = FetchLimits {
     min_timeout_ms: 300,
     max_timeout_ms: 3_000,
+    max_pause_ms: 3_000,
     min_window: 4,
     max_window: 16,
     max_fanout: 2,

@@ -26,6 +26,7 @@ const MAX_ANCHORS: usize = 1_024;
 const FETCH_LIMITS: FetchLimits = FetchLimits {
     min_timeout_ms: 250,
     max_timeout_ms: 1_000,
+    max_pause_ms: 1_000,
     min_window: 2,
     max_window: 2,
     max_fanout: 4,
