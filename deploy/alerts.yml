@@ -13,6 +13,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The latest checkpoint of {{ $labels.instance }} is {{ $value }} s old"}
+      - alert: VidaliaClockStepped
+        expr: vidalia_clock_stepped == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "The clock of {{ $labels.instance }} has stepped; do not restart it, and run vidalia status"}
       - alert: VidaliaQuorumAtRisk
         # The registry stops at a third.
         expr: avg without (operator) (vidalia_peer_connected) < 0.8

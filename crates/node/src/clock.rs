@@ -2,31 +2,62 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
+use vidalia_replica::Frontend;
 use vidalia_types::Now;
+
+/// A thread that is interrupted for longer between its two clocks reads both again, because the
+/// difference would look like a step of the wall clock.
+const MAX_READING_DURATION: Duration = Duration::from_millis(10);
 
 /// Converts between the system clocks and `Now`. Copies share one origin.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    origin: Instant,
+    origin: Duration,
+}
+
+/// Unlike `Instant`, this clock runs while the machine is suspended.
+fn read_boot_clock() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("the time since boot is positive")
 }
 
 impl Clock {
     pub fn start() -> Self {
         Self {
-            origin: Instant::now(),
+            origin: read_boot_clock(),
         }
     }
 
     pub fn get_now(self) -> Now {
-        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);
-        Now {
-            monotonic_ms: self.origin.elapsed().as_millis() as u64,
-            unix_ms: unix_time.unwrap_or_default().as_millis() as u64,
+        loop {
+            let boot_time = read_boot_clock();
+            let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);
+            if read_boot_clock() <= boot_time + MAX_READING_DURATION {
+                return Now {
+                    monotonic_ms: boot_time.saturating_sub(self.origin).as_millis() as u64,
+                    unix_ms: unix_time.unwrap_or_default().as_millis() as u64,
+                };
+            }
         }
     }
 
     /// Returns the instant at which `Now::monotonic_ms` reaches `monotonic_ms`.
     pub fn get_instant(self, monotonic_ms: u64) -> Instant {
-        self.origin + Duration::from_millis(monotonic_ms)
+        let boot_time = self.origin + Duration::from_millis(monotonic_ms);
+        let remaining = boot_time.saturating_sub(read_boot_clock());
+        Instant::now() + remaining
+    }
+}
+
+/// The time that the core uses, for other threads. It ignores a step of the wall clock.
+#[derive(Clone)]
+pub struct CoreClock {
+    pub system: Clock,
+    pub frontend: Frontend,
+}
+
+impl CoreClock {
+    pub fn get_now(&self) -> Now {
+        self.frontend.correct_clock_reading(self.system.get_now())
     }
 }

@@ -23,7 +23,7 @@ use vidalia_types::{Channel, OperatorIdentity};
 
 use crate::{
     NodeError,
-    clock::Clock,
+    clock::{Clock, CoreClock},
     http::CheckpointFeed,
     jobs::{JobPools, create_duration_histogram},
     transport::{MailSender, Mailbox, Peer, PeerMessage, PeerTable, Transport},
@@ -43,7 +43,7 @@ impl PeerMessage for Message {
 /// What the other threads of the process hold of a running core.
 #[derive(Clone)]
 pub struct CoreHandle {
-    pub clock: Clock,
+    pub clock: CoreClock,
     pub frontend: Frontend,
     pub inputs: MailSender<Input>,
     pub feed: CheckpointFeed,
@@ -72,7 +72,10 @@ impl<C: Core> Driver<C> {
     ) -> std::io::Result<Self> {
         let (sender, inputs) = transport.get_notifier().create_mailbox(MAX_QUEUED_INPUTS);
         let handle = CoreHandle {
-            clock,
+            clock: CoreClock {
+                system: clock,
+                frontend: core.get_frontend(),
+            },
             frontend: core.get_frontend(),
             inputs: sender.clone(),
             feed: CheckpointFeed::default(),
@@ -101,7 +104,7 @@ impl<C: Core> Driver<C> {
 
     /// Runs the core on this thread until `should_stop` is set or the core fails.
     pub fn run_core(&mut self) -> Result<(), NodeError> {
-        let (clock, mut messages) = (self.handle.clock, Vec::new());
+        let (clock, mut messages) = (self.handle.clock.system, Vec::new());
         self.notify_clients();
         while !self.handle.should_stop.load(Ordering::Relaxed) {
             let (started_at, now) = (Instant::now(), clock.get_now());
@@ -125,7 +128,7 @@ impl<C: Core> Driver<C> {
     }
 
     fn perform_actions(&mut self) -> Result<(), FatalError> {
-        for action in self.core.poll_actions(self.handle.clock.get_now())? {
+        for action in self.core.poll_actions(self.handle.clock.system.get_now())? {
             match action {
                 Action::Send { to, message } => self.transport.queue_message(to, message),
                 Action::Run(job) => self.jobs.submit_job(job),

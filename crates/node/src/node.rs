@@ -8,9 +8,13 @@ use std::{
 
 use axum::Router;
 use prometheus_client::registry::Registry;
-use tokio::{net::TcpListener, runtime::Runtime};
+use tokio::{
+    net::TcpListener,
+    runtime::Runtime,
+    signal::unix::{Signal, SignalKind, signal},
+};
 use vidalia_ceremony::{CeremonyError, OperatorSecrets};
-use vidalia_replica::{Core, Environment, FatalError, Settings};
+use vidalia_replica::{Core, Environment, FatalError, Input, Settings};
 use vidalia_storage::FileSystem;
 use vidalia_types::{Genesis, Now};
 
@@ -61,6 +65,7 @@ pub fn run_node<C: Core>(
     let runtime = prepare_process(config.get_cpu_count())?;
     let context = runtime.enter();
     let shutdown = listen_for_shutdown()?;
+    let clock_signal = signal(SignalKind::user_defined2())?;
     let api_listener = bind_listener(config.api.listen_address)?;
     let admin_listener = bind_listener(config.admin.listen_address)?;
     let settings = TransportSettings {
@@ -85,6 +90,7 @@ pub fn run_node<C: Core>(
     )?;
     let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
     let handle = driver.get_handle().clone();
+    runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(handle.frontend.clone(), statistics, metrics);
     runtime.spawn(serve_http(
         admin_listener,
@@ -112,6 +118,14 @@ pub fn run_node<C: Core>(
     drop(context);
     runtime.shutdown_background();
     result
+}
+
+/// A signal carries this command, because the administrative port has no authentication.
+async fn forward_clock_commands(mut signal: Signal, core: CoreHandle) {
+    while signal.recv().await.is_some() {
+        tracing::info!("adopting the system clock");
+        core.inputs.send_item(Input::AdoptWallClock);
+    }
 }
 
 /// Serves the API until `shutdown`, lets open requests finish while the core still runs, and then

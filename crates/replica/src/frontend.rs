@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -22,6 +22,7 @@ use vidalia_types::{
 use crate::{
     Refusal, Restriction, ServingState, Status, Submission,
     admission::{Admission, PublishedState},
+    protocol_clock::ClockOrigin,
     serving_state::ServingConditions,
 };
 
@@ -86,6 +87,8 @@ struct Published {
 pub struct Frontend {
     published: Arc<RwLock<Published>>,
     has_corruption: Arc<AtomicBool>,
+    /// Holds a `ClockOrigin`.
+    clock_origin: Arc<AtomicU64>,
     pub(crate) admission: Arc<Admission>,
     log: LogReader,
 }
@@ -95,6 +98,7 @@ impl Frontend {
         Self {
             published: Arc::default(),
             has_corruption: Arc::default(),
+            clock_origin: Arc::default(),
             admission: Arc::new(Admission::new(registry_id, secret_seed)),
             log,
         }
@@ -211,6 +215,15 @@ impl Frontend {
             self.has_corruption.fetch_or(!is_repairable, Relaxed);
         }
         Ok(result?)
+    }
+
+    /// Returns the driver's `reading` with the protocol time, which the other methods expect.
+    pub fn correct_clock_reading(&self, reading: Now) -> Now {
+        ClockOrigin(self.clock_origin.load(Relaxed)).correct_reading(reading)
+    }
+
+    pub(crate) fn publish_clock_origin(&self, origin: ClockOrigin) {
+        self.clock_origin.store(origin.0, Relaxed);
     }
 
     /// Returns what the operator may do at `now`.

@@ -13,7 +13,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Frontend, PeerDirectory, Submission, VersionApproval, VersionReport, running::RunningCompletion,
+    Frontend, PeerDirectory, Submission, TimeMessage, VersionApproval, VersionReport,
+    running::RunningCompletion,
 };
 
 /// Settings in which operators may differ.
@@ -56,15 +57,18 @@ pub enum Message {
     /// A governance request of a future member, which has no lane yet.
     Forward(Vec<u8>),
     Versions(VersionReport),
+    Time(TimeMessage),
 }
 
 impl Message {
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::Consensus(message) if message.is_lane_traffic() => Channel::Lane,
-            Self::Consensus(_) | Self::Signing(_) | Self::Versions(_) | Self::Forward(_) => {
-                Channel::Control
-            }
+            Self::Consensus(_)
+            | Self::Signing(_)
+            | Self::Versions(_)
+            | Self::Forward(_)
+            | Self::Time(_) => Channel::Control,
             Self::CatchUp(message) => message.get_channel(),
             Self::Sync(_) => Channel::Bulk,
         }
@@ -97,6 +101,8 @@ pub enum Input {
     Completion(Completion),
     /// A client waits for the signature of this block.
     RequestBlockSignature(Height),
+    /// The administrator states that the wall clock is correct, although it has stepped.
+    AdoptWallClock,
 }
 
 /// A request to the driver.

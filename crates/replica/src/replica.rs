@@ -21,6 +21,7 @@ use crate::{
     known_committee::CommitteeFile,
     log_writer::LogWriter,
     peer_server::{PeerServer, Request},
+    protocol_clock::{ProtocolClock, TimeMessage},
     running::{Rebuild, Running},
     serving_state::ServingConditions,
 };
@@ -42,6 +43,7 @@ enum State {
 /// One operator.
 pub struct Replica {
     host: Host,
+    clock: ProtocolClock,
     state: State,
     /// What the log held at the start, until the first ledger is loaded.
     recovered: Recovered,
@@ -55,8 +57,11 @@ impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
         let (host, recovered) = open_host(environment)?;
+        let clock = ProtocolClock::new(now);
+        host.frontend.publish_clock_origin(clock.get_origin());
         let mut replica = Self {
             host,
+            clock,
             state: State::Loading,
             recovered,
             rebuild_count: 0,
@@ -163,6 +168,26 @@ impl Replica {
         }
     }
 
+    fn handle_time_message(&mut self, reading: Now, from: OperatorId, message: TimeMessage) {
+        let governance = self.host.frontend.get_governance();
+        let committee = (governance
+            .as_ref()
+            .map(|governance| governance.get_committee().as_ref()))
+        .filter(|committee| {
+            self.host
+                .committee_file
+                .find_later_epoch(committee.epoch)
+                .is_none()
+        });
+        if let Some(report) = self.clock.handle_message(reading, committee, from, message) {
+            self.host
+                .send_message(Recipient::Operator(from), Message::Time(report));
+        }
+        self.host
+            .frontend
+            .publish_clock_origin(self.clock.get_origin());
+    }
+
     fn handle_completion(
         &mut self,
         now: Now,
@@ -255,6 +280,7 @@ impl Replica {
             sync: (host.sync_client.as_ref()).map(|client| client.get_progress()),
             operator: host.local.id,
             rebuild_count: self.rebuild_count,
+            clock_step_ms: self.clock.get_step_ms(),
             latest_period,
             ceremony,
             ..Status::default()
@@ -343,8 +369,24 @@ fn load_ledger(
 }
 
 impl Core for Replica {
-    fn handle_input(&mut self, now: Now, input: Input) -> Result<(), FatalError> {
+    fn handle_input(&mut self, reading: Now, input: Input) -> Result<(), FatalError> {
+        let now = self.clock.get_origin().correct_reading(reading);
         match (input, &mut self.state) {
+            (Input::AdoptWallClock, _) => {
+                self.clock.adopt_wall_clock(reading);
+                self.host
+                    .frontend
+                    .publish_clock_origin(self.clock.get_origin());
+            }
+            (
+                Input::Message {
+                    from,
+                    message: Message::Time(message),
+                },
+                _,
+            ) if !self.host.peers.is_former(from) => {
+                self.handle_time_message(reading, from, message)
+            }
             (Input::Message { from, message }, _) => self.handle_message(now, from, message),
             (Input::Completion(completion), _) => self.handle_completion(now, completion.0)?,
             (Input::Submit(submission), State::Running(running)) => {
@@ -362,7 +404,12 @@ impl Core for Replica {
         Ok(())
     }
 
-    fn poll_actions(&mut self, now: Now) -> Result<Vec<Action>, FatalError> {
+    fn poll_actions(&mut self, reading: Now) -> Result<Vec<Action>, FatalError> {
+        if let Some(request) = self.clock.poll_request(reading) {
+            self.host
+                .send_message(Recipient::All, Message::Time(request));
+        }
+        let now = self.clock.get_origin().correct_reading(reading);
         self.deadline_ms = now.monotonic_ms + POLL_INTERVAL_MS;
         self.try_start_rebuild(now);
         if let Some(client) = &mut self.host.sync_client {

@@ -54,6 +54,8 @@ pub struct Status {
     pub is_ready: bool,
     /// Why the operator does not vote, sign or answer; empty while it is healthy.
     pub restrictions: ServingState,
+    /// The lead of the wall clock over the protocol time, while a step of it is ignored.
+    pub clock_step_ms: Option<i64>,
     pub latest_period: Option<Period>,
     /// Requests with a result, since the process started.
     pub executed_request_count: u64,

@@ -206,6 +206,7 @@ impl Running {
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
+            Message::Time(_) => {}
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
             Message::Versions(report) => {

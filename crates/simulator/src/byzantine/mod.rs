@@ -55,6 +55,8 @@ pub struct ByzantineCore {
     start_unix_ms: Arc<OnceLock<u64>>,
     adversary: Adversary,
     steering: Steering,
+    /// Whether the replica has adopted a false time.
+    is_clock_skewed: bool,
     /// Messages that are held back, with their monotonic release times in ascending order.
     delayed: VecDeque<(u64, Outgoing)>,
     report: FaultReport,
@@ -102,6 +104,7 @@ impl ByzantineCore {
             plan,
             start_unix_ms,
             steering: Steering::default(),
+            is_clock_skewed: false,
             delayed: VecDeque::new(),
             report: FaultReport::default(),
         })
@@ -124,8 +127,9 @@ impl ByzantineCore {
         plan.faults.iter().filter(is_active).collect()
     }
 
-    /// Returns the time that the replica sees.
-    fn skew_clock(&self, faults: &[&Fault], mut now: Now) -> Now {
+    /// Returns the time that the replica sees, and makes the replica adopt it.
+    fn skew_clock(&mut self, faults: &[&Fault], reading: Now) -> Result<Now, FatalError> {
+        let mut now = reading;
         for fault in faults {
             match fault.kind {
                 FaultKind::ClockSkew { offset_ms } => {
@@ -137,7 +141,10 @@ impl ByzantineCore {
                 _ => {}
             }
         }
-        now
+        if std::mem::replace(&mut self.is_clock_skewed, now != reading) || now != reading {
+            self.replica.handle_input(now, Input::AdoptWallClock)?;
+        }
+        Ok(now)
     }
 
     /// Returns whether `fault` keeps `input` from the replica.
@@ -219,14 +226,14 @@ impl Core for ByzantineCore {
                 self.adversary.answer_message(fault, now, *from, message);
             }
         }
-        self.replica
-            .handle_input(self.skew_clock(&faults, now), input)
+        let skewed_now = self.skew_clock(&faults, now)?;
+        self.replica.handle_input(skewed_now, input)
     }
 
     fn poll_actions(&mut self, now: Now) -> Result<Vec<Action>, FatalError> {
         let plan = self.plan.clone();
         let faults = self.list_active_faults(&plan, now);
-        let skewed_now = self.skew_clock(&faults, now);
+        let skewed_now = self.skew_clock(&faults, now)?;
         for fault in &faults {
             self.adversary.run_timers(fault, now);
         }

@@ -85,6 +85,7 @@ impl Cluster<'_> {
                 machine.process = Some(Process {
                     core: Box::new(core),
                     boot_unix_ms: now.unix_ms,
+                    clock_error_ms: 0,
                     peers: OperatorSet::new(),
                     former_peers: OperatorSet::new(),
                     next_poll_ms: u64::MAX,

@@ -54,6 +54,8 @@ impl Disks {
 pub(super) struct Process {
     pub core: Box<ByzantineCore>,
     pub boot_unix_ms: u64,
+    /// The lead of the wall clock over the true time.
+    pub clock_error_ms: i64,
     /// The operators with which the driver keeps connections.
     pub peers: OperatorSet,
     /// Connected like `peers`, but without broadcasts.
@@ -72,7 +74,7 @@ impl Process {
     pub fn read_clocks(&self, unix_ms: u64) -> Now {
         Now {
             monotonic_ms: unix_ms - self.boot_unix_ms,
-            unix_ms,
+            unix_ms: unix_ms.saturating_add_signed(self.clock_error_ms),
         }
     }
 }

@@ -134,6 +134,12 @@ impl<'a> Cluster<'a> {
         self.try_start_process(index)
     }
 
+    /// Steps the wall clock of the running `operator` to `error_ms` ahead of the true time.
+    pub fn set_clock_error(&mut self, operator: OperatorId, error_ms: i64) {
+        let process = self.machines[usize::from(operator.0)].process.as_mut();
+        process.expect("the operator runs").clock_error_ms = error_ms;
+    }
+
     pub fn get_disks(&mut self, operator: OperatorId) -> &mut Disks {
         &mut self.machines[usize::from(operator.0)].disks
     }

@@ -89,7 +89,10 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ("bulk disk", check_disk(config.get_bulk_directory())),
         ("ports", check_ports(&config, diagnostics.is_some())),
         ("peers", check_peers(&peers, diagnostics.as_ref()).await),
-        ("clock", check_clock(&peers, &probe).await),
+        (
+            "clock",
+            check_clock(&peers, &probe, diagnostics.as_ref()).await,
+        ),
         ("signing", check_signing(diagnostics.as_ref())),
     ];
     let checks = results.map(|(name, result)| {
@@ -301,10 +304,19 @@ async fn check_peers(
 }
 
 /// Compares the clock with the median of the peers' clocks.
-async fn check_clock(peers: &[OperatorIdentity], probe: &Probe) -> Result<Finding> {
+async fn check_clock(
+    peers: &[OperatorIdentity],
+    probe: &Probe,
+    diagnostics: Option<&Diagnostics>,
+) -> Result<Finding> {
     #[derive(Deserialize)]
     struct PeerClock {
         unix_ms: i64,
+    }
+    if let Some(alert) =
+        diagnostics.and_then(|running| super::status::describe_clock_step(&running.status))
+    {
+        return Ok((Level::Failure, alert));
     }
     let measure_offset = async |peer: &OperatorIdentity| {
         // The first request opens the connection, so that the second takes one round trip.

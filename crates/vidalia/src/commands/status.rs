@@ -55,6 +55,8 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .unwrap_or_else(|| build_local_url(admin.listen_address));
     let diagnostics: Diagnostics = Probe::new()?.fetch_json(&url, "/v1/diagnostics").await?;
     let mut rows = describe_progress(&diagnostics);
+    let clock_step = describe_clock_step(&diagnostics.status);
+    rows.extend(clock_step.clone().map(|text| ("clock", text)));
     rows.extend(describe_peers(&diagnostics));
     rows.extend(describe_recovery(&diagnostics.status));
     let lines: Vec<_> = rows
@@ -62,7 +64,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .map(|(label, text)| format!("{label:<15}{text}"))
         .collect();
     output.print_result(&diagnostics, lines.join("\n"));
-    Ok(if diagnostics.status.signing {
+    Ok(if diagnostics.status.signing && clock_step.is_none() {
         ExitStatus::Success
     } else {
         ExitStatus::Rejected
@@ -80,6 +82,15 @@ pub fn join_items(items: impl IntoIterator<Item = impl Display>) -> String {
     } else {
         texts.join(", ")
     }
+}
+
+/// Returns the alert of an operator that ignores a step of its system clock.
+pub fn describe_clock_step(status: &Status) -> Option<String> {
+    Some(format!(
+        "the system clock has stepped by {:+.1} s, and the operator ignores it; correct the clock, \
+         or send SIGUSR2 to the operator if the new time is right",
+        status.clock_step_ms? as f64 / 1e3
+    ))
 }
 
 fn describe_age(unix_ms: u64) -> String {

@@ -272,6 +272,10 @@ fn encode_expected_peer_messages() {
         Message::Sync(sync::Message::ListOffers),
         Message::CatchUp(catch_up::Message::Committed(HEIGHT)),
         Message::Forward(vec![33]),
+        Message::Time(vidalia_replica::TimeMessage::Report {
+            sent_ms: 1,
+            unix_ms: 2,
+        }),
         Message::Versions(vidalia_replica::VersionReport {
             newest_version: vidalia_types::ProtocolVersion::V2,
             epoch: EPOCH,

@@ -1,0 +1,145 @@
+//! The protocol time: the wall clock, unless that has stepped.
+//!
+//! One bad time source can move the clocks of a quorum, and block time never decreases. So once the
+//! wall clock has stepped by over `MAX_STEP_MS` in total since it was adopted, the operator keeps to
+//! its monotonic clock. It adopts the wall clock at its start, on `Input::AdoptWallClock`, and when
+//! that matches the protocol time of an honest member.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_types::{Committee, Now, OperatorId, Tally};
+
+const MAX_STEP_MS: u64 = 2_000;
+/// Largest difference between the wall clock and a member's time that matches it. Members whose
+/// clocks have not stepped are further away.
+const MAX_MISMATCH_MS: u64 = MAX_STEP_MS / 2;
+const REQUEST_INTERVAL_MS: u64 = 1_000;
+/// A report is uncertain by half of its round trip.
+const MAX_ROUND_TRIP_MS: u64 = MAX_MISMATCH_MS;
+
+/// The exchange by which an operator whose wall clock has stepped reads its peers' protocol time.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum TimeMessage {
+    /// `sent_ms` is the sender's monotonic time, which the report repeats.
+    Request {
+        sent_ms: u64,
+    },
+    Report {
+        sent_ms: u64,
+        unix_ms: u64,
+    },
+}
+
+/// The Unix time at which the monotonic clock was 0, by the adopted wall clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockOrigin(pub u64);
+
+impl ClockOrigin {
+    fn from_reading(reading: Now) -> Self {
+        Self(reading.unix_ms.wrapping_sub(reading.monotonic_ms))
+    }
+
+    /// Returns the lead of the wall clock of `reading` over this origin's.
+    fn get_lead_ms(self, reading: Now) -> i64 {
+        Self::from_reading(reading).0.wrapping_sub(self.0) as i64
+    }
+
+    fn find_step_ms(self, reading: Now) -> Option<i64> {
+        Some(self.get_lead_ms(reading)).filter(|lead_ms| lead_ms.unsigned_abs() > MAX_STEP_MS)
+    }
+
+    /// Returns `reading` with the protocol time in place of the wall clock.
+    pub fn correct_reading(self, reading: Now) -> Now {
+        let step_ms = self.find_step_ms(reading).unwrap_or(0);
+        Now {
+            unix_ms: reading.unix_ms.wrapping_sub(step_ms as u64),
+            ..reading
+        }
+    }
+}
+
+/// Each `reading` parameter has the driver's uncorrected clocks.
+pub(crate) struct ProtocolClock {
+    origin: ClockOrigin,
+    /// The lead of the wall clock over the protocol time at the last poll, if it has stepped.
+    step_ms: Option<i64>,
+    /// What the members have reported since the last request.
+    member_origins: Option<Tally<ClockOrigin>>,
+    next_request_ms: u64,
+}
+
+impl ProtocolClock {
+    pub fn new(reading: Now) -> Self {
+        Self {
+            origin: ClockOrigin::from_reading(reading),
+            step_ms: None,
+            member_origins: None,
+            next_request_ms: 0,
+        }
+    }
+
+    pub fn get_origin(&self) -> ClockOrigin {
+        self.origin
+    }
+
+    pub fn get_step_ms(&self) -> Option<i64> {
+        self.step_ms
+    }
+
+    pub fn adopt_wall_clock(&mut self, reading: Now) {
+        self.origin = ClockOrigin::from_reading(reading);
+    }
+
+    /// Returns the request to send to all peers, if one is due.
+    pub fn poll_request(&mut self, reading: Now) -> Option<TimeMessage> {
+        let step_ms = self.origin.find_step_ms(reading);
+        match (std::mem::replace(&mut self.step_ms, step_ms), step_ms) {
+            (None, Some(step_ms)) => tracing::error!(
+                step_ms,
+                "the system clock has stepped and is ignored; correct it, or send SIGUSR2 to adopt it"
+            ),
+            (Some(_), None) => tracing::info!("the system clock is in use again"),
+            _ => {}
+        }
+        let sent_ms = reading.monotonic_ms;
+        if step_ms.is_none() || sent_ms < self.next_request_ms {
+            return None;
+        }
+        (self.next_request_ms, self.member_origins) = (sent_ms + REQUEST_INTERVAL_MS, None);
+        Some(TimeMessage::Request { sent_ms })
+    }
+
+    /// Returns the reply to `message`. Only reports from members of `committee` count.
+    pub fn handle_message(
+        &mut self,
+        reading: Now,
+        committee: Option<&Committee>,
+        from: OperatorId,
+        message: TimeMessage,
+    ) -> Option<TimeMessage> {
+        let (sent_ms, unix_ms) = match message {
+            TimeMessage::Request { sent_ms } => {
+                let unix_ms = self.origin.correct_reading(reading).unix_ms;
+                return Some(TimeMessage::Report { sent_ms, unix_ms });
+            }
+            TimeMessage::Report { sent_ms, unix_ms } => (sent_ms, unix_ms),
+        };
+        let round_trip_ms = reading.monotonic_ms.checked_sub(sent_ms)?;
+        let committee = committee.filter(|_| round_trip_ms <= MAX_ROUND_TRIP_MS)?;
+        self.origin.find_step_ms(reading)?;
+        let origins = (self.member_origins).get_or_insert_with(|| Tally::new(committee));
+        let monotonic_ms = sent_ms + round_trip_ms / 2;
+        origins.set_value(
+            from,
+            ClockOrigin::from_reading(Now {
+                monotonic_ms,
+                unix_ms,
+            }),
+        );
+        let is_match =
+            |origin: &ClockOrigin| origin.get_lead_ms(reading).unsigned_abs() <= MAX_MISMATCH_MS;
+        if origins.count_matching(is_match).has_honest_member() {
+            self.adopt_wall_clock(reading);
+        }
+        None
+    }
+}

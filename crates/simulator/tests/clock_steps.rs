@@ -1,0 +1,100 @@
+//! Honest operators whose wall clocks step.
+
+use vidalia_replica::{Input, Message, TimeMessage};
+use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_types::OperatorId;
+
+const DAY_MS: i64 = 86_400_000;
+
+fn list_operators() -> OperatorSet {
+    (0..4).map(OperatorId).collect()
+}
+
+fn set_all_clocks(cluster: &mut Cluster, error_ms: i64) {
+    for operator in list_operators() {
+        cluster.set_clock_error(operator, error_ms);
+    }
+}
+
+fn get_clock_step(cluster: &Cluster, operator: OperatorId) -> Option<i64> {
+    cluster.get_frontend(operator)?.get_status().clock_step_ms
+}
+
+/// Checks that the current period is signed on time, and no later one.
+fn check_true_time(cluster: &mut Cluster) -> Result<(), Violation> {
+    cluster.run_until_checkpoint(&list_operators(), 5_000)?;
+    for operator in list_operators() {
+        let checkpoint = cluster
+            .get_frontend(operator)
+            .unwrap()
+            .get_latest_checkpoint();
+        let lead_ms =
+            (checkpoint.unwrap().period.get_end_ms()).saturating_sub(cluster.get_unix_ms());
+        assert_eq!(lead_ms, 0, "operator {operator} has a future checkpoint");
+    }
+    Ok(())
+}
+
+#[test]
+fn sign_true_periods_after_all_clocks_jump_briefly() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    set_all_clocks(&mut cluster, DAY_MS);
+    cluster.run_for(400)?;
+    set_all_clocks(&mut cluster, 0);
+    cluster.run_for(1_000)?;
+    check_true_time(&mut cluster)?;
+    assert_eq!(get_clock_step(&cluster, OperatorId(0)), None);
+    Ok(())
+}
+
+#[test]
+fn sign_true_periods_while_clocks_stay_wrong_and_one_peer_confirms_them() -> Result<(), Violation> {
+    for error_ms in [DAY_MS, -DAY_MS, 2_100] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.set_filter(move |envelope| match *envelope.message {
+            Message::Time(TimeMessage::Report { sent_ms, unix_ms })
+                if envelope.from == OperatorId(3) =>
+            {
+                let unix_ms = unix_ms.saturating_add_signed(error_ms);
+                Delivery::Replace(Message::Time(TimeMessage::Report { sent_ms, unix_ms }).into())
+            }
+            _ => Delivery::Deliver,
+        });
+        set_all_clocks(&mut cluster, error_ms);
+        cluster.run_for(5_000)?;
+        check_true_time(&mut cluster)?;
+        assert_eq!(get_clock_step(&cluster, OperatorId(0)), Some(error_ms));
+    }
+    Ok(())
+}
+
+#[test]
+fn add_up_small_steps() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    for step_count in 1..=30 {
+        set_all_clocks(&mut cluster, 900 * step_count);
+        cluster.run_for(300)?;
+    }
+    check_true_time(&mut cluster)
+}
+
+#[test]
+fn adopt_corrected_clock_that_matches_peers() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(1));
+    cluster.set_clock_error(operator, -DAY_MS);
+    cluster.run_for(3_000)?;
+    assert_eq!(get_clock_step(&cluster, operator), Some(-DAY_MS));
+    cluster.deliver_input(operator.0.into(), Input::AdoptWallClock)?;
+    cluster.run_for(1_000)?;
+    assert_eq!(get_clock_step(&cluster, operator), None);
+
+    cluster.set_clock_error(operator, 0);
+    cluster.run_for(1_000)?;
+    assert_eq!(get_clock_step(&cluster, operator), None);
+    cluster.stop_operator(OperatorId(2));
+    cluster.run_until_checkpoint(&[operator].into(), 5_000)
+}
