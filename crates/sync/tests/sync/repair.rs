@@ -1,5 +1,6 @@
 //! Repair of terms and backfill of history beside a loaded ledger.
 
+mod account_ids;
 mod history;
 
 use std::sync::Arc;
