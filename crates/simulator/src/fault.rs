@@ -41,6 +41,12 @@ pub enum FaultKind {
     Kill,
     /// Suspends the process, with its connections open.
     Pause,
+    /// Limits an honest process to this share of the CPU time that it needs, and delays its syncs.
+    /// Only the testbed runs it.
+    Slow {
+        cpu_fraction: f64,
+        fsync_delay_ms: u64,
+    },
     /// Drops messages to `peers` and, for `Direction::Both`, from them.
     Partition {
         peers: OperatorSet,

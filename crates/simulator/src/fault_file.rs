@@ -82,6 +82,8 @@ struct FaultEntry {
     timeout_fraction: Option<f64>,
     honest_recipient_count: Option<usize>,
     age_ms: Option<u64>,
+    cpu_fraction: Option<f64>,
+    fsync_delay_ms: Option<u64>,
 }
 
 impl FaultPlan {
@@ -161,6 +163,16 @@ impl FaultEntry {
         Ok(match self.kind.as_str() {
             "kill" => Some(FaultKind::Kill),
             "pause" => Some(FaultKind::Pause),
+            "slow" => {
+                let fraction = self.require_field(
+                    "cpu_fraction",
+                    self.cpu_fraction.or(self.fsync_delay_ms.map(|_| 1.0)),
+                )?;
+                Some(FaultKind::Slow {
+                    cpu_fraction: check_range("cpu_fraction", fraction, 1.0)?,
+                    fsync_delay_ms: self.fsync_delay_ms.unwrap_or(0),
+                })
+            }
             "wipe" => Some(FaultKind::Wipe),
             "replace" => Some(FaultKind::Replace),
             "partition" => {

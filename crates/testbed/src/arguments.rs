@@ -8,10 +8,12 @@ use vidalia_cli::failure::UsageError;
 use vidalia_devnet::ClusterPlan;
 
 use crate::{
+    combine::CombineArguments,
     files::{read_fault_plan, read_input},
     load::{LoadOptions, MAX_LIFETIME_MS, WorkloadSource, scheduler::SendOptions},
     operator::NodeArguments,
     read::ReadArguments,
+    scenario::ScenarioArguments,
     workload::{
         file::parse_workload,
         generator::{GeneratorOptions, Partition},
@@ -43,6 +45,10 @@ pub enum Command {
     Read(ReadArguments),
     /// Run one operator with the faults that name it.
     Node(NodeArguments),
+    /// Write the workload file and the fault file of one compound scenario.
+    Scenario(ScenarioArguments),
+    /// Combine the reports of several drivers: total counts and rates, and the worst latencies.
+    Combine(CombineArguments),
     /// Check the five promises against the histories of one registry.
     Check {
         #[arg(required = true, value_name = "HISTORY_FILE")]

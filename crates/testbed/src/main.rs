@@ -3,12 +3,14 @@
 mod arguments;
 mod check;
 mod cluster;
+mod combine;
 mod files;
 mod load;
 mod operator;
 mod read;
 mod recording;
 mod report;
+mod scenario;
 mod usage;
 mod workload;
 
@@ -51,6 +53,8 @@ fn run_command(command: Command, output: Output) -> Result<bool> {
         Command::Run(arguments) => run_until_shutdown(run_cluster(&arguments, output)),
         Command::Read(arguments) => run_until_shutdown(read::run_reads(arguments, output)),
         Command::Node(arguments) => operator::run_operator(&arguments, output).map(|()| true),
+        Command::Scenario(arguments) => scenario::write_scenario(&arguments, output).map(|()| true),
+        Command::Combine(arguments) => combine::combine_reports(&arguments, output).map(|()| true),
         Command::Check { history_files } => check_files(&history_files, output),
     }
 }

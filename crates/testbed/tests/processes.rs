@@ -282,3 +282,11 @@ fn fail_after_faults_that_did_not_run() {
     let expected = ["unheard_of", "the fault at 60000 ms starts after the load"];
     assert_eq!(report["faults_not_run"], json!(expected));
 }
+
+#[test]
+fn delay_commits_while_every_quorum_has_a_slow_operator() {
+    let faults = json!([{"kind": "slow", "operators": [0, 1], "until_ms": 3_000, "fsync_delay_ms": 150, "cpu_fraction": 0.9}]);
+    let report = Fixture::new().run_faults(faults, "", 0);
+    // A commit takes two rounds, each with one sync.
+    assert!(report["seconds"][1]["acknowledgment_ms"]["p50"].as_u64() >= Some(300));
+}

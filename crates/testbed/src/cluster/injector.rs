@@ -1,6 +1,6 @@
 //! Applies the process and disk faults of a plan when they are due.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -11,13 +11,16 @@ use vidalia_types::OperatorId;
 
 use super::{
     disk::Disk,
+    throttle::Throttle,
     timeline::{DiskFault, ProcessAction, list_process_actions},
 };
+use crate::usage::read_cpu_time;
 
 /// The processes of one or more operators, named as in the fault file. An action that does not
 /// apply, such as a signal to an operator that is down, does nothing.
 pub trait Processes {
     fn load_config(&self, operator: OperatorId) -> Result<Config>;
+    fn get_pid(&self, operator: OperatorId) -> Option<u32>;
     fn start_operator(&mut self, operator: OperatorId) -> Result<()>;
     fn signal_operator(&self, operator: OperatorId, signal: Signal) -> Result<()>;
     /// Sends SIGKILL and waits until the processes have ended.
@@ -28,11 +31,12 @@ pub struct Injector {
     /// Each action with its time and its operators, in order.
     actions: VecDeque<(u64, ProcessAction, Vec<OperatorId>)>,
     paused: Vec<OperatorId>,
+    throttles: BTreeMap<OperatorId, Throttle>,
 }
 
 impl Injector {
     pub fn new(plan: &FaultPlan, operators: impl IntoIterator<Item = OperatorId>) -> Self {
-        let mut groups = std::collections::BTreeMap::<_, Vec<_>>::new();
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         for operator in operators {
             for timed_action in list_process_actions(plan, operator) {
                 groups.entry(timed_action).or_default().push(operator);
@@ -44,6 +48,7 @@ impl Injector {
         Self {
             actions: actions.collect(),
             paused: Vec::new(),
+            throttles: BTreeMap::new(),
         }
     }
 
@@ -68,7 +73,23 @@ impl Injector {
             self.apply_action(action, &operators, processes)
                 .with_context(|| format!("cannot apply {action:?} at {at_ms} ms"))?;
         }
+        for (operator, throttle) in &mut self.throttles {
+            if let Some(cpu_time) = processes.get_pid(*operator).and_then(read_cpu_time) {
+                let may_run =
+                    throttle.record_sample(elapsed_ms, cpu_time) && !self.paused.contains(operator);
+                processes.signal_operator(
+                    *operator,
+                    if may_run { Signal::CONT } else { Signal::STOP },
+                )?;
+            }
+        }
         Ok(())
+    }
+
+    fn resume_unpaused(&self, processes: &impl Processes, operators: &[OperatorId]) -> Result<()> {
+        let mut running = operators.to_vec();
+        running.retain(|operator| !self.paused.contains(operator));
+        signal_operators(processes, &running, Signal::CONT)
     }
 
     fn apply_action(
@@ -82,6 +103,18 @@ impl Injector {
                 self.paused.extend(operators);
                 signal_operators(processes, operators, Signal::STOP)
             }
+            ProcessAction::StartThrottle { cpu_permille } => {
+                let create_throttle = |operator: &OperatorId| {
+                    (*operator, Throttle::new(f64::from(cpu_permille) / 1e3))
+                };
+                self.throttles.extend(operators.iter().map(create_throttle));
+                Ok(())
+            }
+            ProcessAction::EndThrottle => {
+                self.throttles
+                    .retain(|operator, _| !operators.contains(operator));
+                self.resume_unpaused(processes, operators)
+            }
             ProcessAction::Resume => {
                 self.paused.retain(|operator| !operators.contains(operator));
                 signal_operators(processes, operators, Signal::CONT)
@@ -93,9 +126,7 @@ impl Injector {
                 change_disks(processes, operators, |disk, _| {
                     disk.save_copy(snapshot_at_ms)
                 })?;
-                let mut running = operators.to_vec();
-                running.retain(|operator| !self.paused.contains(operator));
-                signal_operators(processes, &running, Signal::CONT)
+                self.resume_unpaused(processes, operators)
             }
             ProcessAction::RemoveSavedDisk { snapshot_at_ms } => {
                 change_disks(processes, operators, |disk, _| {

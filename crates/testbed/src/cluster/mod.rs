@@ -5,4 +5,5 @@ pub mod injector;
 mod replacement;
 pub mod run;
 mod statistics;
+mod throttle;
 mod timeline;

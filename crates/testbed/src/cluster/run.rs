@@ -94,6 +94,10 @@ impl Processes for Run {
             .load_config(self.get_member(operator))
     }
 
+    fn get_pid(&self, operator: OperatorId) -> Option<u32> {
+        self.cluster.get_pid(self.get_member(operator))
+    }
+
     fn start_operator(&mut self, operator: OperatorId) -> Result<()> {
         self.start_process(self.get_member(operator))?;
         self.write_registry()

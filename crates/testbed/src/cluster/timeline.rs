@@ -3,15 +3,22 @@
 use vidalia_simulator::{FaultKind, FaultPlan};
 use vidalia_types::OperatorId;
 
+use super::throttle::MEASUREMENT_MS;
+
 /// Actions at the same time run in this order, so that one fault ends before the next begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProcessAction {
+    EndThrottle,
     Resume,
     Start,
     SaveDisk {
         snapshot_at_ms: u64,
     },
     Pause,
+    /// Starts the measurement that precedes a CPU limit.
+    StartThrottle {
+        cpu_permille: u32,
+    },
     /// Kills the process and changes its disk.
     Kill {
         disk_fault: Option<DiskFault>,
@@ -43,6 +50,28 @@ pub fn list_process_actions(plan: &FaultPlan, operator: OperatorId) -> Vec<(u64,
             FaultKind::Pause if end_ms == fault.until_ms => {
                 actions.push((fault.at_ms, ProcessAction::Pause));
                 actions.extend(end_ms.map(|end_ms| (end_ms, ProcessAction::Resume)));
+                continue;
+            }
+            FaultKind::Slow { cpu_fraction, .. }
+                if cpu_fraction < 1.0 && end_ms == fault.until_ms =>
+            {
+                // The measurement must not overlap an earlier fault of the process.
+                let earlier = actions
+                    .iter()
+                    .map(|(at_ms, _)| *at_ms)
+                    .filter(|at_ms| *at_ms <= fault.at_ms);
+                let previous_end_ms = earlier.max().unwrap_or(0);
+                let action = ProcessAction::StartThrottle {
+                    cpu_permille: (cpu_fraction * 1e3) as u32,
+                };
+                actions.push((
+                    fault
+                        .at_ms
+                        .saturating_sub(MEASUREMENT_MS)
+                        .max(previous_end_ms),
+                    action,
+                ));
+                actions.extend(end_ms.map(|end_ms| (end_ms, ProcessAction::EndThrottle)));
                 continue;
             }
             FaultKind::Kill => None,

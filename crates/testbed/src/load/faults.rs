@@ -17,7 +17,7 @@ pub fn get_start_delay_ms(plan: &FaultPlan) -> u64 {
 }
 
 /// Returns the intervals in which promise 5 does not apply: those that `plan` lists, and those
-/// with a partition or with more faulty operators than `operator_count` operators tolerate.
+/// with more faulty or partitioned operators than `operator_count` operators tolerate.
 pub fn list_liveness_exemptions(plan: &FaultPlan, operator_count: usize) -> Vec<(u64, u64)> {
     let mut times_ms: Vec<u64> = (plan.faults.iter())
         .flat_map(|fault| [fault.at_ms, fault.until_ms.unwrap_or(u64::MAX)])
@@ -35,9 +35,7 @@ pub fn list_liveness_exemptions(plan: &FaultPlan, operator_count: usize) -> Vec<
             .filter(|fault| fault.kind != FaultKind::Replace)
             .flat_map(|fault| &fault.operators)
             .collect();
-        let is_partitioned =
-            active().any(|fault| matches!(fault.kind, FaultKind::Partition { .. }));
-        if is_partitioned || faulty.len() > get_fault_limit(operator_count) {
+        if faulty.len() > get_fault_limit(operator_count) {
             intervals_ms.push((window[0], window[1].saturating_add(RECOVERY_MS)));
         }
     }

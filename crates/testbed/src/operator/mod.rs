@@ -1,12 +1,14 @@
 //! `node`: one operator with the faults that name it.
 
 mod forgery;
+mod slow_disk;
 mod supervisor;
 
 use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -21,10 +23,11 @@ use tower::ServiceExt;
 use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, files::read_json, run_node};
-use vidalia_replica::Replica;
+use vidalia_replica::{Environment, Replica};
 use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultReport};
 use vidalia_types::{Genesis, OperatorId, RegistryId};
 
+use self::slow_disk::SlowDisk;
 use crate::{cluster::injector::Injector, files::read_fault_plan, load::LOAD_START_PARAMETER};
 
 /// The route of [`FaultStatus`].
@@ -83,16 +86,26 @@ struct FaultState {
 }
 
 impl FaultState {
-    fn find_active_forgery(&self) -> Option<ApiForgery> {
+    fn find_active_fault<T>(&self, select: impl Fn(&FaultKind) -> Option<T>) -> Option<T> {
         let elapsed_ms = get_unix_ms().checked_sub(*self.load_start_unix_ms.get()?)?;
-        self.plan.faults.iter().find_map(|fault| match fault.kind {
-            FaultKind::LyingToClients(forgery)
-                if fault.is_active(elapsed_ms) && fault.operators.contains(&self.operator) =>
-            {
-                Some(forgery)
-            }
+        (self.plan.faults.iter())
+            .filter(|fault| fault.is_active(elapsed_ms) && fault.operators.contains(&self.operator))
+            .find_map(|fault| select(&fault.kind))
+    }
+
+    fn find_active_forgery(&self) -> Option<ApiForgery> {
+        self.find_active_fault(|kind| match kind {
+            FaultKind::LyingToClients(forgery) => Some(*forgery),
             _ => None,
         })
+    }
+
+    fn get_sync_delay(&self) -> Duration {
+        let delay_ms = self.find_active_fault(|kind| match kind {
+            FaultKind::Slow { fsync_delay_ms, .. } => Some(*fsync_delay_ms),
+            _ => None,
+        });
+        Duration::from_millis(delay_ms.unwrap_or(0))
     }
 
     fn wrap_api(self: Arc<Self>, api: Router) -> Router {
@@ -171,7 +184,12 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
         report: OnceLock::new(),
     });
     let core_state = state.clone();
-    let open_core = move |environment, now| {
+    let open_core = move |mut environment: Environment, now| {
+        let disk_state = core_state.clone();
+        environment.data = Arc::new(SlowDisk {
+            inner: environment.data,
+            get_delay: Arc::new(move || disk_state.get_sync_delay()),
+        });
         let (plan, start_ms) = (
             core_state.plan.clone(),
             core_state.load_start_unix_ms.clone(),

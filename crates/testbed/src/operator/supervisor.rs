@@ -31,6 +31,10 @@ impl Processes for Supervisor<'_> {
         Ok(self.config.clone())
     }
 
+    fn get_pid(&self, _: OperatorId) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
     fn start_operator(&mut self, _: OperatorId) -> Result<()> {
         if self.child.is_none() {
             let NodeArguments { config, faults, .. } = self.arguments;

@@ -88,6 +88,21 @@ pub struct Generator {
 impl Generator {
     /// Draws the receipt of each write.
     pub fn new(options: GeneratorOptions, size: RegistrySize) -> Self {
+        let rate = u64::from(options.rate);
+        let indexes = 0..rate * u64::from(options.duration_ms) / 1_000;
+        Self::with_times(
+            options,
+            size,
+            indexes.map(|index| (index * 1_000 / rate) as u32),
+        )
+    }
+
+    /// Like `new`, with one write at each of the ascending `times_ms`.
+    pub fn with_times(
+        options: GeneratorOptions,
+        size: RegistrySize,
+        times_ms: impl Iterator<Item = u32>,
+    ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         rng.set_stream(options.partition.index);
         let mut generator = Self {
@@ -97,9 +112,7 @@ impl Generator {
             writes: Vec::new(),
         };
         let mut free_at_ms = HashMap::new();
-        let rate = u64::from(options.rate);
-        for index in 0..rate * u64::from(options.duration_ms) / 1_000 {
-            let at_ms = (index * 1_000 / rate) as u32;
+        for at_ms in times_ms {
             let mut best = (u32::MAX, ReceiptId(0));
             for _ in 0..MAX_DRAW_COUNT {
                 let receipt = generator.draw_receipt();

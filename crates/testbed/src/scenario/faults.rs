@@ -1,0 +1,148 @@
+//! The faults of a scenario: `f` operators combine two to four kinds, and change them midway.
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use vidalia_types::get_fault_limit;
+
+const ONSET_MS: u64 = 4_000;
+/// Each would hide the other faults of its operators, so it gets a part of them for itself.
+const EXCLUSIVE_KINDS: [&str; 7] = [
+    "kill",
+    "pause",
+    "slow",
+    "partition",
+    "wipe",
+    "old_disk",
+    "corrupt_disk",
+];
+const FORGERY_MODES: &[&str] = &[
+    "wrong_root",
+    "previous_period",
+    "malformed_encoding",
+    "random_valid_encoding",
+];
+/// The kinds that one operator can combine, with their modes.
+const SHARED_KINDS: [(&str, &[&str]); 10] = [
+    ("clock_skew", &[]),
+    ("equivocation", &[]),
+    ("invalid_shares", FORGERY_MODES),
+    ("invalid_votes", FORGERY_MODES),
+    ("withheld_shares", &["all_peers", "odd_peers"]),
+    ("withheld_votes", &["all_peers", "odd_peers"]),
+    (
+        "silent_leader",
+        &[
+            "no_proposal",
+            "delay_proposal",
+            "send_to_subset",
+            "censor_lanes",
+            "stale_time",
+        ],
+    ),
+    (
+        "faulty_lane",
+        &["send_to_subset", "invalid_signatures", "flood"],
+    ),
+    (
+        "lying_to_clients",
+        &[
+            "acknowledge_and_drop",
+            "false_rejection",
+            "stale_proof",
+            "altered_holder",
+            "other_receipt",
+            "no_response",
+        ],
+    ),
+    (
+        "lying_to_peers",
+        &["corrupt_or_stalled_state_chunks", "false_height"],
+    ),
+];
+
+pub fn draw_fault_file(seed: u64, operator_count: u32, duration_ms: u64) -> Value {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let faulty_count = get_fault_limit(operator_count as usize);
+    let faulty = if rng.random() {
+        let ids = (0..operator_count).cycle();
+        Vec::from_iter(
+            ids.skip(rng.random_range(0..operator_count) as usize)
+                .take(faulty_count),
+        )
+    } else {
+        (0..operator_count).sample(rng, faulty_count)
+    };
+    let mut honest = Vec::from_iter((0..operator_count).filter(|id| !faulty.contains(id)));
+    honest.shuffle(rng);
+    let (first_half, second_half) = honest.split_at(honest.len() / 2);
+    let phases = [(ONSET_MS, duration_ms / 2), (duration_ms / 2, duration_ms)];
+    json!({
+        "operator_sets": {"faulty": faulty, "first_half": first_half, "second_half": second_half},
+        "faults": phases.map(|interval_ms| draw_phase(rng, &faulty, interval_ms)).concat(),
+    })
+}
+
+fn draw_phase(rng: &mut ChaCha8Rng, faulty: &[u32], (at_ms, until_ms): (u64, u64)) -> Vec<Value> {
+    let kind_count = rng.random_range(2..=4);
+    let exclusive_count = rng.random_range(0..=2).min(faulty.len() - 1);
+    let group_count = exclusive_count + usize::from(kind_count > exclusive_count);
+    let exclusive = EXCLUSIVE_KINDS.iter().sample(rng, exclusive_count);
+    let shared = SHARED_KINDS
+        .into_iter()
+        .sample(rng, kind_count - exclusive_count);
+    let kinds = (exclusive.into_iter().map(|kind| (*kind, &[][..]))).chain(shared);
+    let build_fault = |(index, (kind, modes)): (usize, (&str, &[&str]))| {
+        let group = faulty
+            .iter()
+            .skip(index.min(exclusive_count))
+            .step_by(group_count);
+        let mut fault = match kind {
+            "slow" => {
+                json!({"cpu_fraction": ([0.1, 0.3, 0.6].choose(rng)), "fsync_delay_ms": ([0, 50, 300].choose(rng))})
+            }
+            "partition" => {
+                json!({"peers": "first_half", "direction": (["both", "outbound"].choose(rng))})
+            }
+            "old_disk" => json!({"snapshot_at_ms": ONSET_MS / 2}),
+            "corrupt_disk" => json!({"flipped_bit_count": 8}),
+            "clock_skew" => json!({"offset_ms": rng.random_range(-1_500..=1_500)}),
+            "equivocation" => json!({"recipients": ["first_half", "second_half"]}),
+            _ => json!({"mode": modes.choose(rng)}),
+        };
+        fault["kind"] = json!(kind);
+        fault["operators"] = group.copied().collect();
+        fault["at_ms"] = json!(at_ms);
+        // An operator with a disk fault restarts at once, and recovers under the load.
+        let is_disk_fault = matches!(kind, "wipe" | "old_disk" | "corrupt_disk");
+        fault["until_ms"] = json!(if is_disk_fault { at_ms } else { until_ms });
+        fault
+    };
+    kinds.enumerate().map(build_fault).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_simulator::{FaultPlan, OperatorSet};
+
+    use super::*;
+
+    #[test]
+    fn give_every_faulty_operator_an_implemented_fault_in_both_phases() {
+        for (seed, operator_count) in (0..300).zip([4, 7, 100].into_iter().cycle()) {
+            let plan = FaultPlan::parse(&draw_fault_file(seed, operator_count, 60_000).to_string())
+                .unwrap();
+            assert!(plan.faults_not_run.is_empty(), "seed {seed}");
+            let [first, second] = [ONSET_MS, 30_000].map(|at_ms| {
+                let faults = plan.faults.iter().filter(|fault| fault.at_ms == at_ms);
+                assert!((2..=4).contains(&faults.clone().count()), "seed {seed}");
+                OperatorSet::from_iter(faults.flat_map(|fault| fault.operators.clone()))
+            });
+            assert_eq!(first.len(), get_fault_limit(operator_count as usize));
+            assert_eq!(first, second, "seed {seed}");
+        }
+    }
+}
