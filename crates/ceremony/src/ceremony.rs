@@ -184,6 +184,7 @@ impl Ceremony {
             .map(|ceremony| ceremony.id);
         self.attempt
             .take_if(|attempt| Some(attempt.id) != running_id);
+        self.leader_term_periods = governance.get_rules().parameters.leader_term_periods;
         self.governance = Some(governance);
         self.is_caught_up = is_caught_up;
         self.next_pass_ms = 0;

@@ -1,6 +1,6 @@
 //! The steps that found a registry. No step reads another operator's secret.
 
-use std::{path::Path, str::FromStr, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
@@ -68,36 +68,6 @@ pub fn initialize_operator(
     write_json(&directory.join(IDENTITY_FILE), &document)?;
     config.save_file(&config_file)?;
     Ok(document.identity)
-}
-
-/// A `NAME=VALUE` argument that sets one field of `Parameters`.
-#[derive(Clone, Debug)]
-pub struct ParameterOverride(String, u64);
-
-impl FromStr for ParameterOverride {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
-        let value = value
-            .parse()
-            .map_err(|error| format!("invalid value of {name}: {error}"))?;
-        let parsed = Self(name.to_owned(), value);
-        apply_overrides(Parameters::default(), std::slice::from_ref(&parsed))
-            .map_err(|error| error.to_string())?;
-        Ok(parsed)
-    }
-}
-
-pub fn apply_overrides(
-    parameters: Parameters,
-    overrides: &[ParameterOverride],
-) -> serde_json::Result<Parameters> {
-    let mut fields = serde_json::to_value(parameters)?;
-    for ParameterOverride(name, value) in overrides {
-        fields[name] = (*value).into();
-    }
-    serde_json::from_value(fields)
 }
 
 /// Returns a valid genesis, which does not depend on the order of `operators`.

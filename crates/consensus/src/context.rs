@@ -24,7 +24,8 @@ pub(crate) fn compute_ordered_bytes(parameters: &Parameters, duration_ms: u64) -
         / 1_000) as usize
 }
 
-/// The identity and settings of this operator, which outlive an epoch.
+/// The identity of this operator, and the parameters of the epoch.
+#[derive(Clone)]
 pub struct LocalOperator {
     pub registry_id: RegistryId,
     pub id: OperatorId,

@@ -3,12 +3,9 @@
 use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use vidalia_cli::{
-    failure::UsageError,
-    founding::{ParameterOverride, apply_overrides},
-};
+use vidalia_cli::failure::UsageError;
 use vidalia_node::config::DEFAULT_API_PORT;
-use vidalia_types::{Parameters, TestState, limits::MAX_OPERATORS};
+use vidalia_types::{ParameterOverride, Parameters, TestState, limits::MAX_OPERATORS};
 
 use crate::{ClusterLayout, get_port_count};
 
@@ -93,7 +90,7 @@ impl ClusterPlan {
             switch_deadline_ms: SWITCH_DEADLINE_MS,
             ..Parameters::default()
         };
-        Ok(apply_overrides(parameters, &self.parameters)?)
+        Ok(parameters.apply_overrides(&self.parameters)?)
     }
 
     /// Fails if an option contradicts the existing cluster `layout`.
@@ -133,7 +130,7 @@ impl ClusterPlan {
             genesis.parameters
         ));
         ensure!(
-            apply_overrides(genesis.parameters, &self.parameters)? == genesis.parameters,
+            genesis.parameters.apply_overrides(&self.parameters)? == genesis.parameters,
             error
         );
         Ok(())

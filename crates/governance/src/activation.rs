@@ -1,13 +1,18 @@
-//! The change from one protocol version to the next (`docs/protocol/versions.md`).
+//! Changes of the protocol version and of the parameters (`docs/protocol/versions.md`).
 //!
 //! A version is scheduled by one block and applies from the following one, so a release that lacks
 //! it still computes the root of the scheduling block.
 
 use std::collections::BTreeSet;
 
-use vidalia_types::{Epoch, OperatorId, ProtocolVersion, Rules, Signature, UnsupportedVersion};
+use vidalia_types::{
+    Epoch, OperatorId, ParameterOverride, Parameters, ProtocolVersion, Rules, Signature,
+    UnsupportedVersion,
+};
 
-use crate::{Activation, ActivationStatement, Governance, GovernanceError};
+use crate::{
+    Activation, ActivationStatement, Governance, GovernanceError, parameters::build_next_parameters,
+};
 
 /// The members whose signature this process has found valid in an `Activation`. It is not part of
 /// the replicated state, and decides only the order in which signatures are verified.
@@ -53,6 +58,28 @@ impl Governance {
     pub(crate) fn schedule_version(&mut self, version: ProtocolVersion) {
         self.edit_state();
         self.scheduled_rules.version = version;
+    }
+
+    /// Returns the parameters of the next epoch if `change` applies.
+    pub(crate) fn check_parameter(
+        &self,
+        change: &ParameterOverride,
+    ) -> Result<Parameters, GovernanceError> {
+        Ok(build_next_parameters(
+            &self.rules,
+            self.scheduled_rules.parameters,
+            change,
+        )?)
+    }
+
+    pub(crate) fn schedule_parameter(
+        &mut self,
+        change: &ParameterOverride,
+    ) -> Result<(), GovernanceError> {
+        self.scheduled_rules.parameters = self.check_parameter(change)?;
+        let state = self.edit_state();
+        state.is_refresh_approved |= state.ceremony.is_none();
+        Ok(())
     }
 
     /// Returns what members sign to leave version 1 now; `None` once version 2 is scheduled.

@@ -241,6 +241,7 @@ impl Governance {
             .agreement
             .expect("is_switch_ready requires an agreement");
         let public = self.decode_blob(&report);
+        self.rules.parameters = self.scheduled_rules.parameters;
         let state = self.edit_state();
         state.leaders.start_epoch(&ceremony, block.proposer);
         state.committee = ceremony.committee.clone();

@@ -1,7 +1,8 @@
 //! Why a governance operation does not apply.
 
 use vidalia_types::{
-    BlsPublicKey, Epoch, Hash, OperatorId, Outcome, Period, ProtocolVersion, limits::MAX_OPERATORS,
+    BlsPublicKey, Epoch, Hash, OperatorId, Outcome, ParameterError, Period, ProtocolVersion,
+    limits::MAX_OPERATORS,
 };
 
 use crate::{CeremonyId, IdentityError};
@@ -66,6 +67,8 @@ pub enum GovernanceError {
         current: ProtocolVersion,
         actual: ProtocolVersion,
     },
+    #[error(transparent)]
+    Parameter(#[from] ParameterError),
     #[error(transparent)]
     Identity(#[from] IdentityError),
 }

@@ -22,6 +22,7 @@ mod identity;
 mod leaders;
 mod leaves;
 mod operation;
+mod parameters;
 mod proposals;
 mod roster;
 mod summary;

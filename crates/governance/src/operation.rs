@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, verify_signature};
 use vidalia_types::{
     ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId, OperatorIdentity,
-    ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer, SiteDefinition,
-    SiteId, SiteLimits, encode, hash_leaf, limits::FORMAT_VERSION,
+    ParameterOverride, ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer,
+    SiteDefinition, SiteId, SiteLimits, encode, hash_leaf, limits::FORMAT_VERSION,
 };
 
 use crate::identity::{IdentityError, verify_identity_signature};
@@ -55,6 +55,8 @@ pub enum Change {
     Refresh,
     /// Activates the next protocol version, from the block after the last approval.
     ProtocolVersion(ProtocolVersion),
+    /// Sets a parameter from the next epoch, and starts a resharing unless one is running.
+    Parameter(ParameterOverride),
 }
 
 impl Change {
@@ -73,7 +75,7 @@ impl Change {
             | Self::AddSite(_)
             | Self::SiteLimits { .. }
             | Self::Refresh => ProtocolVersion::V1,
-            Self::ProtocolVersion(_) => ProtocolVersion::V2,
+            Self::ProtocolVersion(_) | Self::Parameter(_) => ProtocolVersion::V2,
         }
     }
 }

@@ -185,6 +185,7 @@ impl Governance {
             Change::AddSite(site) => Ok(check_text("site name", &site.name)?),
             Change::SiteLimits { .. } | Change::Refresh => Ok(()),
             Change::ProtocolVersion(version) => self.check_next_version(*version),
+            Change::Parameter(change) => self.check_parameter(change).map(drop),
         }
     }
 
@@ -324,6 +325,9 @@ impl Governance {
             Change::SiteLimits { site, limits } => sites.set_site_limits(*site, *limits)?,
             Change::Refresh => state.is_refresh_approved = true,
             Change::ProtocolVersion(version) => self.schedule_version(*version),
+            Change::Parameter(change) => self
+                .schedule_parameter(change)
+                .map_err(|error| error.get_outcome())?,
         }
         Ok(())
     }

@@ -135,7 +135,7 @@ impl Ledger {
     /// block with `next_timestamp_ms`.
     pub fn seal_periods(&mut self, next_timestamp_ms: u64) -> Option<SealedPeriods> {
         let sealed = self.find_ended_periods(next_timestamp_ms)?;
-        let parameters = &self.shared.context.genesis.parameters;
+        let parameters = &self.system.governance.state.get_rules().parameters;
         let is_snapshot_due = sealed.is_snapshot_due(parameters.snapshot_interval_periods);
         let view = self.create_view();
         self.shared.views.lock().push(view, is_snapshot_due);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, sign_request};
 use vidalia_governance::{Activation, Governance, GovernanceOperation};
 use vidalia_types::{
-    Epoch, Now, OperatorId, ProtocolVersion, Signature, Tally, limits::MAX_EXPIRY_MS,
+    Epoch, Now, OperatorId, Parameters, ProtocolVersion, Signature, Tally, limits::MAX_EXPIRY_MS,
 };
 
 const REPORT_INTERVAL_MS: u64 = 2_000;
@@ -42,11 +42,14 @@ pub struct VersionSupport {
     pub operators: Vec<OperatorId>,
 }
 
-/// An operator's view of the protocol versions.
+/// An operator's view of the protocol versions and the parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProtocolStatus {
     /// The version of the last executed block.
     pub version: ProtocolVersion,
+    pub parameters: Parameters,
+    /// The parameters of the next epoch, if they differ.
+    pub scheduled_parameters: Option<Parameters>,
     /// The newest version that this operator supports.
     pub newest_version: ProtocolVersion,
     /// The other members, by ascending version.
@@ -222,7 +225,11 @@ impl VersionExchange {
             version: group[0].0,
             operators: group.iter().map(|(_, operator)| *operator).collect(),
         });
+        let parameters = self.governance.get_rules().parameters;
+        let scheduled = self.governance.get_scheduled_rules().parameters;
         ProtocolStatus {
+            parameters,
+            scheduled_parameters: (scheduled != parameters).then_some(scheduled),
             version: self.governance.get_rules().version,
             newest_version: ProtocolVersion::NEWEST,
             support: support.collect(),

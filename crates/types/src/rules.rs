@@ -107,6 +107,36 @@ pub struct Parameters {
 }
 
 impl Parameters {
+    /// Returns the parameters with the values of `overrides`, which are not validated further.
+    pub fn apply_overrides<'a>(
+        mut self,
+        overrides: impl IntoIterator<Item = &'a ParameterOverride>,
+    ) -> Result<Self, ParameterError> {
+        for &ParameterOverride { ref name, value } in overrides {
+            match name.as_str() {
+                "round_interval_ms" => self.round_interval_ms = value,
+                "leader_timeout_ms" => self.leader_timeout_ms = value,
+                "max_requests_per_second" => self.max_requests_per_second = value,
+                "snapshot_interval_periods" => self.snapshot_interval_periods = value,
+                "leader_term_periods" => self.leader_term_periods = value,
+                "refresh_interval_ms" => self.refresh_interval_ms = value,
+                "switch_deadline_ms" => self.switch_deadline_ms = value,
+                "receipt_capacity" => self.receipt_capacity = value,
+                "account_capacity" => {
+                    self.account_capacity =
+                        value.try_into().map_err(|_| ParameterError::OutOfRange {
+                            field: "account_capacity",
+                            minimum: 1,
+                            maximum: u64::from(u32::MAX) - 1,
+                            actual: value,
+                        })?
+                }
+                _ => return Err(ParameterError::UnknownName),
+            }
+        }
+        Ok(self)
+    }
+
     /// Returns the number of blocks between two snapshots when no round is late.
     pub fn get_snapshot_interval_blocks(&self) -> u64 {
         self.snapshot_interval_periods.saturating_mul(PERIOD_MS) / self.round_interval_ms
@@ -127,4 +157,51 @@ impl Default for Parameters {
             account_capacity: 4_000_000,
         }
     }
+}
+
+/// A value for one field of `Parameters`, written as `NAME=VALUE`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ParameterOverride {
+    pub name: String,
+    pub value: u64,
+}
+
+impl FromStr for ParameterOverride {
+    type Err = ParameterError;
+
+    fn from_str(text: &str) -> Result<Self, ParameterError> {
+        let (name, value) = text.split_once('=').ok_or(ParameterError::Syntax)?;
+        let parsed = Self {
+            name: name.to_owned(),
+            value: value.parse().map_err(|_| ParameterError::Syntax)?,
+        };
+        Parameters::default().apply_overrides([&parsed])?;
+        Ok(parsed)
+    }
+}
+
+/// A setting that a registry cannot have.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParameterError {
+    #[error("expected NAME=VALUE with a non-negative integer VALUE")]
+    Syntax,
+    #[error(
+        "expected one of the parameters round_interval_ms, leader_timeout_ms, \
+         max_requests_per_second, snapshot_interval_periods, leader_term_periods, \
+         refresh_interval_ms, switch_deadline_ms, receipt_capacity and account_capacity"
+    )]
+    UnknownName,
+    #[error("{field} must be in {minimum}..={maximum}, got {actual}")]
+    OutOfRange {
+        field: &'static str,
+        minimum: u64,
+        maximum: u64,
+        actual: u64,
+    },
+    #[error("{field} must be at least {minimum} in the next epoch, got {actual}")]
+    Decrease {
+        field: &'static str,
+        minimum: u64,
+        actual: u64,
+    },
 }

@@ -133,3 +133,41 @@ fn schedule_only_the_next_version_by_proposal_and_stop_if_it_is_unsupported() {
     assert_eq!(restored.begin_block(), Err(UnsupportedVersion(next)));
     assert_eq!(restored.to_leaves(), leaves);
 }
+
+#[test]
+fn apply_valid_parameters_together_from_next_epoch() {
+    let mut chain = create_keyed_chain(4);
+    for (text, is_valid) in [
+        ("round_interval_ms=500", false),
+        ("leader_timeout_ms=299", false),
+        ("leader_timeout_ms=1000", true),
+        ("round_interval_ms=500", true),
+        ("max_requests_per_second=50000", true),
+        ("max_requests_per_second=49999", false),
+        ("receipt_capacity=99999999", false),
+        ("account_capacity=3999999", false),
+        ("leader_term_periods=0", false),
+    ] {
+        let result = chain.approve_change(Change::Parameter(text.parse().unwrap()));
+        assert_eq!(result.is_ok(), is_valid, "{text}: {result:?}");
+        chain.advance_block(1_000);
+    }
+    chain.governance =
+        Governance::from_leaves(&derive_genesis(4), &chain.governance.to_leaves()).unwrap();
+    assert_eq!(
+        chain.governance.get_rules().parameters,
+        Parameters::default()
+    );
+    assert_eq!(
+        chain.governance.get_running_ceremony().unwrap().id.attempt,
+        0
+    );
+    chain.complete_fake_ceremony();
+    let expected = Parameters {
+        round_interval_ms: 500,
+        leader_timeout_ms: 1_000,
+        max_requests_per_second: 50_000,
+        ..Parameters::default()
+    };
+    assert_eq!(chain.governance.get_rules().parameters, expected);
+}

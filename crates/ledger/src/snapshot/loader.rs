@@ -2,7 +2,7 @@
 
 use vidalia_merkle::{Frontier, Levels, Record, RecordTree};
 use vidalia_storage::{StorageError, TermsReader, TermsStore};
-use vidalia_types::{BlockDigest, Genesis, TreeHead, decode, limits::MAX_SITES};
+use vidalia_types::{BlockDigest, Genesis, Parameters, TreeHead, decode, limits::MAX_SITES};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
@@ -70,13 +70,17 @@ impl<'a> Loader<'a> {
         let manifest = &self.manifest;
         let mut terms_store =
             TermsStore::open_from_segment(self.context.bulk.clone(), first_terms_segment)?;
-        let tables = self.load_tables(&terms_store.get_reader())?;
+        let governance = self.file.read_governance(self.genesis, manifest)?;
+        let tables = self.load_tables(
+            &terms_store.get_reader(),
+            &governance.get_rules().parameters,
+        )?;
         let (earlier_blocks, blocks) = manifest.build_block_frontiers()?;
         let system = SystemState {
             registry_id: manifest.summary.registry_id,
             position: manifest.position.clone(),
             blocks,
-            governance: GovernanceTree::new(self.file.read_governance(self.genesis, manifest)?),
+            governance: GovernanceTree::new(governance),
         };
         let window = self.load_window(earlier_blocks)?;
         let summary = system.build_summary(&tables, manifest.window_blocks.len());
@@ -99,10 +103,14 @@ impl<'a> Loader<'a> {
         ))
     }
 
-    fn load_tables(&self, terms_reader: &TermsReader) -> LedgerResult<Tables> {
+    fn load_tables(
+        &self,
+        terms_reader: &TermsReader,
+        parameters: &Parameters,
+    ) -> LedgerResult<Tables> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
-        let receipt_capacity = get_receipt_capacity(&self.genesis.parameters) as usize;
-        let account_capacity = get_account_capacity(&self.genesis.parameters) as usize + MAX_SITES;
+        let receipt_capacity = get_receipt_capacity(parameters) as usize;
+        let account_capacity = get_account_capacity(parameters) as usize + MAX_SITES;
         let groups = self
             .file
             .read_section(manifest, Section::TermsHashes, decode_hashes)?;

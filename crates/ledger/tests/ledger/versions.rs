@@ -1,10 +1,10 @@
-//! Protocol versions that this build lacks, and the last versions of a receipt.
+//! Protocol versions that this build lacks, changed parameters, and the last versions of a receipt.
 
 use std::{ops::Range, sync::Arc};
 
 use vidalia_governance::{
     Change,
-    testing::{build_activation, sign_operation},
+    testing::{build_activation, build_fake_ceremony, sign_operation},
 };
 use vidalia_ledger::{GenesisRecords, LedgerError, decode_governance, write_generated_state};
 use vidalia_storage::TermsChunk;
@@ -57,6 +57,42 @@ fn distinguish_state_of_unsupported_version_from_corruption() {
     let chunk = encode(&vec![vec![UNSUPPORTED_VERSION.0, 7]]);
     let error = decode_governance(&Harness::new(0).disk.genesis, &[chunk]).unwrap_err();
     assert!(matches!(error, LedgerError::UnsupportedSnapshot(_)) && !error.is_corruption());
+}
+
+#[test]
+fn grant_quota_from_raised_capacity_in_next_epoch_also_after_restart() {
+    let mut harness = Harness::new(8);
+    let mut limits = harness.reader.get_site(SiteId(0)).unwrap().limits;
+    limits.receipt_quota = 200_000_000;
+    let raise_quota = Change::SiteLimits {
+        site: SiteId(0),
+        limits,
+    };
+    let raise_capacity = Change::Parameter("receipt_capacity=200000000".parse().unwrap());
+    assert_eq!(harness.approve_change(raise_capacity), Committed);
+    assert_eq!(
+        harness.approve_change(raise_quota.clone()),
+        CapacityExceeded
+    );
+
+    let (registry_id, expires_at_ms) = (
+        harness.ledger.get_summary().registry_id,
+        harness.now_ms + 1_000,
+    );
+    let requests: Vec<_> = (build_fake_ceremony(&harness.ledger.get_governance()).iter())
+        .map(|(signer, operation)| sign_operation(&registry_id, *signer, operation, expires_at_ms))
+        .collect();
+    harness.execute_block(&requests);
+    let (mut block, _) = build_block(&harness.ledger, harness.now_ms, &[], 1);
+    block.is_final = true;
+    harness
+        .ledger
+        .execute_block(&block, block.compute_hash(&registry_id), &[])
+        .unwrap();
+    harness.write_snapshot();
+    for mut harness in [harness.restart(), harness] {
+        assert_eq!(harness.approve_change(raise_quota.clone()), Committed);
+    }
 }
 
 /// A registry of one site, one account and the receipt of `proof`.

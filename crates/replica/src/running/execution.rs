@@ -72,6 +72,7 @@ impl Running {
         let is_new_governance =
             self.consensus.is_some() && governance.get_revision() != self.governance.get_revision();
         (self.summary, self.governance) = (*ledger.get_summary(), governance);
+        self.update_parameters(host);
         for event in events {
             match event {
                 Event::Sealed(sealed) => {

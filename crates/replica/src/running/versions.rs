@@ -1,4 +1,7 @@
-//! Connects the exchange of protocol versions to the peers and the own lane.
+//! Connects the exchange of protocol versions to the peers and the own lane, and the
+//! parameters to consensus.
+
+use std::sync::Arc;
 
 use vidalia_types::{Now, Recipient};
 
@@ -6,6 +9,14 @@ use super::Running;
 use crate::{Message, host::Host, versions::VersionAction};
 
 impl Running {
+    /// Copies the parameters of the executed state to `host.local`.
+    pub(super) fn update_parameters(&self, host: &mut Host) {
+        let parameters = self.governance.get_rules().parameters;
+        if host.local.parameters != parameters {
+            Arc::make_mut(&mut host.local).parameters = parameters;
+        }
+    }
+
     pub(super) fn poll_versions(&mut self, host: &mut Host, now: Now) {
         let Some(consensus) = &mut self.consensus else {
             return;

@@ -5,10 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
-    founding::{
-        CONFIG_FILE, IDENTITY_FILE, OperatorContact, ParameterOverride, apply_overrides,
-        build_genesis, initialize_operator,
-    },
+    founding::{CONFIG_FILE, IDENTITY_FILE, OperatorContact, build_genesis, initialize_operator},
     output::{Output, Progress},
 };
 use vidalia_devnet::generate_genesis_state;
@@ -20,7 +17,7 @@ use vidalia_node::{
     directories::Directories,
     files::{read_json, write_json},
 };
-use vidalia_types::{Genesis, OperatorId, Parameters, TestState};
+use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestState};
 
 use super::{
     governance::{
@@ -140,7 +137,7 @@ pub fn write_genesis(arguments: GenesisArguments, output: Output) -> CommandResu
         .map(read_json)
         .transpose()?
         .unwrap_or_default();
-    let parameters = apply_overrides(Parameters::default(), &arguments.parameters)?;
+    let parameters = Parameters::default().apply_overrides(&arguments.parameters)?;
     let test_state = arguments.test_receipts.map(|receipt_count| TestState {
         receipt_count,
         account_count: arguments.test_accounts,

@@ -15,6 +15,7 @@ mod http_api;
 mod import;
 mod keys;
 mod main_job;
+mod parameters;
 mod process;
 mod rebuild;
 mod recovery;

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use vidalia_governance::Change;
 use vidalia_node::files::read_json;
-use vidalia_types::{OperatorId, ProtocolVersion, Signature, SiteId, SiteLimits};
+use vidalia_types::{
+    OperatorId, ParameterOverride, ProtocolVersion, Signature, SiteId, SiteLimits,
+};
 
 use super::identities::read_signed_identities;
 
@@ -59,6 +61,12 @@ pub enum ChangeArguments {
     },
     /// Reshare the group key among the same operators, or restart the running ceremony
     Refresh,
+    /// Change a parameter from the next epoch; starts a resharing
+    Parameter {
+        /// A parameter of `vidalia genesis` and its new value
+        #[arg(value_name = "NAME=VALUE")]
+        assignment: ParameterOverride,
+    },
     /// Activate the next protocol version; for version 2, each approver runs this command
     ProtocolVersion {
         /// Number of the version
@@ -104,6 +112,7 @@ impl ChangeArguments {
                 },
             },
             Self::Refresh => Change::Refresh,
+            Self::Parameter { assignment } => Change::Parameter(assignment),
             Self::ProtocolVersion { version } => Change::ProtocolVersion(version),
         };
         Ok((change, Vec::new()))

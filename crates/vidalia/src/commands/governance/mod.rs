@@ -71,8 +71,9 @@ async fn list_governance(arguments: SourceArguments, output: Output) -> CommandR
     let mut json = json!(summary);
     json["protocol"] = json!(protocol);
     let text = format!(
-        "protocol {}\n{}",
+        "protocol {}\n{}\n{}",
         describe_protocol(&protocol),
+        text::format_parameters(protocol.parameters, protocol.scheduled_parameters),
         text::format_summary(&summary)
     );
     output.print_result(&json, text);

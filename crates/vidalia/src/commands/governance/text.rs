@@ -1,12 +1,13 @@
 //! The governance state as text.
 
+use serde_json::json;
 use vidalia_cli::output::get_variant_name;
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{
     CeremonySummary, Change, GovernanceSummary, ProposalStatus, ProposalSummary,
     compute_fingerprint,
 };
-use vidalia_types::{OperatorId, OperatorIdentity, SiteLimits};
+use vidalia_types::{OperatorId, OperatorIdentity, Parameters, SiteLimits};
 
 fn format_ids(operators: &[OperatorId]) -> String {
     if operators.is_empty() {
@@ -67,6 +68,7 @@ fn format_change(change: &Change) -> Vec<String> {
             vec![format!("set site {site}: {}", format_limits(limits))]
         }
         Change::Refresh => vec!["reshare the group key".to_owned()],
+        Change::Parameter(change) => vec![format!("set {}={}", change.name, change.value)],
         Change::ProtocolVersion(version) => vec![format!("activate protocol version {version}")],
     }
 }
@@ -132,6 +134,20 @@ fn format_ceremony(ceremony: &CeremonySummary) -> String {
         ceremony.required_dealing_count,
         format_ids(&ceremony.missing_operators),
     )
+}
+
+/// Returns one line for each of the `current` parameters, with its `scheduled` value if that differs.
+pub fn format_parameters(current: Parameters, scheduled: Option<Parameters>) -> String {
+    let (current, scheduled) = (json!(current), json!(scheduled.unwrap_or(current)));
+    let lines = current
+        .as_object()
+        .into_iter()
+        .flatten()
+        .map(|(name, value)| match &scheduled[name] {
+            next if next == value => format!("  {name}={value}"),
+            next => format!("  {name}={value}, from the next epoch {next}"),
+        });
+    Vec::from_iter(lines).join("\n")
 }
 
 pub fn format_summary(summary: &GovernanceSummary) -> String {

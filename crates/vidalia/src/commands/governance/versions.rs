@@ -116,6 +116,8 @@ mod tests {
                 operators: vec![OperatorId(id)],
             })),
             approvers: Vec::new(),
+            parameters: Default::default(),
+            scheduled_parameters: None,
         };
         let error = check_members(&status, ProtocolVersion(3), false).unwrap_err();
         assert!(error.to_string().starts_with("operators 7 do not support"));
