@@ -47,7 +47,7 @@ Nothing says which periods were signed, so a page without a checkpoint cannot be
 
 A deadline cannot protect a backfill that takes days. The first idea, that newcomers report late, fails when operators are replaced one at a time: the others form the quorum, the deadline passes, and after enough changes nobody has finished. So every recipient withholds its report, and the quorum itself is the guarantee. Only ceremonies that remove a member wait, so that a backfill never delays the recovery of a share.
 
-History that a quorum lacks must not block a removal for ever, and a faulty sole holder must not block its own removal by sending single blocks. Only full pages extend the timeout. Such a holder can still take about 40 s for each full page.
+History that a quorum lacks must not block a removal for ever, and a faulty sole holder must not block its own removal by sending single blocks. Only full pages extend the timeout. Such a holder could still take about 40 s for each full page, which [a review](seam-reviews.md) measured as a delay of 0.8 times the age of the history. A gap that a quorum lacks now has one deadline for the report, which no page extends.
 
 Pruning members report at once, and nothing on the ledger says who prunes. If they and the faulty members form a quorum, only the deadline protects the history. Letting them wait for the other recipients' word would have let one faulty recipient block every removal.
 

@@ -158,3 +158,45 @@ fn keep_signing_and_repair_different_damage_in_every_active_log() -> Result<(), 
     history.check_logs(&cluster, &operators);
     Ok(())
 }
+
+#[test]
+fn remove_member_that_alone_holds_old_history_and_sends_it_slowly() -> Result<(), Violation> {
+    use vidalia_sync::Message::{Request, Response};
+    const PAGE_INTERVAL_MS: u64 = 20_000;
+    let scenario = Scenario::new(0, Setup::new(5));
+    let (mut cluster, faulty) = (Cluster::open(&scenario)?, OperatorId(4));
+    cluster.run_for(300_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Sync(Request(Item::History { .. })) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    for operator in build_set(0..4) {
+        cluster.stop_operator(operator);
+        cluster.get_disks(operator).wipe_data();
+        cluster.mark_byzantine(operator);
+        cluster.start_operator(operator)?;
+        cluster.run_for(10_000)?;
+    }
+    let mut last_pages = std::collections::BTreeMap::new();
+    cluster.set_filter(move |envelope| match *envelope.message {
+        Message::Sync(Response {
+            item: item @ Item::History { end, .. },
+            ..
+        }) if envelope.from == faulty => {
+            let (last_end, sent_ms) = last_pages
+                .entry(envelope.to)
+                .or_insert((end, envelope.unix_ms));
+            if end < *last_end && envelope.unix_ms >= *sent_ms + PAGE_INTERVAL_MS {
+                (*last_end, *sent_ms) = (end, envelope.unix_ms);
+            }
+            if end >= *last_end {
+                return Delivery::Deliver;
+            }
+            Delivery::Replace(Box::new(Message::Sync(Response { item, bytes: None })))
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(30_000)?;
+    cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
+    cluster.run_until(90_000, |cluster| cluster.has_switched(OperatorId(0)))
+}

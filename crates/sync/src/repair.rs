@@ -50,6 +50,7 @@ pub struct RepairClient {
 struct Sources {
     operator: OperatorId,
     committee: Arc<Committee>,
+    switch_deadline_ms: u64,
     verifier: CheckpointVerifier,
 }
 
@@ -59,6 +60,7 @@ impl Sources {
             now_ms: now.monotonic_ms,
             operator: self.operator,
             committee: &self.committee,
+            switch_deadline_ms: self.switch_deadline_ms,
             verifier: &self.verifier,
             worker,
         }
@@ -104,6 +106,7 @@ impl RepairClient {
         self.sources = verifier.map(|verifier| Sources {
             operator: self.operator,
             committee: committee.clone(),
+            switch_deadline_ms: governance.get_rules().parameters.switch_deadline_ms,
             verifier,
         });
     }

@@ -78,6 +78,11 @@ pub(crate) struct BlockBackfill {
     gap: Option<Gap>,
     /// The time of the next attempt at each gap that the members could not fill, by lowest height.
     retry_times_ms: BTreeMap<Height, u64>,
+    /// When each gap stops counting as missing, by lowest height. It is `u64::MAX` until a quorum
+    /// has lacked the next block.
+    deadlines_ms: BTreeMap<Height, u64>,
+    /// Whether there are gaps, and all are past their deadlines.
+    is_overdue: bool,
     is_complete: bool,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
@@ -95,6 +100,8 @@ impl BlockBackfill {
             step: Step::Paused(0),
             gap: None,
             retry_times_ms: BTreeMap::new(),
+            deadlines_ms: BTreeMap::new(),
+            is_overdue: false,
             is_complete: false,
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
@@ -103,9 +110,9 @@ impl BlockBackfill {
         }
     }
 
-    /// Returns whether the last check found no gap that the members can fill.
+    /// Returns whether the last check found no gap that the members can fill, or only overdue ones.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete
+        self.is_complete || self.is_overdue
     }
 
     /// Returns whether `peer` may have the next page.
@@ -130,6 +137,9 @@ impl BlockBackfill {
             Step::Confirming { .. } => self.advance_confirmation(context),
             Step::Paused(_) | Step::Working => {}
         }
+        let last_deadline_ms = self.deadlines_ms.values().max();
+        self.is_overdue =
+            last_deadline_ms.is_some_and(|&deadline_ms| context.now_ms >= deadline_ms);
     }
 
     fn start_step(&mut self, context: &mut Context) {
@@ -168,7 +178,8 @@ impl BlockBackfill {
 
     fn select_gap(&mut self, context: &mut Context) {
         let (log, is_pruning, now_ms) = (self.log.clone(), self.is_pruning, context.now_ms);
-        let retry_times_ms = self.retry_times_ms.clone();
+        let (retry_times_ms, deadlines_ms) =
+            (self.retry_times_ms.clone(), self.deadlines_ms.clone());
         let should_add_frontiers = self.should_add_frontiers;
         self.run_job(context, "find_history_gap", move || {
             if should_add_frontiers && add_missing_frontiers(&log)? {
@@ -178,7 +189,12 @@ impl BlockBackfill {
             gaps.retain(|gap| !is_pruning || gap.start > Height(1));
             let mut selected = None;
             let get_retry_ms = |gap: &Range<Height>| retry_times_ms.get(&gap.start).copied();
-            gaps.sort_by_key(|gap| (get_retry_ms(gap), Reverse(gap.start)));
+            let is_overdue = |start| {
+                deadlines_ms
+                    .get(&start)
+                    .is_some_and(|&deadline_ms| deadline_ms <= now_ms)
+            };
+            gaps.sort_by_key(|gap| (get_retry_ms(gap), is_overdue(gap.start), Reverse(gap.start)));
             for gap in gaps.iter().filter(|gap| get_retry_ms(gap) <= Some(now_ms)) {
                 selected = Anchor::read(&log, gap.end)?.map(|anchor| (gap.start, anchor));
                 if selected.is_some() {
@@ -208,13 +224,25 @@ impl BlockBackfill {
         let claims = holders
             .responses
             .count_matching(|hashes| !hashes.is_empty());
-        let timeout_ms = match claims.get_count() as u64 {
+        let claim_timeout_ms =
+            CLAIM_TIMEOUT_MS + claims.get_count() as u64 * CLAIM_TIMEOUT_PER_MEMBER_MS;
+        if !holders.responses.count_matching(Vec::is_empty).has_quorum() {
+            return false;
+        }
+        // The holders may all be faulty, so their pages never postpone this deadline.
+        if let Some(deadline_ms) = self.deadlines_ms.get_mut(&gap.start) {
+            let wait_ms = match context.committee.find_index(context.operator) {
+                Some(_) => claim_timeout_ms,
+                None => claim_timeout_ms.max(context.switch_deadline_ms),
+            };
+            *deadline_ms = context.now_ms.saturating_add(wait_ms).min(*deadline_ms);
+        }
+        let timeout_ms = match claims.get_count() {
             0 => 0,
             _ if was_unavailable => SURVEY_WAIT_MS,
-            claim_count => CLAIM_TIMEOUT_MS + claim_count * CLAIM_TIMEOUT_PER_MEMBER_MS,
+            _ => claim_timeout_ms,
         };
         holders.is_finished(context, SURVEY_WAIT_MS)
-            && holders.responses.count_matching(Vec::is_empty).has_quorum()
             && context.now_ms >= holders.started_ms + timeout_ms
     }
 
@@ -268,6 +296,10 @@ impl BlockBackfill {
                 self.retry_times_ms
                     .retain(|start, _| starts.contains(start));
                 self.is_complete = self.retry_times_ms.len() == starts.len();
+                self.deadlines_ms.retain(|start, _| starts.contains(start));
+                for start in starts {
+                    self.deadlines_ms.entry(start).or_insert(u64::MAX);
+                }
                 self.should_add_frontiers = false;
                 self.start_gap(context.now_ms, selected);
             }
@@ -417,7 +449,16 @@ impl BlockBackfill {
                 (gap.progress_ms, gap.first_survey_ms) = (now_ms, None);
             }
         }
-        self.gap.take_if(|gap| gap.anchor.height == gap.start);
+        // An overdue gap must not delay one that has no deadline yet.
+        let is_preempted = |start| {
+            self.deadlines_ms[&start] <= now_ms
+                && self
+                    .deadlines_ms
+                    .values()
+                    .any(|&deadline_ms| deadline_ms == u64::MAX)
+        };
+        self.gap
+            .take_if(|gap| gap.anchor.height == gap.start || is_preempted(gap.start));
         if self.records.is_empty() {
             self.flush_deadline_ms = now_ms + FLUSH_TIMEOUT_MS;
         }
