@@ -1,9 +1,18 @@
 //! A readable description of the governance state, for the HTTP API and the CLI.
 
-use serde::{Deserialize, Serialize};
-use vidalia_types::{BlsPublicKey, Epoch, Hash, OperatorId, OperatorIdentity, RegistryId};
+use std::collections::BTreeSet;
 
-use crate::{CeremonyId, Governance, Proposal, ProposalStatus};
+use serde::{Deserialize, Serialize};
+use vidalia_types::{
+    BlsPublicKey, Epoch, Hash, OperatorId, OperatorIdentity, RegistryId, get_fault_limit,
+    limits::MAX_REQUEST_BYTES,
+};
+
+use crate::{CeremonyId, Change, Governance, Proposal, ProposalStatus, proposals::ProposalState};
+
+/// Most encoded bytes of the proposals whose content a summary includes unrequested. Any one
+/// proposal fits; the open proposals of faulty members can take 100 times as much.
+const MAX_LISTED_PROPOSAL_BYTES: usize = MAX_REQUEST_BYTES;
 
 /// What the running ceremony waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +49,24 @@ pub struct CeremonySummary {
 
 /// A proposal and its approvals.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProposalSummary {
+pub struct ProposalSummary<Content = Proposal> {
     pub id: Hash,
-    pub proposal: Proposal,
+    pub proposal: Content,
     pub proposer: OperatorId,
     pub approvers: Vec<OperatorId>,
     pub status: ProposalStatus,
+}
+
+impl<Content> ProposalSummary<Content> {
+    fn new(state: &ProposalState, proposal: Content) -> Self {
+        Self {
+            id: state.id,
+            proposal,
+            proposer: state.proposer,
+            approvers: state.approvers.iter().copied().collect(),
+            status: state.status,
+        }
+    }
 }
 
 /// Whether the ledger would open a proposal now.
@@ -78,21 +99,89 @@ pub struct GovernanceSummary {
     pub recovery_due_ms: Option<u64>,
     pub ceremony: Option<CeremonySummary>,
     pub proposals: Vec<ProposalSummary>,
+    /// The largest proposals, without their content, if all together exceed the size limit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omitted_proposals: Vec<ProposalSummary<()>>,
+}
+
+impl GovernanceSummary {
+    /// Returns the id of an open proposal because of which nobody should approve `proposal`.
+    ///
+    /// Under protocol version 1, approvals outlive a change of the roster. If one of two open
+    /// membership changes lowers the quorum, a single member could then complete the other. A
+    /// proposal whose approvers may all be faulty, before and after `proposal`, is no conflict: it
+    /// stays below both quorums, and would otherwise let a faulty member prevent its own removal.
+    pub fn find_conflicting_proposal(&self, proposal: &Proposal) -> Option<Hash> {
+        let (Change::Membership { added, removed }, None) = (&proposal.change, &proposal.binding)
+        else {
+            return None;
+        };
+        let is_shrinking = added.len() < removed.len();
+        let is_staying = |id: &&OperatorId| !removed.contains(id) && !self.leaving.contains(id);
+        let operators = self.members.iter().chain(&self.incoming);
+        let next_count = operators
+            .map(|operator| &operator.id)
+            .filter(is_staying)
+            .count()
+            + added.len();
+        let listed = (self.proposals.iter())
+            .filter(|other| match &other.proposal.change {
+                Change::Membership { added, removed } => {
+                    is_shrinking || added.len() < removed.len()
+                }
+                _ => false,
+            })
+            .map(|other| (other.id, other.status, &other.approvers));
+        let omitted =
+            (self.omitted_proposals.iter()).map(|other| (other.id, other.status, &other.approvers));
+        let own_id = proposal.compute_id();
+        listed.chain(omitted).find_map(|(id, status, approvers)| {
+            let has_honest_approver = approvers.len() > get_fault_limit(self.members.len())
+                || approvers.iter().filter(is_staying).count() > get_fault_limit(next_count);
+            (status == ProposalStatus::Open && id != own_id && has_honest_approver).then_some(id)
+        })
+    }
 }
 
 impl Governance {
+    /// Divides the proposals into `requested` and the smallest ones, and the rest.
+    fn summarize_proposals(
+        &self,
+        requested: Option<Hash>,
+    ) -> (Vec<ProposalSummary>, Vec<ProposalSummary<()>>) {
+        let states = &self.state.proposals;
+        let lengths = BTreeSet::from_iter(
+            states
+                .iter()
+                .map(|state| (self.blobs[&state.id].len(), state.id)),
+        );
+        let (mut listed_ids, mut byte_count) = (BTreeSet::from_iter(requested), 0);
+        for (length, id) in lengths {
+            byte_count += length;
+            listed_ids.extend((byte_count <= MAX_LISTED_PROPOSAL_BYTES).then_some(id));
+        }
+        let (mut listed, mut omitted) = (Vec::new(), Vec::new());
+        for state in states {
+            if listed_ids.contains(&state.id) {
+                listed.push(ProposalSummary::new(state, self.decode_blob(&state.id)));
+            } else {
+                omitted.push(ProposalSummary::new(state, ()));
+            }
+        }
+        (listed, omitted)
+    }
+
     pub fn build_summary(&self) -> GovernanceSummary {
+        self.build_summary_with(None)
+    }
+
+    /// Returns a summary that does not omit the proposal `requested`.
+    pub fn build_summary_with(&self, requested: Option<Hash>) -> GovernanceSummary {
         let committee = self.get_committee();
         let mut incoming = self.get_peers();
         incoming.retain(|peer| committee.find_index(peer.id).is_none());
         let operators = self.state.operators.keys().copied();
-        let proposals = self.state.proposals.iter().map(|state| ProposalSummary {
-            id: state.id,
-            proposal: self.decode_blob(&state.id),
-            proposer: state.proposer,
-            approvers: state.approvers.iter().copied().collect(),
-            status: state.status,
-        });
+        let (proposals, omitted_proposals) = self.summarize_proposals(requested);
         GovernanceSummary {
             registry_id: self.registry_id,
             epoch: committee.epoch,
@@ -109,7 +198,8 @@ impl Governance {
                 .collect(),
             recovery_due_ms: self.find_recovery_due_ms(),
             ceremony: self.build_ceremony_summary(),
-            proposals: proposals.collect(),
+            proposals,
+            omitted_proposals,
         }
     }
 

@@ -202,17 +202,19 @@ fn keep_changed_address_across_switch() {
 
 #[test]
 fn discard_approvals_of_departed_members() {
-    let mut chain = create_keyed_chain(4);
-    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
-    let proposal = chain.build_proposal(build_site_addition());
-    submit_proposal(&mut chain, 3, &proposal).unwrap();
-    submit_approval(&mut chain, 0, &proposal).unwrap();
-    chain.advance_block(1);
-    chain.complete_fake_ceremony();
-    submit_approval(&mut chain, 4, &proposal).unwrap();
-    assert_eq!(chain.sites.len(), 0);
-    submit_approval(&mut chain, 1, &proposal).unwrap();
-    assert_eq!(chain.sites.len(), 1);
+    for version in [ProtocolVersion::V1, ProtocolVersion::NEWEST] {
+        let mut chain = create_versioned_chain(4, version);
+        chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+        let proposal = chain.build_proposal(build_site_addition());
+        submit_proposal(&mut chain, 3, &proposal).unwrap();
+        submit_approval(&mut chain, 0, &proposal).unwrap();
+        chain.advance_block(1);
+        chain.complete_fake_ceremony();
+        submit_approval(&mut chain, 4, &proposal).unwrap();
+        assert_eq!(chain.sites.len(), 0);
+        submit_approval(&mut chain, 1, &proposal).unwrap();
+        assert_eq!(chain.sites.len(), 1);
+    }
 }
 
 #[test]

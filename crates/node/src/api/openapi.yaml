@@ -303,6 +303,7 @@ paths:
     get:
       operationId: getGovernance
       summary: The committee, the running key ceremony and the proposals, unproved
+      parameters: [{name: proposal, in: query, description: A proposal whose content must not be omitted, schema: *hex32}]
       responses: &object_responses
         "200": {description: See docs/http-api.md, content: {application/json: {schema: {type: object}}}}
         default: *error

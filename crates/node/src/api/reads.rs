@@ -8,12 +8,12 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use vidalia_governance::{Governance, ProposalCheck};
 use vidalia_ledger::LedgerReader;
 use vidalia_replica::{Capability, ReadError, ServingState, Status};
 use vidalia_types::{
-    AccountId, Checkpoint, Height, OperatorIdentity, Period, ReceiptId, SiteId,
+    AccountId, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
     api::{
         BlockResponse, ErrorCode, InfoResponse, MAX_READ_RECEIPTS, ProofsResponse, ReceiptsRequest,
         ReceiptsResponse, RegistryOperator,
@@ -25,7 +25,7 @@ use vidalia_types::{
 use super::{Api, ApiState, RECORDS_PER_PROOF, build_unready_error};
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,
-    build_unsigned_error, check_count,
+    Query, build_unsigned_error, check_count,
 };
 
 /// A governance query costs about as much as this many proofs; a check may verify signatures.
@@ -247,10 +247,18 @@ pub async fn get_info(State(api): State<Api>) -> ApiResult<Response> {
     }))
 }
 
-pub async fn get_governance(State(api): State<Api>) -> ApiResult<Response> {
-    api.run_read(GOVERNANCE_QUERY_COST, |api| {
+#[derive(Deserialize)]
+pub struct GovernanceQuery {
+    proposal: Option<Hash>,
+}
+
+pub async fn get_governance(
+    State(api): State<Api>,
+    Query(query): Query<GovernanceQuery>,
+) -> ApiResult<Response> {
+    api.run_read(GOVERNANCE_QUERY_COST, move |api| {
         Ok(build_unproved_response(
-            read_governance(api)?.build_summary(),
+            read_governance(api)?.build_summary_with(query.proposal),
         ))
     })
     .await

@@ -18,6 +18,7 @@ use vidalia_cli::{
 };
 use vidalia_devnet::REGISTRY_FILE;
 use vidalia_node::files::write_json;
+use vidalia_types::Hash;
 
 use self::source::SourceArguments;
 use super::status::describe_protocol;
@@ -31,11 +32,20 @@ pub enum GovernanceCommand {
     /// Withdraw your approval of an open proposal
     Withdraw(proposals::ProposalArguments),
     /// Show the committee, the running key ceremony and the proposals
-    List(SourceArguments),
+    List(ListArguments),
     /// Write a registry file for clients, and the identity file of each operator
     Export(ExportArguments),
     /// Write the signed identity file of your operator, and print its fingerprint
     SignIdentity(identities::SignIdentityArguments),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    source: SourceArguments,
+    /// Id of a proposal to show in full, even if it is among the largest
+    #[arg(long, value_name = "ID")]
+    proposal: Option<Hash>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -64,8 +74,8 @@ pub async fn run_governance(command: GovernanceCommand, output: Output) -> Comma
     }
 }
 
-async fn list_governance(arguments: SourceArguments, output: Output) -> CommandResult {
-    let source = arguments.open_source()?;
+async fn list_governance(arguments: ListArguments, output: Output) -> CommandResult {
+    let source = (arguments.source.open_source()?).with_proposal(arguments.proposal);
     let summary = source.fetch_summary().await?;
     let protocol = versions::fetch_protocol_status(&source).await?;
     let mut json = json!(summary);

@@ -50,6 +50,13 @@ pub struct ProposalArguments {
     proposal: Hash,
 }
 
+impl ProposalArguments {
+    fn open_source(self) -> Result<(Source, Hash)> {
+        let source = self.source.open_source()?;
+        Ok((source.with_proposal(Some(self.proposal)), self.proposal))
+    }
+}
+
 #[derive(Debug, clap::Args)]
 pub struct ApproveArguments {
     #[command(flatten)]
@@ -77,7 +84,7 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
     check_proposal(&source, &proposal).await?;
     let id = proposal.compute_id();
     submit_approval(
-        &source,
+        &source.with_proposal(Some(id)),
         &summary,
         id,
         &GovernanceOperation::Propose(proposal),
@@ -87,10 +94,7 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
 }
 
 pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> CommandResult {
-    let (source, id) = (
-        arguments.target.source.open_source()?,
-        arguments.target.proposal,
-    );
+    let (source, id) = arguments.target.open_source()?;
     let (summary, listed) = source.fetch_proposal(id).await?;
     if listed.status != ProposalStatus::Open {
         return report_proposal(&summary, id, output);
@@ -110,7 +114,7 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
 }
 
 pub async fn withdraw_approval(arguments: ProposalArguments, output: Output) -> CommandResult {
-    let (source, id) = (arguments.source.open_source()?, arguments.proposal);
+    let (source, id) = arguments.open_source()?;
     let (summary, _) = source.fetch_proposal(id).await?;
     ensure!(
         summary.roster_id.is_some(),
@@ -159,28 +163,12 @@ fn check_identities(proposal: &Proposal, identity_files: &[PathBuf]) -> Result<(
     Ok(())
 }
 
-/// Under protocol version 1, approvals outlive a change of the roster. If one of two open membership
-/// changes lowers the quorum, a single member could then complete the other.
 fn check_concurrent_removal(
     summary: &GovernanceSummary,
     proposal: &Proposal,
 ) -> Result<(), UsageError> {
-    let is_shrinking = |proposal: &Proposal| match &proposal.change {
-        Change::Membership { added, removed } if proposal.binding.is_none() => {
-            Some(added.len() < removed.len())
-        }
-        _ => None,
-    };
-    let conflict = summary.proposals.iter().find(|other| {
-        other.status == ProposalStatus::Open
-            && other.proposal != *proposal
-            && is_shrinking(proposal)
-                .zip(is_shrinking(&other.proposal))
-                .is_some_and(|(first, second)| first || second)
-    });
-    conflict.map_or(Ok(()), |other| Err(UsageError(format!(
-        "membership proposal {} is open too, and both could apply; let it close first, or activate protocol version 2",
-        other.id
+    (summary.find_conflicting_proposal(proposal)).map_or(Ok(()), |id| Err(UsageError(format!(
+        "proposal {id} is open too, and both could apply; let it close first, or activate protocol version 2"
     ))))
 }
 

@@ -35,6 +35,8 @@ pub struct Source {
     pub probe: Probe,
     pub url: String,
     config: Option<Config>,
+    /// The proposal that no summary may omit.
+    proposal: Option<Hash>,
 }
 
 impl SourceArguments {
@@ -51,11 +53,16 @@ impl SourceArguments {
             probe: Probe::new()?,
             url,
             config,
+            proposal: None,
         })
     }
 }
 
 impl Source {
+    pub fn with_proposal(self, proposal: Option<Hash>) -> Self {
+        Self { proposal, ..self }
+    }
+
     pub fn get_config(&self) -> Result<&Config, UsageError> {
         self.config
             .as_ref()
@@ -63,7 +70,9 @@ impl Source {
     }
 
     pub async fn fetch_summary(&self) -> Result<GovernanceSummary> {
-        let summary: GovernanceSummary = self.probe.fetch_json(&self.url, "/v1/governance").await?;
+        let query = self.proposal.map(|id| format!("?proposal={id}"));
+        let path = format!("/v1/governance{}", query.unwrap_or_default());
+        let summary: GovernanceSummary = self.probe.fetch_json(&self.url, &path).await?;
         let pinned_key = self
             .config
             .as_ref()

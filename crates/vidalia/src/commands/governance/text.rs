@@ -198,5 +198,13 @@ pub fn format_summary(summary: &GovernanceSummary) -> String {
             .iter()
             .map(|listed| format_proposal(listed, summary.quorum)),
     );
+    lines.extend(summary.omitted_proposals.iter().map(|omitted| {
+        format!(
+            "proposal {}: omitted for its size, see `--proposal`\n  proposed by {}, approved by {}",
+            omitted.id,
+            omitted.proposer,
+            format_ids(&omitted.approvers)
+        )
+    }));
     lines.join("\n")
 }

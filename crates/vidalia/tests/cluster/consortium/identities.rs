@@ -1,12 +1,15 @@
 //! Altered and unsigned identity files, and approvals that no longer count.
 
 use serde_json::{Value, json};
-use vidalia_governance::testing::derive_decryption_key;
+use vidalia_governance::{
+    IdentityDocument, sign_identity,
+    testing::{derive_decryption_key, derive_identity, derive_identity_key},
+};
 use vidalia_node::{
     config::Config,
     files::{read_json, write_json},
 };
-use vidalia_types::{OperatorId, ProtocolVersion};
+use vidalia_types::{OperatorId, OperatorIdentity, ProtocolVersion};
 
 use super::operators::Consortium;
 use crate::{founding::initialize_operator, harness::Workspace};
@@ -164,4 +167,44 @@ async fn refuse_concurrent_removals_under_version_1() {
     consortium
         .workspace
         .check_failure(second, 2, "activate protocol version 2");
+}
+
+#[tokio::test]
+async fn remove_member_despite_its_own_open_removal_under_version_1() {
+    let consortium = Consortium::found_with_version(ProtocolVersion::V1).await;
+    consortium.run_command("governance propose --config 3/config.toml membership --remove 0");
+    consortium.approve_change([0, 1, 2], "membership --remove 3");
+}
+
+#[tokio::test]
+async fn list_and_approve_proposal_that_the_summary_omits() {
+    let consortium = Consortium::found_with_version(ProtocolVersion::NEWEST).await;
+    let write_identity = |id| {
+        let identity = OperatorIdentity {
+            name: "n".repeat(255),
+            ..derive_identity(id)
+        };
+        let signature = Some(sign_identity(&identity, &derive_identity_key(id)));
+        let name = format!("candidate-{id}.json");
+        let document = IdentityDocument {
+            identity,
+            signature,
+        };
+        write_json(&consortium.workspace.get_path(&name), &document).unwrap();
+        name
+    };
+    let files = Vec::from_iter((4..120).map(OperatorId).map(write_identity)).join(" ");
+    for proposer in 1..4 {
+        consortium.run_command(&format!(
+            "governance propose --config {proposer}/config.toml membership --add {files}"
+        ));
+    }
+    let summary = consortium.run_command("governance list --config 3/config.toml");
+    let id = summary["omitted_proposals"][0]["id"].as_str().unwrap();
+    let summary = consortium.run_command(&format!(
+        "governance list --config 3/config.toml --proposal {id}"
+    ));
+    assert_eq!(summary["proposals"].as_array().unwrap().len(), 3);
+    let listed = consortium.run_command(&format!("governance approve --config 0/config.toml {id}"));
+    assert_eq!(listed["approvers"][0], 0);
 }
