@@ -1,0 +1,168 @@
+//! The honest operators keep the group key and continue alone, whenever the faulty ones stop.
+
+use std::cell::Cell;
+
+use vidalia_consensus::Body;
+use vidalia_governance::GovernanceOperation;
+use vidalia_replica::Message;
+use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_types::{OperatorId, ProtocolVersion};
+
+/// Longer than a request's lifetime, and than any age up to which a block counts as current.
+const HALT_MS: u64 = 90_000;
+
+fn build_set(ids: impl IntoIterator<Item = u16>) -> OperatorSet {
+    ids.into_iter().map(OperatorId).collect()
+}
+
+/// Replaces operator 0 by operator 4 while `unready` is down. The faulty operator 3 completes the
+/// quorum of reports, and stops at the switch together with operator 0.
+fn check_switch_without(unready: OperatorId, ready: OperatorId) -> Result<(), Violation> {
+    for (version, snapshot_interval_periods, should_restart_all) in [
+        (ProtocolVersion::V1, 2, false),
+        (ProtocolVersion::V2, 2, true),
+        (ProtocolVersion::V2, 100, true),
+    ] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open_with(&scenario, |genesis| {
+            genesis.format_version = version.0;
+            genesis.parameters.snapshot_interval_periods = snapshot_interval_periods;
+        })?;
+        cluster.run_for(10_000)?;
+        let newcomer = cluster.create_newcomer();
+        cluster.stop_operator(unready);
+        cluster.propose_membership(&[newcomer].into(), &build_set([0]));
+        cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(1)))?;
+        cluster.stop_operator(OperatorId(0));
+        cluster.stop_operator(OperatorId(3));
+        if should_restart_all {
+            cluster.stop_operator(OperatorId(1));
+            cluster.stop_operator(ready);
+            cluster.start_operator(OperatorId(1))?;
+            cluster.start_operator(ready)?;
+        }
+        cluster.run_for(HALT_MS)?;
+        cluster.start_operator(unready)?;
+        cluster.run_until_checkpoint(&build_set([1, 2, 4]), 30_000)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sign_with_member_that_missed_the_switch_after_faulty_reporter_stops() -> Result<(), Violation> {
+    check_switch_without(OperatorId(2), OperatorId(4))
+}
+
+#[test]
+fn sign_with_newcomer_that_missed_the_switch_after_faulty_reporter_stops() -> Result<(), Violation>
+{
+    check_switch_without(OperatorId(4), OperatorId(2))
+}
+
+#[test]
+fn sign_with_newcomer_that_missed_resharings_that_a_faulty_member_forced() -> Result<(), Violation>
+{
+    for should_prune_history in [false, true] {
+        let scenario = Scenario {
+            should_prune_history,
+            ..Scenario::new(0, Setup::new(4))
+        };
+        let (mut cluster, faulty) = (Cluster::open(&scenario)?, OperatorId(3));
+        let newcomer = cluster.create_newcomer();
+        cluster.stop_operator(newcomer);
+        cluster.propose_membership(&[newcomer].into(), &build_set([0]));
+        cluster.run_until(60_000, |cluster| cluster.has_switched(faulty))?;
+        cluster.stop_operator(OperatorId(0));
+        let get_epoch = |cluster: &Cluster| {
+            let governance = cluster.get_frontend(faulty).unwrap().get_governance();
+            governance.unwrap().get_committee().epoch
+        };
+        for _ in 0..2 {
+            cluster.run_for(10_000)?;
+            let epoch = get_epoch(&cluster);
+            let request = GovernanceOperation::RequestReshare { epoch };
+            assert!(cluster.submit_governance(faulty, faulty, &request)?);
+            cluster.run_until(60_000, |cluster| get_epoch(cluster) > epoch)?;
+        }
+        cluster.stop_operator(faulty);
+        cluster.run_for(HALT_MS)?;
+        cluster.start_operator(newcomer)?;
+        cluster.run_until_checkpoint(&build_set([1, 2, 4]), 30_000)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+/// Replaces one honest member. The faulty leader shows the commit of the final block only to the
+/// operator that `select_witness` takes from the removed member and the newcomer, and then stops.
+fn check_final_commit_with_one_witness(
+    select_witness: fn(OperatorId, OperatorId) -> OperatorId,
+) -> Result<(), Violation> {
+    for should_restart_witness in [false, true] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let (final_block, is_withholding) = (Cell::new(None), Cell::new(false));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(4_000)?;
+        let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+        let leader = status.consensus.as_ref().unwrap().leader;
+        let (removed, newcomer) = (OperatorId((leader.0 + 1) % 4), cluster.create_newcomer());
+        let witness = select_witness(removed, newcomer);
+        let (final_block, is_withholding) = (&final_block, &is_withholding);
+        cluster.set_filter(move |envelope| {
+            if envelope.from != leader {
+                return Delivery::Deliver;
+            }
+            if let Message::Consensus(message) = envelope.message {
+                let certified_round = match &message.body {
+                    Body::Proposal(proposal) => {
+                        if proposal.block.is_final && final_block.get().is_none() {
+                            final_block.set(Some((message.epoch, proposal.block.round)));
+                        }
+                        proposal.block.parent.data.round
+                    }
+                    Body::Certificate(certificate) => certificate.data.round,
+                    _ => Default::default(),
+                };
+                if final_block
+                    .get()
+                    .is_some_and(|block| (message.epoch, certified_round) > block)
+                {
+                    is_withholding.set(true);
+                }
+            }
+            if is_withholding.get() && envelope.to != witness {
+                Delivery::Drop
+            } else {
+                Delivery::Deliver
+            }
+        });
+        cluster.propose_membership(&[newcomer].into(), &[removed].into());
+        cluster.run_until(60_000, |cluster| cluster.has_switched(witness))?;
+        cluster.stop_operator(leader);
+        let members = &build_set(0..5) - &OperatorSet::from([leader, removed]);
+        assert!(
+            members
+                .iter()
+                .all(|&member| cluster.has_switched(member) == (member == witness))
+        );
+        if should_restart_witness {
+            cluster.stop_operator(witness);
+            cluster.run_for(HALT_MS)?;
+            cluster.start_operator(witness)?;
+        }
+        cluster.run_until_checkpoint(&members, 30_000)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn switch_when_only_the_removed_member_knows_the_final_commit() -> Result<(), Violation> {
+    check_final_commit_with_one_witness(|removed, _| removed)
+}
+
+#[test]
+fn switch_when_only_the_newcomer_knows_the_final_commit() -> Result<(), Violation> {
+    check_final_commit_with_one_witness(|_, newcomer| newcomer)
+}
