@@ -279,21 +279,21 @@ fn forge_commit(
     })
 }
 
-const VICTIM: OperatorId = OperatorId(3);
+const VICTIM: OperatorId = OperatorId(6);
 
 fn build_bls_scenario() -> Scenario {
     Scenario::new(
         0,
         Setup {
             has_real_signatures: true,
-            ..Setup::new(4)
+            ..Setup::new(7)
         },
     )
 }
 
-/// Returns a commit of the next block of `VICTIM` that the three other founders forge.
+/// Returns a commit of the next block of `VICTIM` that a quorum of founders forges.
 fn forge_next_block(cluster: &Cluster, is_final: bool) -> [Message; 2] {
-    let voters = [0, 1, 2].map(|id| cluster.load_secrets(OperatorId(id)));
+    let voters = [0, 1, 2, 3, 4].map(|id| cluster.load_secrets(OperatorId(id)));
     let log = cluster.get_frontend(VICTIM).unwrap().get_log();
     let (parent, _) = log.read_block(log.get_last_height()).unwrap().unwrap();
     forge_commit(
@@ -328,14 +328,15 @@ fn ignore_block_that_former_operators_certify_for_an_old_disk() -> Result<(), Vi
         forge_next_block(&cluster, false),
         cluster.get_disks(VICTIM).copy_files(),
     );
-    let added = OperatorSet::from([(); 3].map(|()| cluster.create_newcomer()));
-    cluster.propose_membership(&added, &build_set(0..3));
+    let added = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&added, &build_set(0..5));
     cluster.run_until(60_000, |cluster| cluster.has_switched(VICTIM))?;
-    cluster.run_until_checkpoint(&build_set(3..7), 10_000)?;
+    cluster.run_until_checkpoint(&build_set(5..9), 10_000)?;
     cluster.stop_operator(VICTIM);
     let disks = cluster.get_disks(VICTIM);
     (disks.data, disks.bulk) = (old_disks.data, old_disks.bulk);
-    start_victim(&mut cluster, OperatorId(4), &forged)?;
+    // Operator 5 is faulty, and a member of both committees.
+    start_victim(&mut cluster, OperatorId(5), &forged)?;
     cluster.run_until(15_000, |cluster| get_status(cluster, VICTIM).signing)?;
     cluster.check_history()
 }
