@@ -26,6 +26,23 @@ impl Subject {
     }
 }
 
+/// The subjects for which the caller allows shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SigningLimit {
+    pub last_height: Height,
+    /// The first period that may not be signed.
+    pub open_period: Period,
+}
+
+impl SigningLimit {
+    pub(crate) fn contains_subject(self, subject: Subject) -> bool {
+        match subject {
+            Subject::Period(period) => period < self.open_period,
+            Subject::Height(height) => height <= self.last_height,
+        }
+    }
+}
+
 /// What the group signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Statement {

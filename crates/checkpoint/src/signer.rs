@@ -9,7 +9,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Action, GroupSignature, Message, SignatureRequest, Statement, Statistics, Subject,
+    Action, GroupSignature, Message, SignatureRequest, SigningLimit, Statement, Statistics,
+    Subject,
     delegation::Delegation,
     leader_monitor::LeaderMonitor,
     load_queue::LoadQueue,
@@ -47,7 +48,7 @@ pub struct ThresholdSigner {
     entropy: EntropySource,
     active: Option<ActiveKeys>,
     leader: Option<OperatorId>,
-    is_signing: bool,
+    limit: Option<SigningLimit>,
     has_diverged: bool,
     store: Store,
     peers: Peers,
@@ -72,7 +73,7 @@ pub struct ThresholdSigner {
 }
 
 impl ThresholdSigner {
-    /// Returns a signer that releases no share until `set_keys` and `set_signing` allow it.
+    /// Returns a signer that releases no share until `set_keys` and `set_signing_limit` allow it.
     pub fn new(
         scheme: Arc<dyn SignatureScheme>,
         operator: OperatorId,
@@ -84,7 +85,7 @@ impl ThresholdSigner {
             entropy,
             active: None,
             leader: None,
-            is_signing: false,
+            limit: None,
             has_diverged: false,
             store: Store::default(),
             peers: Peers::default(),
@@ -127,10 +128,15 @@ impl ThresholdSigner {
         }
     }
 
-    /// While `is_signing` is false, the signer collects and verifies but releases no share.
-    pub fn set_signing(&mut self, now: Now, is_signing: bool) {
-        if std::mem::replace(&mut self.is_signing, is_signing) != is_signing {
-            self.resume_signing(now);
+    /// Allows the shares within `limit`. Without one, the signer only collects and verifies.
+    pub fn set_signing_limit(&mut self, now: Now, limit: Option<SigningLimit>) {
+        let previous = std::mem::replace(&mut self.limit, limit);
+        match previous.zip(limit) {
+            None if previous != limit => self.resume_signing(now),
+            Some((previous, limit)) if previous.open_period != limit.open_period => {
+                self.send_newest_period(now)
+            }
+            _ => {}
         }
     }
 

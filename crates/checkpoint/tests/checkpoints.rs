@@ -108,7 +108,7 @@ fn count_missing_shares_of_silent_member() {
 #[test]
 fn release_no_share_while_not_signing() {
     let mut network = Network::new(4, 0);
-    network.update_signers(2..3, |signer, now| signer.set_signing(now, false));
+    network.update_signers(2..3, |signer, now| signer.set_signing_limit(now, None));
     network.set_filter(|from, _, message| {
         assert!(from != 2 || matches!(message, Message::Requests(_)));
         true
@@ -124,7 +124,7 @@ fn release_no_share_while_not_signing() {
     );
 
     network.set_filter(|_, _, _| true);
-    network.update_signers(2..3, |signer, now| signer.set_signing(now, true));
+    network.update_signers(2..3, |signer, now| signer.set_signing_limit(now, UNLIMITED));
     network.run_for(300);
     assert!(
         network.operators[..3]
@@ -137,7 +137,7 @@ fn release_no_share_while_not_signing() {
 fn fetch_checkpoint_from_its_only_holder() {
     // Operator 0 gives its share only to operator 1; operator 3 and the follower have none.
     let mut network = Network::new(4, 1);
-    network.update_signers(3..4, |signer, now| signer.set_signing(now, false));
+    network.update_signers(3..4, |signer, now| signer.set_signing_limit(now, None));
     network.set_filter(|from, to, _| from != 0 || to == 1);
     network.seal_periods(0..5, 5..6);
     network.run_for(100);
@@ -292,4 +292,30 @@ fn sign_although_a_public_share_is_the_identity() {
     network.seal_periods(0..4, 5..6);
     network.run_for(2 * STEP_MS);
     assert_eq!(network.list_period_holders(5), [0, 1, 2, 3]);
+}
+
+#[test]
+fn release_shares_only_within_the_signing_limit() {
+    let mut network = Network::new(4, 0);
+    let set_limit = |network: &mut Network, index| {
+        let limit = vidalia_checkpoint::SigningLimit {
+            last_height: Height(index),
+            open_period: Period(index),
+        };
+        network.update_signers(0..4, |signer, now| {
+            signer.set_signing_limit(now, Some(limit))
+        });
+    };
+    set_limit(&mut network, 1);
+    network.seal_periods(0..4, 1..2);
+    network.execute_block(0..4, 2, 1);
+    network.update_signers(0..4, |signer, now| {
+        signer.request_signature(now, Subject::Height(Height(2)))
+    });
+    network.run_for(2_000);
+    assert!(network.list_period_holders(1).is_empty() && network.list_height_holders(2).is_empty());
+    set_limit(&mut network, 2);
+    network.run_for(3 * STEP_MS);
+    assert_eq!(network.list_period_holders(1), [0, 1, 2, 3]);
+    assert_eq!(network.list_height_holders(2), [0, 1, 2, 3]);
 }

@@ -80,6 +80,7 @@ impl<T: 'static> JobPools<T> {
         for (queue, name, thread_count) in [
             (Queue::Verify, "verify", cpu_count),
             (Queue::Log, "log", 1),
+            (Queue::SignedBlock, "signed-block", 1),
             (Queue::Execute, "execute", 1),
             (Queue::Transfer, "transfer", cpu_count.clamp(2, 24)),
             // With two threads, a snapshot does not hold up a resharing.

@@ -16,6 +16,7 @@ use crate::{
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
     peer_server::PeerServer,
+    signed_block::SignedBlockFile,
 };
 
 pub(crate) struct Host {
@@ -26,6 +27,7 @@ pub(crate) struct Host {
     pub log: LogWriter,
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
+    pub signed_block_file: SignedBlockFile,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     /// The operators with which the driver communicates.

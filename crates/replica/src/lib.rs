@@ -24,6 +24,7 @@ mod protocol_clock;
 mod replica;
 mod running;
 mod serving_state;
+mod signed_block;
 mod status;
 mod versions;
 

@@ -24,6 +24,7 @@ use crate::{
     protocol_clock::{ProtocolClock, TimeMessage},
     running::{Rebuild, Running},
     serving_state::ServingConditions,
+    signed_block::SignedBlockFile,
 };
 
 /// Longest time between two polls.
@@ -311,6 +312,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         ..
     } = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
+    let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     if settings.should_prune_history {
@@ -347,6 +349,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         settings,
         ceremony,
         committee_file,
+        signed_block_file,
     };
     Ok((host, recovered))
 }

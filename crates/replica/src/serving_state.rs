@@ -53,12 +53,20 @@ pub enum Capability {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Restriction {
+    #[error(
+        "the operator has halted: a quorum has committed blocks that conflict with its own, so over a third of the operators are faulty or were restored with their secrets"
+    )]
+    ConflictingChain,
     #[error("the operator is fetching the state from its peers")]
     Syncing,
     #[error("the operator is loading its state")]
     Loading,
     #[error("the operator is replaying its log")]
     Replaying,
+    #[error(
+        "the operator has signed a later block than its data holds, as after a restore from a backup; it waits for an operator that has that block"
+    )]
+    BehindSignedBlock,
     #[error("the operator is catching up with committed blocks")]
     CatchingUp,
     #[error("the operator has executed fewer blocks than its peers have committed")]
@@ -94,7 +102,13 @@ impl Restriction {
     fn is_blocking(self, capability: Capability) -> bool {
         use Capability::*;
         match self {
-            Self::Syncing | Self::Loading | Self::Replaying | Self::CatchingUp => true,
+            Self::ConflictingChain
+            | Self::Syncing
+            | Self::Loading
+            | Self::Replaying
+            | Self::CatchingUp => true,
+            // Consensus votes only for descendants of that block, which a power loss can uncommit.
+            Self::BehindSignedBlock => capability != Vote,
             // A halted registry resumes only if operators without a current block vote.
             Self::BehindPeers | Self::Recovering => !matches!(capability, Vote | Sign),
             Self::NoRecentBlock => !matches!(

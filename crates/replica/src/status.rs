@@ -56,6 +56,8 @@ pub struct Status {
     pub restrictions: ServingState,
     /// The lead of the wall clock over the protocol time, while a step of it is ignored.
     pub clock_step_ms: Option<i64>,
+    /// The last block for which this operator may have released a share.
+    pub signed_height: Height,
     pub latest_period: Option<Period>,
     /// Requests with a result, since the process started.
     pub executed_request_count: u64,

@@ -54,6 +54,8 @@ pub enum Queue {
     Verify,
     /// Writes to the log; jobs run one at a time, in order.
     Log,
+    /// The write that precedes a share; it does not wait behind the log.
+    SignedBlock,
     /// Execution of blocks; jobs run one at a time, in order.
     Execute,
     /// Short reads and writes for state sync and old history, at low priority; jobs may run in parallel.

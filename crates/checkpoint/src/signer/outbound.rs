@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vidalia_crypto::BlsSecretKey;
-use vidalia_types::{Epoch, Now, Recipient};
+use vidalia_types::{Epoch, Height, Now, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
@@ -37,12 +37,13 @@ impl ThresholdSigner {
 
     /// Returns the epoch and the key share, if this operator may sign now.
     pub(super) fn find_own_share(&self) -> Option<(Epoch, &BlsSecretKey)> {
-        let keys = &self.active.as_ref().filter(|_| self.is_signing)?.keys;
+        let keys = &self.active.as_ref().filter(|_| self.limit.is_some())?.keys;
         Some((keys.committee.epoch, keys.share.as_ref()?))
     }
 
     /// Returns the own share on `subject`, if it is unsigned and this operator may sign it.
     pub(super) fn try_sign(&mut self, subject: Subject) -> Option<Share> {
+        self.limit.filter(|limit| limit.contains_subject(subject))?;
         let (epoch, key) = self.find_own_share()?;
         let slot = self
             .store
@@ -97,7 +98,10 @@ impl ThresholdSigner {
 
     fn send_eager_shares(&mut self, now: Now) {
         let mut shares = BTreeMap::<_, Vec<_>>::new();
-        for height in std::mem::take(&mut self.unsent) {
+        let last_height = self
+            .limit
+            .map_or(Height(u64::MAX), |limit| limit.last_height);
+        for height in Vec::from_iter(self.unsent.extract_if(..=last_height, |_| true)) {
             let subject = Subject::Height(height);
             if let Some(share) = self.try_sign(subject)
                 && let Some(combiner) = self.find_combiner(height)

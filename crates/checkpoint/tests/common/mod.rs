@@ -8,12 +8,17 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 pub use keys::CountingScheme;
 use rand::{SeedableRng, rngs::StdRng};
-use vidalia_checkpoint::{Action, Message, Subject, ThresholdSigner};
+use vidalia_checkpoint::{Action, Message, SigningLimit, Subject, ThresholdSigner};
 use vidalia_crypto::{Bls, BlsSecretKey, EpochKeys, SignatureScheme};
 use vidalia_types::*;
 
 /// The polling interval, which is also the one-way latency.
 pub const STEP_MS: u64 = 20;
+
+pub const UNLIMITED: Option<SigningLimit> = Some(SigningLimit {
+    last_height: Height(u64::MAX),
+    open_period: Period(u64::MAX),
+});
 
 /// Receives the sender, the receiver and a message that it may change; false drops the message.
 type Filter = Box<dyn FnMut(usize, usize, &mut Message) -> bool>;
@@ -74,7 +79,7 @@ impl Network {
             let mut signer =
                 ThresholdSigner::new(scheme.clone(), OperatorId(index as u16), entropy);
             signer.set_leader(Now::default(), OperatorId(0));
-            signer.set_signing(Now::default(), true);
+            signer.set_signing_limit(Now::default(), UNLIMITED);
             Operator {
                 signer,
                 scheme,

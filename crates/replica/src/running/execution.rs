@@ -16,6 +16,10 @@ const MAX_WAITING_RECORDS: usize = 128;
 
 impl Running {
     pub(super) fn handle_commit(&mut self, host: &mut Host, commit: CommittedBlock) {
+        self.signed_chain.handle_commit(&commit.block, commit.hash);
+        if self.signed_chain.has_conflict {
+            return;
+        }
         host.server.catch_up.record_commit(&commit);
         if self.catch_up.must_wait(&commit) {
             self.catch_up.push_block(commit);
@@ -81,6 +85,14 @@ impl Running {
                 }
                 Event::ViewCreated(sealed) => self.schedule_snapshot(host, sealed),
                 Event::Executed(record) => {
+                    let block = record.digest.record;
+                    if !self
+                        .signed_chain
+                        .check_block(block.height, block.block_hash)
+                    {
+                        tracing::error!(height = %block.height, "the log holds another block than this operator has signed");
+                        return self.abandon_diverged_state(host, self.summary.height);
+                    }
                     self.executed_request_count += record.digest.record.results.size;
                     self.signer.handle_executed(now, record.digest);
                     host.frontend.publish_block(record.digest);

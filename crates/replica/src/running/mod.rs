@@ -7,6 +7,7 @@ mod forwarding;
 mod old_statements;
 mod repair;
 mod restrictions;
+mod signed_chain;
 mod signing;
 mod snapshots;
 mod versions;
@@ -16,7 +17,6 @@ use std::sync::Arc;
 use rand::RngExt;
 use vidalia_checkpoint::{Subject, ThresholdSigner};
 use vidalia_consensus::{Consensus, VerifiedBatches, VotedBlock};
-use vidalia_crypto::EntropySource;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader, LedgerResult, SnapshotWriter};
 use vidalia_storage::{Record, Recovered, StorageResult};
@@ -35,6 +35,7 @@ use crate::{
     known_committee::KnownEpoch,
     log_writer::Effect,
     old_statements::{BacklogPage, BacklogScan},
+    signed_block::SignedBlock,
     versions::VersionExchange,
 };
 
@@ -45,6 +46,7 @@ pub(crate) enum RunningCompletion {
     SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
     Repair(vidalia_sync::Completion),
     Download(vidalia_sync::Completion),
+    SignedBlock(StorageResult<SignedBlock>),
     BacklogPage(StorageResult<BacklogPage>),
     Statements(StorageResult<old_statements::LoadedStatements>),
 }
@@ -72,6 +74,7 @@ pub(crate) struct Running {
     known_epoch: Option<KnownEpoch>,
     executor: Executor,
     signer: ThresholdSigner,
+    signed_chain: signed_chain::SignedChain,
     backlog: BacklogScan,
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
@@ -108,30 +111,7 @@ impl Running {
             ledger.get_governance(),
             ledger.get_reader(),
         );
-        let entropy = EntropySource::Seeded(host.rng.random());
-        let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy);
-        // Periods below the snapshot may still be unsigned, but their records are not trusted if
-        // they can stem from a state that has diverged.
-        let min_height = host.frontend.get_log().get_diverged_end();
-        for sealed in recovered
-            .sealed
-            .into_iter()
-            .filter(|sealed| sealed.height >= min_height)
-        {
-            signer.handle_sealed(now, sealed);
-        }
-        for checkpoint in recovered
-            .checkpoints
-            .into_iter()
-            .chain(ledger.get_snapshot_checkpoint())
-        {
-            signer.restore_checkpoint(checkpoint);
-            host.frontend.publish_checkpoint(checkpoint);
-        }
-        for digest in reader.get_recent_digests() {
-            signer.handle_executed(now, digest);
-            host.frontend.publish_block(digest);
-        }
+        let signer = signing::restore_signer(host, now, &ledger, &recovered);
         let (context, scheme) = (host.context.clone(), host.local.scheme.clone());
         let repair = RepairClient::new(
             context,
@@ -153,6 +133,10 @@ impl Running {
             known_epoch: None,
             executor: Executor::new(ledger, host.frontend.get_log(), host.local.registry_id),
             signer,
+            signed_chain: signed_chain::SignedChain::new(
+                host.signed_block_file.get_block(),
+                summary.height,
+            ),
             backlog: BacklogScan::default(),
             next_load_ms: 0,
             repair,
@@ -255,6 +239,7 @@ impl Running {
             RunningCompletion::Repair(completion) => {
                 self.repair.handle_completion(now, completion)?
             }
+            RunningCompletion::SignedBlock(block) => self.signed_chain.finish_write(block?),
             RunningCompletion::BacklogPage(page) => {
                 self.backlog.handle_page(now, page?, &mut self.signer)
             }
@@ -295,8 +280,9 @@ impl Running {
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
+        self.halt_on_conflict();
         self.update_serving_state(host, now);
-        if self.rebuild.is_some() {
+        if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;
         }
         if let Some(consensus) = &mut self.consensus {
@@ -369,6 +355,8 @@ impl Running {
     ) {
         self.repair.set_governance(&self.governance);
         self.start_catch_up_epoch(host, &position);
+        self.signed_chain.handle_epoch_start(&position);
+        let signed_block = host.signed_block_file.get_block();
         let previous = self.consensus.take();
         let start = vidalia_consensus::EpochStart {
             committee: self.governance.get_committee().clone(),
@@ -377,7 +365,8 @@ impl Running {
             safety: host.log.safety,
             voted: std::mem::take(&mut self.voted),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
-            min_parent_round: vidalia_types::Round::default(),
+            min_parent_round: signed_block
+                .get_min_parent_round(self.governance.get_committee().epoch),
             secret_seed: host.rng.random(),
         };
         tracing::info!(epoch = %start.committee.epoch, height = %start.position.height, "starting consensus");
@@ -395,6 +384,7 @@ impl Running {
                 (self.summary.height, Some(self.summary.compute_root()));
             status.block_timestamp_ms = self.summary.timestamp_ms;
         }
+        status.signed_height = self.signed_chain.get_signed_height();
         status.protocol = Some(self.versions.get_status());
         status.key_epoch = self.governance.get_committee().epoch.0.saturating_sub(1);
         status.consensus = self

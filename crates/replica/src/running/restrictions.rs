@@ -26,6 +26,9 @@ impl Running {
     }
 
     fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {
+        if self.signed_chain.has_conflict {
+            return ServingConditions::Unavailable(Restriction::ConflictingChain);
+        }
         if self.rebuild.is_some() || host.sync_client.is_some() {
             return ServingConditions::Unavailable(Restriction::Syncing);
         }
@@ -47,6 +50,7 @@ impl Running {
         }
         if !self.recovery.has_caught_up
             && !is_catching_up
+            && self.signed_chain.has_reached_signed_block
             && is_block_recent(block_timestamp_ms, now.unix_ms)
         {
             self.recovery.has_caught_up = true;
@@ -62,6 +66,7 @@ impl Running {
         });
         #[rustfmt::skip]
         let observations = [
+            (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::NotMember, !is_member),

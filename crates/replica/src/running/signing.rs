@@ -1,10 +1,50 @@
 //! Connects the key ceremony and the threshold signer to consensus, the log and the frontend.
 
-use vidalia_storage::Record;
+use rand::RngExt;
+use vidalia_checkpoint::ThresholdSigner;
+use vidalia_crypto::EntropySource;
+use vidalia_ledger::Ledger;
+use vidalia_storage::{Record, Recovered};
 use vidalia_types::Now;
 
 use super::Running;
 use crate::{Action, Capability, CompletionKind, Message, host::Host};
+
+/// Returns a signer with the recent statements of `ledger` and the log, and publishes them.
+pub(super) fn restore_signer(
+    host: &mut Host,
+    now: Now,
+    ledger: &Ledger,
+    recovered: &Recovered,
+) -> ThresholdSigner {
+    let entropy = EntropySource::Seeded(host.rng.random());
+    let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy);
+    // Periods below the snapshot may still be unsigned, but their records are not trusted if
+    // they can stem from a state that has diverged.
+    let min_height = host.frontend.get_log().get_diverged_end();
+    for sealed in recovered
+        .sealed
+        .iter()
+        .copied()
+        .filter(|sealed| sealed.height >= min_height)
+    {
+        signer.handle_sealed(now, sealed);
+    }
+    for checkpoint in recovered
+        .checkpoints
+        .iter()
+        .copied()
+        .chain(ledger.get_snapshot_checkpoint())
+    {
+        signer.restore_checkpoint(checkpoint);
+        host.frontend.publish_checkpoint(checkpoint);
+    }
+    for digest in ledger.get_reader().get_recent_digests() {
+        signer.handle_executed(now, digest);
+        host.frontend.publish_block(digest);
+    }
+    signer
+}
 
 impl Running {
     pub(super) fn poll_ceremony(&mut self, host: &mut Host, now: Now) {
@@ -41,6 +81,7 @@ impl Running {
     }
 
     pub(super) fn poll_signer(&mut self, host: &mut Host, now: Now) {
+        let limit = self.poll_signed_chain(host);
         let Some(consensus) = &mut self.consensus else {
             return;
         };
@@ -48,8 +89,7 @@ impl Running {
             self.signer.set_keys(now, keys);
         }
         self.signer.set_leader(now, consensus.get_leader());
-        self.signer
-            .set_signing(now, self.serving_state.has_capability(Capability::Sign));
+        self.signer.set_signing_limit(now, limit);
         consensus.set_leader_withholding(self.signer.is_leader_withholding(now));
         for action in self.signer.poll_actions(now) {
             match action {

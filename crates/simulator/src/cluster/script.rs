@@ -4,7 +4,7 @@ use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::sign_request;
 use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Message, Settings};
-use vidalia_types::{Genesis, OperatorId, Period, Recipient};
+use vidalia_types::{Acknowledgment, Genesis, OperatorId, Period, Recipient, RequestId};
 
 use super::{Cluster, Disks, founding::create_registry, load_image};
 use crate::{OperatorSet, Property, Scenario, Violation};
@@ -165,6 +165,16 @@ impl<'a> Cluster<'a> {
         let key = &self.load_secrets(signer).identity_key;
         let (_, request) = sign_request(&self.checker.registry_id, key, &body);
         self.submit_request(operator.0.into(), &request)
+    }
+
+    /// Checks `acknowledgment` as the client of request `id` would, and against the chain.
+    pub fn check_acknowledgment(
+        &mut self,
+        id: &RequestId,
+        acknowledgment: Acknowledgment,
+    ) -> Result<(), Violation> {
+        self.checker
+            .observe_acknowledgment(self.queue.now_ms, id, acknowledgment)
     }
 
     /// Compares everything that clients have seen so far with the model and the chain.

@@ -201,3 +201,50 @@ async fn acknowledge_transfer_after_signing_outage_that_outlasts_the_result_wind
     let retry = post_json(&cluster, PEERS[0], "/v1/requests?wait_ms=30000", body).await;
     assert_eq!(retry.json, reply.json);
 }
+
+#[tokio::test]
+async fn keep_acknowledged_transfer_after_a_quorum_restores_backups() {
+    let mut cluster = TestCluster::start().await;
+    let directories = PEERS.map(|id| {
+        let data = cluster.registry.operators[usize::from(id.0)]
+            .data_directory
+            .clone()
+            .unwrap();
+        (data.with_extension("backup"), data)
+    });
+    cluster.processes.kill_operators(&PEERS).unwrap();
+    for (operator, (backup, data)) in PEERS.iter().zip(&directories) {
+        std::fs::create_dir(backup).unwrap();
+        for entry in std::fs::read_dir(data).unwrap().flatten() {
+            std::fs::copy(entry.path(), backup.join(entry.file_name())).unwrap();
+        }
+        cluster.processes.start_operator(*operator).unwrap();
+    }
+    cluster.wait_until_signing().await;
+    cluster
+        .workspace
+        .check_write(1, "transfer --receipt 1 --to 2", 0);
+    cluster
+        .processes
+        .kill_operators(&[&PEERS[..], &[TARGET]].concat())
+        .unwrap();
+    for (operator, (backup, data)) in PEERS.iter().zip(&directories) {
+        std::fs::remove_dir_all(data).unwrap();
+        std::fs::rename(backup, data).unwrap();
+        cluster.processes.start_operator(*operator).unwrap();
+    }
+    tokio::time::sleep(EXPIRY_DELAY).await;
+    for operator in PEERS {
+        let status = wait_until("the log is replayed", async || {
+            let status = wait_for_success(&cluster.get_url(operator, "/v1/status"))
+                .await
+                .json;
+            status["consensus"].is_object().then_some(status)
+        })
+        .await;
+        assert_eq!(status["restrictions"][0], "behind_signed_block", "{status}");
+    }
+    cluster.processes.start_operator(TARGET).unwrap();
+    cluster.wait_until_signing().await;
+    cluster.workspace.check_receipt(1, "--holder 2");
+}

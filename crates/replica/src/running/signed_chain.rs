@@ -1,0 +1,106 @@
+//! Keeps the operator on the chain that it has signed, also after its data was restored.
+
+use vidalia_checkpoint::SigningLimit;
+use vidalia_types::{Block, BlockHash, ChainPosition, Height, Period};
+
+use super::{Running, RunningCompletion};
+use crate::{Capability, host::Host, signed_block::SignedBlock};
+
+pub(super) struct SignedChain {
+    /// The block in the file.
+    durable: SignedBlock,
+    /// The last committed block that has requests or ends a period. No share needs a later one.
+    latest: SignedBlock,
+    /// Whether the chain has reached the height that the file had when the state was loaded.
+    pub has_reached_signed_block: bool,
+    /// The chain has another block at that height, or a quorum has committed a conflicting one.
+    pub has_conflict: bool,
+}
+
+impl SignedChain {
+    /// A snapshot at or above `durable` contains it if the group signed it: a quorum signed both.
+    pub fn new(durable: SignedBlock, snapshot_height: Height) -> Self {
+        Self {
+            durable,
+            latest: SignedBlock::default(),
+            has_reached_signed_block: snapshot_height >= durable.height,
+            has_conflict: false,
+        }
+    }
+
+    /// Records a replayed or committed block, and returns false if it is not the signed one.
+    pub fn check_block(&mut self, height: Height, hash: BlockHash) -> bool {
+        self.has_reached_signed_block |= hash == self.durable.hash;
+        height != self.durable.height || hash == self.durable.hash
+    }
+
+    pub fn handle_commit(&mut self, block: &Block, hash: BlockHash) {
+        self.has_conflict |= !self.check_block(block.height, hash);
+        let period = Period::from_timestamp(block.timestamp_ms);
+        if !block.batches.is_empty() || period > self.latest.period {
+            self.latest = SignedBlock {
+                height: block.height,
+                hash,
+                period,
+                epoch: block.epoch,
+                round: block.round,
+            };
+        }
+    }
+
+    pub fn handle_epoch_start(&mut self, position: &ChainPosition) {
+        // A final block that has just committed keeps its own epoch, because it may not be durable.
+        if self.latest.height == Height(0) {
+            self.latest = SignedBlock {
+                height: position.height,
+                hash: position.block_hash,
+                period: Period::from_timestamp(position.timestamp_ms),
+                epoch: position.epoch,
+                round: position.round,
+            };
+        }
+    }
+
+    pub fn get_signed_height(&self) -> Height {
+        self.durable.height
+    }
+
+    pub fn finish_write(&mut self, block: SignedBlock) {
+        self.durable = block;
+    }
+}
+
+impl Running {
+    /// Stores the latest block if a share needs it, and returns what may be signed now.
+    pub(super) fn poll_signed_chain(&mut self, host: &mut Host) -> Option<SigningLimit> {
+        let SignedChain {
+            durable,
+            latest,
+            has_conflict,
+            ..
+        } = self.signed_chain;
+        if has_conflict || !self.serving_state.has_capability(Capability::Sign) {
+            return None;
+        }
+        let is_writing = host.signed_block_file.get_block() != durable;
+        if !is_writing && latest.height > durable.height {
+            let job = host.signed_block_file.start_write(latest);
+            self.run_job(host, job, RunningCompletion::SignedBlock);
+        }
+        Some(SigningLimit {
+            last_height: durable.height,
+            open_period: durable.period,
+        })
+    }
+
+    /// Ends consensus for good after a conflict. The state and the log stay, as evidence.
+    pub(super) fn halt_on_conflict(&mut self) {
+        let chain = &mut self.signed_chain;
+        if let Some(consensus) =
+            (self.consensus).take_if(|consensus| chain.has_conflict || consensus.has_conflict())
+        {
+            chain.has_conflict = true;
+            tracing::error!(committed_height = %consensus.get_committed_height(), signed_height = %chain.durable.height, signed_hash = %chain.durable.hash, "{}", crate::Restriction::ConflictingChain);
+        }
+    }
+}

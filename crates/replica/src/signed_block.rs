@@ -1,0 +1,145 @@
+//! The last committed block on which this operator's shares rest, kept beside the key share.
+//!
+//! A backup restores the log but not this file. It is durable before any share leaves, so of any
+//! quorum of restored operators, one still knows a descendant of every block that the group signed.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_storage::{
+    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
+    ignore_corruption, replace_file, strip_checksum,
+};
+use vidalia_types::{
+    BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, Round, View, decode, encode,
+};
+
+const FILE_NAME: &str = "signed-block.public";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"VDLSGBLK",
+    version: 1,
+};
+/// Writes alternate between two pages, so that each needs one sync and a torn one loses nothing.
+const SLOT_OFFSETS: [u64; 2] = [0, 4_096];
+
+/// A committed block. It covers the blocks up to `height`, and the periods before `period`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SignedBlock {
+    pub height: Height,
+    pub hash: BlockHash,
+    pub period: Period,
+    pub epoch: Epoch,
+    pub round: Round,
+}
+
+impl SignedBlock {
+    /// Returns the lowest round of `epoch` whose certificates all extend this block.
+    pub fn get_min_parent_round(&self, epoch: Epoch) -> Round {
+        match epoch.cmp(&self.epoch) {
+            Ordering::Less => Round {
+                view: View(u64::MAX),
+                index: u64::MAX,
+            },
+            Ordering::Equal => self.round,
+            Ordering::Greater => Round::default(),
+        }
+    }
+}
+
+pub(crate) struct SignedBlockFile {
+    directory: Arc<dyn FileSystem>,
+    registry_id: RegistryId,
+    /// The block of the last write that has started; of height 0 before the first.
+    block: SignedBlock,
+    slot_index: usize,
+}
+
+fn encode_slot(registry_id: RegistryId, block: SignedBlock) -> Vec<u8> {
+    let mut bytes = [FORMAT.encode_header(), encode(&(registry_id, block))].concat();
+    append_checksum(&mut bytes, HEADER_BYTES);
+    bytes
+}
+
+fn read_slot(
+    directory: &dyn FileSystem,
+    offset: u64,
+) -> StorageResult<Option<(RegistryId, SignedBlock)>> {
+    let Some(file) = directory.open_file(FILE_NAME)? else {
+        return Ok(None);
+    };
+    let content_bytes = encode(&<(RegistryId, SignedBlock)>::default()).len();
+    let mut bytes = vec![0; HEADER_BYTES + content_bytes + CHECKSUM_BYTES];
+    file.read_at(offset, &mut bytes)?;
+    FORMAT.check_header(FILE_NAME, &bytes)?;
+    Ok(strip_checksum(&bytes[HEADER_BYTES..]).and_then(|content| decode(content).ok()))
+}
+
+impl SignedBlockFile {
+    /// Reads the file in `directory`. A slot that is corrupt or of another registry counts as empty.
+    pub fn open(directory: Arc<dyn FileSystem>, registry_id: RegistryId) -> StorageResult<Self> {
+        let (mut block, mut slot_index) = (SignedBlock::default(), 0);
+        for (index, offset) in SLOT_OFFSETS.into_iter().enumerate() {
+            if let Some((id, stored)) = ignore_corruption(read_slot(&*directory, offset))?.flatten()
+                && id == registry_id
+                && stored.height > block.height
+            {
+                (block, slot_index) = (stored, index);
+            }
+        }
+        Ok(Self {
+            directory,
+            registry_id,
+            block,
+            slot_index,
+        })
+    }
+
+    pub fn get_block(&self) -> SignedBlock {
+        self.block
+    }
+
+    /// Returns the job that stores `block` and returns it. The previous job must have ended.
+    pub fn start_write(&mut self, block: SignedBlock) -> Job<StorageResult<SignedBlock>> {
+        assert!(block.height > self.block.height, "height {}", block.height);
+        (self.block, self.slot_index) = (block, 1 - self.slot_index);
+        let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
+        let bytes = encode_slot(self.registry_id, block);
+        Job::new(Queue::SignedBlock, "sync_signed_block", move || {
+            match directory.open_writable_file(FILE_NAME)? {
+                Some(file) => file.write_at(offset, &bytes).and_then(|()| file.sync())?,
+                None => replace_file(&*directory, FILE_NAME, |file| file.write_at(offset, &bytes))?,
+            }
+            Ok(block)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_storage::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn keep_previous_block_if_the_last_write_is_torn() -> StorageResult<()> {
+        let directory = Arc::new(MemoryFileSystem::new());
+        let open_file = || SignedBlockFile::open(directory.clone(), RegistryId::default());
+        for height in (1..=3).map(Height) {
+            open_file()?
+                .start_write(SignedBlock {
+                    height,
+                    ..SignedBlock::default()
+                })
+                .run()?;
+            assert_eq!(open_file()?.get_block().height, height);
+        }
+        let file = directory
+            .open_writable_file(FILE_NAME)?
+            .expect("the file exists");
+        file.write_at(SLOT_OFFSETS[open_file()?.slot_index] + 40, &[0xff])?;
+        assert_eq!(open_file()?.get_block().height, Height(2));
+        let other = SignedBlockFile::open(directory.clone(), RegistryId([1; 32]))?;
+        assert_eq!(other.get_block().height, Height(0));
+        Ok(())
+    }
+}
