@@ -11,7 +11,10 @@ use vidalia_types::{
     RegistryId, SafetyState,
 };
 
-use crate::{Body, CONSENSUS_DST, CommittedBlock, Message, Statement, VerifiedBatches, VotedBlock};
+use crate::{
+    Body, CONSENSUS_DST, CommittedBlock, Message, Statement, VerifiedBatches, VotedBlock,
+    timing::Timing,
+};
 
 /// Encoded size of a single transfer in a batch; converts request rates to byte rates.
 pub(crate) const TRANSFER_BYTES: u64 = 139;
@@ -30,6 +33,7 @@ pub struct LocalOperator {
     pub registry_id: RegistryId,
     pub id: OperatorId,
     pub parameters: Parameters,
+
     pub scheme: Arc<dyn SignatureScheme>,
     pub identity_key: SigningKey,
     pub vote_key: BlsSecretKey,
@@ -65,6 +69,7 @@ pub(crate) struct Context {
     pub committee: Arc<Committee>,
     /// `None` for a follower outside the committee.
     pub own_member: Option<usize>,
+    pub timing: Timing,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     signers: Signers,
@@ -93,6 +98,7 @@ impl Context {
         .expect("governance validates vote keys");
         Self {
             own_member: committee.find_index(local.id),
+            timing: Timing::new(&local.parameters),
             rng,
             actions: Vec::new(),
             score: PeerScore::default(),

@@ -18,11 +18,6 @@ use crate::{
     safety::{MAX_OPENING_INDEX, build_vote_data},
 };
 
-/// Time after which a proposal is sent again to the members that have not voted.
-const RESEND_INTERVAL_MS: u64 = 250;
-/// A certificate is broadcast by itself only if the next proposal is at least this far away.
-const MIN_CERTIFICATE_GAIN_MS: u64 = 20;
-
 /// What a leader reads to build a block.
 pub(crate) struct ProposalInputs<'a> {
     pub chain: &'a Chain,
@@ -61,13 +56,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now_ms: u64, round: Round, member_count: usize) -> Self {
+    pub fn new(context: &Context, now_ms: u64, round: Round) -> Self {
         Self {
             round,
             new_views: ShareSet::new(),
             opening: None,
             ballot: None,
-            selector: Selector::new(now_ms, member_count),
+            selector: Selector::new(context, now_ms),
             next_proposal_ms: 0,
             announced_period: None,
             batch_delay_ms: 0,
@@ -100,17 +95,14 @@ impl Leader {
         let ballot = self.ballot.as_mut()?;
         let votes = context.try_aggregate(Statement::Vote(ballot.data), &mut ballot.votes)?;
         let ballot = self.ballot.take()?;
-        let (duration_ms, interval_ms) = (
-            now_ms - ballot.sent_ms,
-            context.local.parameters.round_interval_ms,
-        );
+        let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, context.timing.round_ms);
         self.selector.last_quorum = votes.signers;
         if duration_ms > interval_ms * 3 / 2 {
             let (round, fetched_lane_count) = (ballot.data.round, ballot.fetched_lanes.len());
             let last_voter = context.get_operator(ballot.last_voter);
             tracing::debug!(%round, duration_ms, %last_voter, fetched_lane_count, "slow round");
             self.selector
-                .record_slow_round(now_ms, &ballot.fetched_lanes);
+                .record_slow_round(context, now_ms, &ballot.fetched_lanes);
         }
         self.batch_delay_ms =
             u16::try_from(interval_ms.saturating_sub(duration_ms) / 2).unwrap_or(u16::MAX);
@@ -130,7 +122,7 @@ impl Leader {
     /// Broadcasts the highest certificate, which commits requests, unless a proposal soon will.
     pub fn announce_commit(&self, context: &mut Context, now: Now, chain: &Chain) {
         if !self.should_skip_pacing(now)
-            && self.next_proposal_ms >= now.monotonic_ms + MIN_CERTIFICATE_GAIN_MS
+            && self.next_proposal_ms >= now.monotonic_ms + context.timing.min_certificate_gain_ms
         {
             context.broadcast_message(Body::Certificate(chain.highest));
         }
@@ -152,7 +144,7 @@ impl Leader {
         let parent = inputs.chain.highest;
         // A certificate above the parent of an outstanding opening comes from a locked voter, or
         // from a faulty one that tries to restart the opening before its votes arrive.
-        let interval_ms = context.local.parameters.round_interval_ms;
+        let interval_ms = context.timing.round_ms;
         if self.ballot.as_ref().is_some_and(|ballot| {
             ballot.data.parent_round >= parent.data.round
                 || now.monotonic_ms < ballot.sent_ms + interval_ms
@@ -206,7 +198,7 @@ impl Leader {
             votes: ShareSet::new(),
             last_voter: 0,
             sent_ms: now.monotonic_ms,
-            resend_ms: now.monotonic_ms + RESEND_INTERVAL_MS,
+            resend_ms: now.monotonic_ms + context.timing.resend_ms,
             fetched_lanes: BTreeSet::new(),
         });
         Some(proposal)
@@ -258,7 +250,7 @@ impl Leader {
         else {
             return;
         };
-        ballot.resend_ms = now_ms + RESEND_INTERVAL_MS;
+        ballot.resend_ms = now_ms + context.timing.resend_ms;
         ballot.votes.mark_overdue();
         for member in
             (0..context.get_member_count()).filter(|member| !ballot.votes.contains(*member))

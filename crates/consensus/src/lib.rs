@@ -24,6 +24,7 @@ mod peers;
 mod probe;
 pub mod safety;
 mod timeouts;
+mod timing;
 mod voter;
 
 pub use chain::{CommittedBlock, VotedBlock};

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::{
     context::Context,
-    lanes::{EqualShare, Lanes, Slot, WINDOW_BATCHES, compute_quota, compute_service_ms},
+    lanes::{Lanes, Slot, WINDOW_BATCHES, compute_quota, compute_service_ms},
     ordering::{collect_reports, compute_charge, find_quorum_sequence},
     peers::Peers,
 };
@@ -158,7 +158,7 @@ impl OmissionMonitor {
     fn compute_deadline_ms(&self, context: &Context, now_ms: u64, lane: usize, head: &Slot) -> u64 {
         let due_ms = self.services[lane].compute_due_ms(context, now_ms, head);
         let finish_ms = due_ms + compute_service_ms(context, compute_charge(context, head));
-        if finish_ms < head.available_ms + EqualShare::BURST_MS {
+        if finish_ms < head.available_ms + context.timing.burst_ms {
             return due_ms;
         }
         let cycle_bytes: usize = self.services.iter().map(|service| service.last_bytes).sum();

@@ -20,18 +20,6 @@ use crate::{
 const MAX_ALLOWANCE_INTERVALS: u64 = 3;
 /// Batches that the equal shares of all lanes cover in a round interval: at least two for each.
 const SHARED_BATCHES_PER_ROUND: usize = MAX_BLOCK_BATCHES / 2;
-/// How long a lane is ordered only from reports after a voter had to fetch one of its batches.
-const DEMOTION_MS: u64 = 30_000;
-/// Time for the remaining operators to fetch a batch of a demoted lane that a quorum reports.
-const REPAIR_GRACE_MS: u64 = 300;
-/// How long every lane is ordered only from reports after a slow round.
-const PESSIMISTIC_MODE_MS: u64 = 1_000;
-/// Pessimistic mode lasts while no quorum reports a batch that the leader has held for this long.
-const MAX_REPORT_DELAY_MS: u64 = 350;
-/// Least time between two batches of forked lanes, each of which voters may have to fetch.
-const FORKED_BATCH_INTERVAL_MS: u64 = 1_000;
-/// A lane is starved once its next batch has waited this much longer than its equal share needs.
-const STARVATION_MS: u64 = 2_000;
 /// Views after that of the last commit in which blocks may have batches.
 const MAX_UNCOMMITTED_VIEWS: u64 = 3;
 /// Rounds after which a view has committed a block, unless it is opened again.
@@ -47,8 +35,7 @@ pub(crate) fn may_order_batches(round: Round, committed_round: Round) -> bool {
 /// Returns the payload bytes after which a block, `elapsed_ms` after its parent, is full. Its
 /// last batch may end beyond that.
 pub(crate) fn compute_allowance(context: &Context, elapsed_ms: u64) -> usize {
-    let elapsed_ms =
-        elapsed_ms.min(context.local.parameters.round_interval_ms * MAX_ALLOWANCE_INTERVALS);
+    let elapsed_ms = elapsed_ms.min(context.timing.round_ms * MAX_ALLOWANCE_INTERVALS);
     compute_ordered_bytes(&context.local.parameters, elapsed_ms)
         .clamp(1, MAX_BLOCK_BYTES - MAX_BATCH_BYTES)
 }
@@ -56,7 +43,7 @@ pub(crate) fn compute_allowance(context: &Context, elapsed_ms: u64) -> usize {
 /// Returns the bytes that the batch in `slot` takes from its lane's share. The minimum keeps the
 /// small batches of a third of the lanes, bursts included, below `MAX_BLOCK_BATCHES`.
 pub(crate) fn compute_charge(context: &Context, slot: &Slot) -> usize {
-    let round_bytes = compute_allowance(context, context.local.parameters.round_interval_ms);
+    let round_bytes = compute_allowance(context, context.timing.round_ms);
     slot.get_weight()
         .max(round_bytes / SHARED_BATCHES_PER_ROUND)
 }
@@ -108,7 +95,7 @@ fn find_starved_lane<'a>(
     let heads = lanes.lanes.iter().enumerate().filter_map(|(lane, state)| {
         let (head, sequence) = (state.get_head()?, state.committed_sequence + 1);
         let service_ms = compute_service_ms(context, head.get_weight());
-        let starved_ms = state.get_waiting_since_ms()? + service_ms + STARVATION_MS;
+        let starved_ms = state.get_waiting_since_ms()? + service_ms + context.timing.starvation_ms;
         let is_starved = now_ms >= starved_ms
             && sequence == get_next_sequence(context, parent, lane)
             && sequence <= limits[lane]
@@ -146,22 +133,27 @@ pub(crate) struct Selector {
 
 impl Selector {
     /// Returns a pessimistic selector, because a new leader inherits a backlog.
-    pub fn new(now_ms: u64, member_count: usize) -> Self {
+    pub fn new(context: &Context, now_ms: u64) -> Self {
         Self {
-            shares: vec![LaneShare::default(); member_count],
+            shares: vec![LaneShare::default(); context.get_member_count()],
             virtual_time: 0,
             next_forked_batch_ms: 0,
             excess_bytes: 0,
-            pessimistic_until_ms: now_ms + PESSIMISTIC_MODE_MS,
+            pessimistic_until_ms: now_ms + context.timing.pessimistic_ms,
             last_quorum: 0,
         }
     }
 
     /// Records a slow round, in which voters fetched batches of `fetched_lanes`.
-    pub fn record_slow_round(&mut self, now_ms: u64, fetched_lanes: &BTreeSet<usize>) {
-        self.pessimistic_until_ms = now_ms + PESSIMISTIC_MODE_MS;
+    pub fn record_slow_round(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        fetched_lanes: &BTreeSet<usize>,
+    ) {
+        self.pessimistic_until_ms = now_ms + context.timing.pessimistic_ms;
         for lane in fetched_lanes {
-            self.shares[*lane].demoted_until_ms = now_ms + DEMOTION_MS;
+            self.shares[*lane].demoted_until_ms = now_ms + context.timing.demotion_ms;
         }
     }
 
@@ -186,7 +178,9 @@ impl Selector {
         let (share, held) = (&mut self.shares[lane], lanes.lanes[lane].held_sequence);
         if lanes.lanes[lane].has_large_batch(context) {
             // Voters receive a large batch at very different times.
-            share.demoted_until_ms = share.demoted_until_ms.max(now_ms + PESSIMISTIC_MODE_MS);
+            share.demoted_until_ms = share
+                .demoted_until_ms
+                .max(now_ms + context.timing.pessimistic_ms);
         }
         if now_ms >= share.demoted_until_ms.max(self.pessimistic_until_ms)
             || lanes.lanes[lane].is_forked(now_ms)
@@ -201,12 +195,13 @@ impl Selector {
         let by_any_quorum = find_quorum_sequence(context, reports);
         let is_backlogged = lanes.lanes[lane]
             .get_slot(by_any_quorum.saturating_add(1))
-            .is_some_and(|slot| now_ms > slot.available_ms + MAX_REPORT_DELAY_MS);
+            .is_some_and(|slot| now_ms > slot.available_ms + context.timing.max_report_delay_ms);
         if is_backlogged && now_ms < self.pessimistic_until_ms && now_ms >= share.demoted_until_ms {
-            self.pessimistic_until_ms = now_ms + PESSIMISTIC_MODE_MS;
+            self.pessimistic_until_ms = now_ms + context.timing.pessimistic_ms;
         }
         share.reported.push_back((now_ms, by_any_quorum));
-        let is_repaired = |(reported_ms, _): &(u64, u64)| now_ms >= reported_ms + REPAIR_GRACE_MS;
+        let is_repaired =
+            |(reported_ms, _): &(u64, u64)| now_ms >= reported_ms + context.timing.repair_grace_ms;
         while share.reported.get(1).is_some_and(is_repaired) {
             share.reported.pop_front();
         }
@@ -274,7 +269,7 @@ impl Selector {
                 if now_ms < self.next_forked_batch_ms {
                     continue;
                 }
-                self.next_forked_batch_ms = now_ms + FORKED_BATCH_INTERVAL_MS;
+                self.next_forked_batch_ms = now_ms + context.timing.forked_batch_interval_ms;
             }
             references.push(build_reference(context, lane, slot));
             byte_count += slot.get_weight();

@@ -5,7 +5,6 @@ use vidalia_types::{BlsSignature, ComplaintCertificate, OperatorId, View};
 
 use crate::{Body, Statement, context::Context};
 
-const RESEND_INTERVAL_MS: u64 = 250;
 /// An operator that does not complain itself forgets complaints after this time, so that brief
 /// local outages do not add up to a quorum.
 const COMPLAINT_LIFETIME_MS: u64 = 3_000;
@@ -90,7 +89,7 @@ impl Pacemaker {
             )
         });
         if now_ms >= resend_ms {
-            self.own = Some((signature, now_ms + RESEND_INTERVAL_MS));
+            self.own = Some((signature, now_ms + context.timing.resend_ms));
             self.expiry_ms = now_ms + COMPLAINT_LIFETIME_MS;
             self.complaints.insert(own_member, signature);
             context.broadcast_message(Body::Complaint {

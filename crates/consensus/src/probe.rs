@@ -14,10 +14,6 @@ use vidalia_types::{BlsSignature, QuorumCertificate, Round, SafetyState, VoteDat
 
 use crate::{Body, ProbeReply, Statement, chain::Chain, context::Context, safety};
 
-/// How long an operator with a log waits for the slowest peers.
-const REPLY_TIMEOUT_MS: u64 = 500;
-const RESEND_INTERVAL_MS: u64 = 200;
-
 /// For each member, the latest evidence that it voted.
 pub(crate) struct VoteEvidence {
     certificates: Vec<Option<QuorumCertificate>>,
@@ -71,7 +67,7 @@ impl Probe {
     pub fn new(context: &mut Context, now_ms: u64) -> Self {
         Self {
             nonce: context.rng.random(),
-            timeout_ms: now_ms + REPLY_TIMEOUT_MS,
+            timeout_ms: now_ms + context.timing.probe_timeout_ms,
             resend_ms: now_ms,
             repliers: BTreeSet::new(),
             authoritative_repliers: BTreeSet::new(),
@@ -158,7 +154,7 @@ impl Probe {
             self.fence = Some(fence);
         }
         if now_ms >= self.resend_ms {
-            self.resend_ms = now_ms + RESEND_INTERVAL_MS;
+            self.resend_ms = now_ms + context.timing.probe_resend_ms;
             let answered = if safety.is_vote_log_incomplete {
                 &self.authoritative_repliers
             } else {

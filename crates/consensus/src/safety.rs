@@ -19,15 +19,18 @@ pub const MAX_OPENING_INDEX: u64 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VoteRefusal {
     #[error("the vote log may be incomplete")]
-    Amnesia,
-    #[error("the round is not in the current view")]
-    OtherView,
-    #[error("the round is not after the last vote")]
-    AlreadyVoted,
-    #[error("the round neither follows its parent's round nor opens the view")]
-    UnjustifiedRound,
-    #[error("the parent certificate is older than the lock")]
-    Locked,
+    IncompleteVoteLog,
+    #[error("round {round} is not in the current view {view}")]
+    OtherView { round: Round, view: View },
+    #[error("round {round} is not after the last vote in round {last_round}")]
+    AlreadyVoted { round: Round, last_round: Round },
+    #[error("round {round} neither follows its parent's round {parent_round} nor opens the view")]
+    UnjustifiedRound { round: Round, parent_round: Round },
+    #[error("the parent's round {parent_round} is before the lock's round {lock_round}")]
+    Locked {
+        parent_round: Round,
+        lock_round: Round,
+    },
 }
 
 /// Returns what a vote for `block`, whose hash is `block_hash`, asserts.
@@ -60,16 +63,27 @@ pub fn check_vote(
 ) -> Result<(), VoteRefusal> {
     let is_opening =
         has_opening && (1..=MAX_OPENING_INDEX).contains(&round.index) && parent_round < round;
+    let (view, last_round, lock_round) = (
+        state.view_certificate.view,
+        state.last_vote.round,
+        state.lock.data.round,
+    );
     if state.is_vote_log_incomplete {
-        Err(VoteRefusal::Amnesia)
+        Err(VoteRefusal::IncompleteVoteLog)
     } else if round.view != state.view_certificate.view {
-        Err(VoteRefusal::OtherView)
+        Err(VoteRefusal::OtherView { round, view })
     } else if round <= state.last_vote.round {
-        Err(VoteRefusal::AlreadyVoted)
+        Err(VoteRefusal::AlreadyVoted { round, last_round })
     } else if !is_opening && parent_round.get_next() != round {
-        Err(VoteRefusal::UnjustifiedRound)
+        Err(VoteRefusal::UnjustifiedRound {
+            round,
+            parent_round,
+        })
     } else if parent_round < state.lock.data.round {
-        Err(VoteRefusal::Locked)
+        Err(VoteRefusal::Locked {
+            parent_round,
+            lock_round,
+        })
     } else {
         Ok(())
     }
@@ -79,6 +93,15 @@ pub fn check_vote(
 pub fn record_vote(state: &mut SafetyState, vote: VoteData, parent: QuorumCertificate) {
     state.last_vote = vote;
     state.lock = parent;
+}
+
+/// Locks on the valid `certificate` if it is more recent than the lock. That only forbids votes.
+pub fn try_raise_lock(state: &mut SafetyState, certificate: QuorumCertificate) -> bool {
+    let is_more_recent = certificate.data.round > state.lock.data.round;
+    if is_more_recent {
+        state.lock = certificate;
+    }
+    is_more_recent
 }
 
 /// Returns an upper bound of the rounds in which this operator has voted, given the highest

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_types::{
-    Block, BlockHash, Now, ParsedBatch, Round, SafetyState, TokenBucket, VoteData,
-    limits::PERIOD_MS,
+    BatchReference, Block, BlockHash, Height, Now, ParsedBatch, Round, SafetyState, TokenBucket,
+    VoteData,
+    limits::{MAX_CLOCK_LEAD_MS, PERIOD_MS},
 };
 
 use crate::{
@@ -16,13 +17,8 @@ use crate::{
     safety::{self, VoteRefusal},
 };
 
-/// A vote waits until the block's timestamp is at most this far ahead of the local clock.
-const MAX_CLOCK_LEAD_MS: u64 = 500;
 /// A block older than this many leader timeouts gets no vote.
 const MAX_AGE_TIMEOUTS: u64 = 4;
-/// Time for a batch that is in flight to arrive before it is requested from the leader.
-const FETCH_DELAY_MS: u64 = 50;
-const FETCH_INTERVAL_MS: u64 = 150;
 /// Votes per second beyond twice the leader's pace, and their burst; a faster leader waits.
 const EXTRA_VOTES: u64 = 10;
 
@@ -33,20 +29,25 @@ type Batches = Vec<Arc<ParsedBatch>>;
 enum ProposalError {
     #[error(transparent)]
     Unsafe(#[from] VoteRefusal),
-    #[error("the parent does not descend from the last committed block")]
-    ConflictingParent,
-    #[error("the parent is older than a block that this operator has signed")]
-    ParentBeforeSignedBlock,
-    #[error("the height or timestamp does not follow the parent's")]
-    Sequence,
-    #[error("the timestamp is stale")]
-    Stale,
-    #[error("a descendant of a final block has content")]
-    AfterFinal,
-    #[error("a batch is not the next one of its lane")]
-    Reference,
-    #[error("the block exceeds the ordering rate")]
-    TooLarge,
+    #[error("the parent {0} does not descend from the last committed block")]
+    ConflictingParent(BlockHash),
+    #[error(
+        "the parent's round {parent_round} is before round {min_round} of the last signed block"
+    )]
+    ParentBeforeSignedBlock {
+        parent_round: Round,
+        min_round: Round,
+    },
+    #[error("the height is {actual}, expected {expected}")]
+    Height { expected: Height, actual: Height },
+    #[error("the timestamp is {actual_ms}, expected at least {min_ms}")]
+    Timestamp { min_ms: u64, actual_ms: u64 },
+    #[error("a descendant of the final block at height {0} has content")]
+    AfterFinal(Height),
+    #[error("batch {} is not the next one of lane {}", .0.digest, .0.lane)]
+    Reference(BatchReference),
+    #[error("the batches before the last have {byte_count} bytes, expected fewer than {allowance}")]
+    TooLarge { byte_count: usize, allowance: usize },
 }
 
 /// What a voter reads and changes.
@@ -91,9 +92,9 @@ impl Voter {
         }
     }
 
-    pub fn set_candidate(&mut self, now_ms: u64, candidate: Candidate) {
+    pub fn set_candidate(&mut self, context: &Context, now_ms: u64, candidate: Candidate) {
         self.candidate = Some(candidate);
-        self.fetch_ms = Some(now_ms + FETCH_DELAY_MS);
+        self.fetch_ms = Some(now_ms + context.timing.vote_fetch_delay_ms);
     }
 
     pub fn is_undecided(&self) -> bool {
@@ -151,7 +152,8 @@ impl Voter {
                 tracing::debug!(round = %candidate.block.round, %error, "no vote");
                 if matches!(
                     error,
-                    ProposalError::Unsafe(VoteRefusal::Locked) | ProposalError::ConflictingParent
+                    ProposalError::Unsafe(VoteRefusal::Locked { .. })
+                        | ProposalError::ConflictingParent(_)
                 ) {
                     context.send_message(candidate.leader, Body::Certificate(inputs.chain.highest));
                 }
@@ -177,12 +179,19 @@ impl Voter {
             candidate.has_opening,
         )?;
         if block.parent.data.round < inputs.min_parent_round {
-            return Err(ProposalError::ParentBeforeSignedBlock);
+            return Err(ProposalError::ParentBeforeSignedBlock {
+                parent_round: block.parent.data.round,
+                min_round: inputs.min_parent_round,
+            });
         }
         let tip = match inputs.chain.compute_tip(&block.parent) {
             Ok(tip) => tip,
             Err(AncestryError::Missing(_)) => return Ok(None),
-            Err(AncestryError::Conflicting) => return Err(ProposalError::ConflictingParent),
+            Err(AncestryError::Conflicting) => {
+                return Err(ProposalError::ConflictingParent(
+                    block.parent.data.block_hash,
+                ));
+            }
         };
         check_header(
             block,
@@ -206,10 +215,12 @@ impl Voter {
             .skip(1)
             .map(|batch| batch.get_batch().payload.len())
             .sum();
-        if bytes_before_last
-            >= compute_allowance(context, block.timestamp_ms - tip.position.timestamp_ms)
-        {
-            return Err(ProposalError::TooLarge);
+        let allowance = compute_allowance(context, block.timestamp_ms - tip.position.timestamp_ms);
+        if bytes_before_last >= allowance {
+            return Err(ProposalError::TooLarge {
+                byte_count: bytes_before_last,
+                allowance,
+            });
         }
         let is_early = block.timestamp_ms > now.unix_ms + MAX_CLOCK_LEAD_MS
             || (block.is_final && !inputs.is_switch_ready);
@@ -237,7 +248,7 @@ impl Voter {
             let lane = context
                 .committee
                 .find_index(reference.lane)
-                .ok_or(ProposalError::Reference)?;
+                .ok_or(ProposalError::Reference(*reference))?;
             let sequence = *sequences
                 .entry(reference.lane)
                 .and_modify(|sequence| *sequence += 1)
@@ -251,7 +262,7 @@ impl Voter {
                 {
                     batches.push(batch.clone())
                 }
-                Some(_) => return Err(ProposalError::Reference),
+                Some(_) => return Err(ProposalError::Reference(*reference)),
                 None => missing.push((
                     lane,
                     BatchQuery {
@@ -267,7 +278,7 @@ impl Voter {
             return Ok(Some(batches));
         }
         if self.fetch_ms.is_some_and(|fetch_ms| now_ms >= fetch_ms) {
-            self.fetch_ms = Some(now_ms + FETCH_INTERVAL_MS);
+            self.fetch_ms = Some(now_ms + context.timing.vote_fetch_interval_ms);
             missing.retain(|(lane, _, digest)| {
                 !inputs.verifier.is_pending(*lane, digest)
                     && !inputs.verifier.is_pending(candidate.leader, digest)
@@ -296,14 +307,20 @@ fn compute_min_timestamp_ms(block: &Block, now: Now, timeout_ms: u64) -> u64 {
 }
 
 fn check_header(block: &Block, tip: &Tip, min_timestamp_ms: u64) -> Result<(), ProposalError> {
-    if block.height != tip.position.height.get_next()
-        || block.timestamp_ms <= tip.position.timestamp_ms
-    {
-        Err(ProposalError::Sequence)
-    } else if block.timestamp_ms < min_timestamp_ms {
-        Err(ProposalError::Stale)
+    let expected = tip.position.height.get_next();
+    let min_ms = min_timestamp_ms.max(tip.position.timestamp_ms + 1);
+    if block.height != expected {
+        Err(ProposalError::Height {
+            expected,
+            actual: block.height,
+        })
+    } else if block.timestamp_ms < min_ms {
+        Err(ProposalError::Timestamp {
+            min_ms,
+            actual_ms: block.timestamp_ms,
+        })
     } else if tip.is_final && (block.is_final || !block.batches.is_empty()) {
-        Err(ProposalError::AfterFinal)
+        Err(ProposalError::AfterFinal(tip.position.height))
     } else {
         Ok(())
     }

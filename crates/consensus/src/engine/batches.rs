@@ -8,9 +8,6 @@ use crate::{
     lanes::{InFlight, compute_service_ms, is_within_batch_limit},
 };
 
-/// Longest pause of a peer's lane traffic for one batch.
-const MAX_PAUSE_MS: u64 = 2_000;
-
 impl Consensus {
     pub(super) fn get_in_flight(&self) -> InFlight<'_> {
         InFlight {
@@ -25,7 +22,11 @@ impl Consensus {
         let byte_count = batch.payload.len();
         if !self.try_accept_batch(now_ms, sender, batch) {
             let peer = self.context.get_operator(sender);
-            let duration_ms = MAX_PAUSE_MS.min(compute_service_ms(&self.context, byte_count));
+            let duration_ms = self
+                .context
+                .timing
+                .max_throttle_ms
+                .min(compute_service_ms(&self.context, byte_count));
             (self.context.actions).push(Action::Throttle { peer, duration_ms });
         }
     }
@@ -48,8 +49,13 @@ impl Consensus {
         }
         let digest = header.compute_digest(&self.context.local.registry_id);
         if sender == lane && !is_reply {
-            self.intake
-                .discard_replaced_batches(now_ms, lane, header.sequence, &digest);
+            self.intake.discard_replaced_batches(
+                &self.context,
+                now_ms,
+                lane,
+                header.sequence,
+                &digest,
+            );
         }
         let state = &self.lanes.lanes[lane];
         let is_late = header.sequence <= state.committed_sequence

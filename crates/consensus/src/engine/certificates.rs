@@ -5,10 +5,11 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom;
 use vidalia_types::{Block, BlockHash, Now, QuorumCertificate, Round};
 
-use super::{Consensus, MAX_UNCOMMITTED_BLOCKS};
-use crate::{Action, Body, CommittedBlock, Statement, chain::Chain};
+use super::Consensus;
+use crate::{Action, Body, CommittedBlock, Statement, chain::Chain, safety};
 
-const BLOCK_REQUEST_INTERVAL_MS: u64 = 100;
+/// Blocks to a known commit beyond which an operator stops voting and relies on catch-up.
+const MAX_COMMIT_DISTANCE: u64 = 32;
 /// Random signers of the highest certificate that are asked for a missing block each time.
 const BLOCK_REQUEST_PEER_COUNT: usize = 3;
 
@@ -84,7 +85,7 @@ impl Consensus {
     }
 
     pub(super) fn is_near_commit(&self) -> bool {
-        self.chain.is_near_commit_target(MAX_UNCOMMITTED_BLOCKS)
+        self.chain.is_near_commit_target(MAX_COMMIT_DISTANCE)
     }
 
     /// Stores `block` if it is a missing ancestor of the highest certificate.
@@ -111,7 +112,7 @@ impl Consensus {
         if self.adopt_relayed_block(now, hash) || now_ms < self.next_block_request_ms {
             return;
         }
-        self.next_block_request_ms = now_ms + BLOCK_REQUEST_INTERVAL_MS;
+        self.next_block_request_ms = now_ms + self.context.timing.block_request_ms;
         let signers = self.chain.highest.votes.signers;
         let live = self
             .peers
@@ -179,9 +180,22 @@ impl Consensus {
         has_batches
     }
 
+    /// Makes the certificate of several `committed` blocks durable before the first of them. Only
+    /// the last is logged with it, so a crash could otherwise leave blocks that nobody can prove.
+    fn persist_commit_certificate(&mut self, committed: &[CommittedBlock]) {
+        if let [_, .., last] = committed
+            && let Some(certificate) = last.certificate
+            && self.context.own_member.is_some()
+            && safety::try_raise_lock(&mut self.safety, certificate)
+        {
+            self.context.persist_state(&self.safety, None, None);
+        }
+    }
+
     /// Completes each block of `committed` with the batches that the lanes hold, and hands it over.
     fn emit_commits(&mut self, now: Now, committed: Vec<CommittedBlock>) {
         let now_ms = now.monotonic_ms;
+        self.persist_commit_certificate(&committed);
         for mut commit in committed {
             let (mut first_ms, last_ms) = self.commit_run_ms.clone().into_inner();
             if now_ms > last_ms + self.timeouts.get_timeout_ms() {

@@ -204,7 +204,7 @@ impl Consensus {
             needs_report,
             received_ms: now_ms,
         };
-        self.voter.set_candidate(now_ms, candidate);
+        self.voter.set_candidate(&self.context, now_ms, candidate);
     }
 
     fn answer_probe(&mut self, now_ms: u64, from: OperatorId, nonce: u128) {

@@ -29,20 +29,12 @@ use crate::{
     voter::{VoteInputs, Voter},
 };
 
-/// Longest time between two runs of the timers that have no deadline of their own.
-const TICK_INTERVAL_MS: u64 = 25;
-/// Progress goes out with the first batch after the lower bound, and by itself at the upper one.
-const PROGRESS_INTERVAL_MS: std::ops::Range<u64> = 140..250;
 /// Committed but unexecuted blocks at which a leader stops ordering batches.
 const MAX_LEADER_BACKLOG_BLOCKS: u64 = 8;
 /// Committed but unexecuted blocks at which an operator stops voting.
 const MAX_VOTER_BACKLOG_BLOCKS: u64 = 64;
 /// Committed but unexecuted blocks at which an operator accepts no more, which bounds its memory.
 pub const MAX_UNEXECUTED_BLOCKS: u64 = 128;
-/// Distance to a known commit beyond which an operator stops voting and relies on catch-up.
-const MAX_UNCOMMITTED_BLOCKS: u64 = 32;
-/// Time after a restart in which peers return the own lane's unordered batches.
-const LANE_RESTART_DELAY_MS: u64 = 700;
 /// Small requests that one peer may send per second.
 const PEER_REQUESTS_PER_SECOND: u64 = 50;
 
@@ -156,7 +148,7 @@ impl Consensus {
                     + if start.is_continuation {
                         0
                     } else {
-                        LANE_RESTART_DELAY_MS
+                        context.timing.lane_restart_ms
                     },
             ),
             intake: Intake::default(),
@@ -367,7 +359,7 @@ impl Consensus {
             .flatten()
             .chain([self.next_tick_ms])
             .filter(|deadline_ms| *deadline_ms > now.monotonic_ms)
-            .fold(now.monotonic_ms + TICK_INTERVAL_MS, u64::min)
+            .fold(now.monotonic_ms + self.context.timing.tick_ms, u64::min)
     }
 
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
@@ -393,14 +385,14 @@ impl Consensus {
                 self.voter.is_undecided() || self.leader.is_some(),
             );
             if now_ms >= self.next_tick_ms {
-                self.next_tick_ms = now_ms + TICK_INTERVAL_MS;
+                self.next_tick_ms = now_ms + self.context.timing.tick_ms;
                 self.run_timers(now);
             }
         }
         let interval_ms = if is_cut_due {
-            PROGRESS_INTERVAL_MS.start
+            self.context.timing.progress_ms.start
         } else {
-            PROGRESS_INTERVAL_MS.end
+            self.context.timing.progress_ms.end
         };
         if now_ms >= self.last_progress_sent_ms + interval_ms {
             self.broadcast_progress(now_ms);
@@ -512,7 +504,7 @@ impl Consensus {
             return;
         };
         let duration_ms = now.monotonic_ms - candidate.received_ms;
-        if duration_ms > self.context.local.parameters.round_interval_ms / 2 {
+        if duration_ms > self.context.timing.round_ms / 2 {
             tracing::debug!(round = %candidate.block.round, duration_ms, "slow vote");
         }
         if candidate.needs_report {

@@ -22,7 +22,7 @@ const MAX_RELAYED_BLOCKS: usize = 3;
 impl Consensus {
     /// Reports the time from an `Action::Persist` until its message could be sent.
     pub fn record_persist_duration(&mut self, duration_ms: u64) {
-        if duration_ms > self.context.local.parameters.round_interval_ms {
+        if duration_ms > self.context.timing.round_ms {
             tracing::debug!(duration_ms, "slow log write");
         }
         self.timeouts.record_persist_duration(duration_ms);

@@ -5,7 +5,6 @@ use vidalia_types::{ComplaintCertificate, Now, Round, View};
 use super::Consensus;
 use crate::{Body, Statement, leader::Leader, pacemaker::ComplaintReason};
 
-const NEW_VIEW_RESEND_INTERVAL_MS: u64 = 250;
 /// Leader timeouts for which a lane may be omitted. They cover the report of a batch, its repair
 /// at the other operators, their reports and the commit.
 const OMISSION_TIMEOUTS: u64 = 3;
@@ -61,9 +60,9 @@ impl Consensus {
         } else if self.leader.is_none() && self.is_voting() {
             let view = self.get_view();
             let mut leader = Leader::new(
+                &self.context,
                 now.monotonic_ms,
                 self.safety.last_vote.round.max(Round { view, index: 0 }),
-                self.context.get_member_count(),
             );
             for (member, new_view) in self.new_views.iter().enumerate() {
                 if let Some((_, signature)) =
@@ -108,7 +107,7 @@ impl Consensus {
         if is_open || now_ms < self.next_new_view_ms || !self.is_voting() {
             return;
         }
-        self.next_new_view_ms = now_ms + NEW_VIEW_RESEND_INTERVAL_MS;
+        self.next_new_view_ms = now_ms + self.context.timing.resend_ms;
         let body = Body::NewView {
             view,
             signature: self.context.sign_statement(Statement::NewView(view)),

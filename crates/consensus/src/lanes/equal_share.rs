@@ -22,14 +22,11 @@ pub(crate) struct EqualShare {
 }
 
 impl EqualShare {
-    /// A lane may use its share of this much time at once.
-    pub const BURST_MS: u64 = 500;
-
     /// Takes `byte_count` bytes if the share covers all of them.
     pub fn try_take_bytes(&mut self, context: &Context, now_ms: u64, byte_count: usize) -> bool {
         let paid_at = self.paid_at_microseconds.max(1_000 * now_ms)
             + compute_share_microseconds(context, byte_count);
-        let is_covered = paid_at <= 1_000 * (now_ms + Self::BURST_MS);
+        let is_covered = paid_at <= 1_000 * (now_ms + context.timing.burst_ms);
         if is_covered {
             self.paid_at_microseconds = paid_at;
         }

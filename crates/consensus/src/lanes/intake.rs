@@ -21,8 +21,6 @@ const QUOTA_FRACTION: (u64, u64) = (5, 6);
 const BATCH_FRACTION: (u64, u64) = (1, 3);
 /// Quotas that an owner may have uncommitted, so that its next batches wait at every receiver.
 const OWNER_QUOTAS: usize = 2;
-/// Least time between two discards of a queue, each of which lets its owner fill it again.
-const DISCARD_INTERVAL_MS: u64 = 10_000;
 
 fn compute_share_bytes(
     parameters: &Parameters,
@@ -136,6 +134,7 @@ impl Intake {
     /// owner cannot learn deferred batches, which nobody reports, so they must not count as forks.
     pub fn discard_replaced_batches(
         &mut self,
+        context: &Context,
         now_ms: u64,
         lane: usize,
         sequence: u64,
@@ -149,7 +148,7 @@ impl Intake {
             && self.next_discard_ms.get(&lane) <= Some(&now_ms)
         {
             self.next_discard_ms
-                .insert(lane, now_ms + DISCARD_INTERVAL_MS);
+                .insert(lane, now_ms + context.timing.discard_interval_ms);
             self.queues.remove(&lane);
         }
     }

@@ -128,7 +128,7 @@ impl OwnLane {
         let is_due = now_ms >= self.next_cut_ms;
         let may_cut = is_due || now_ms >= self.earliest_cut_ms;
         if is_due {
-            let interval_ms = context.local.parameters.round_interval_ms;
+            let interval_ms = context.timing.round_ms;
             (self.earliest_cut_ms, self.next_cut_ms) =
                 (now_ms + interval_ms / 2, now_ms + interval_ms * 3 / 2);
         }

@@ -15,29 +15,12 @@ use vidalia_types::{
 use super::{InFlight, Lanes, Verifier, WINDOW_BATCHES, compute_quota};
 use crate::{BatchQuery, Body, chain::Chain, context::Context, peers::Peers};
 
-/// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
-const SCAN_INTERVAL_MS: u64 = 75;
 /// A batch is *overdue* once an honest peer has reported it for this many scans. It is then fetched
 /// although its lane advances, or an owner could delay the leader alone and so frame it.
 const OVERDUE_SCANS: usize = 4;
-const REQUEST_TIMEOUT_MS: u64 = 220;
-/// Reports older than this are ignored.
-const MAX_REPORT_AGE_MS: u64 = 1_000;
 /// Peers that have committed this many more blocks no longer hold what this operator lacks.
 const MAX_HEIGHT_LEAD: u64 = 3;
-/// The timeout is fixed, because the deadline of the leader depends on it. One peer may be the only
-/// holder for every lane.
-const FETCH_LIMITS: FetchLimits = FetchLimits {
-    min_timeout_ms: REQUEST_TIMEOUT_MS,
-    max_timeout_ms: REQUEST_TIMEOUT_MS,
-    max_pause_ms: 6_400,
-    min_window: MAX_OPERATORS,
-    max_window: MAX_OPERATORS,
-    max_fanout: 6,
-};
 const MAX_BATCHES_PER_LANE: u64 = 8;
-/// How long a relayed batch is accepted after it was requested.
-const PENDING_REQUEST_MS: u64 = 2_000;
 /// Most unanswered queries that are remembered for one peer and lane.
 const MAX_UNANSWERED_QUERIES: u64 = 2 * WINDOW_BATCHES;
 /// Multiple of a lane's window that one peer may fetch per second.
@@ -122,12 +105,22 @@ pub(crate) struct Repair {
 
 impl Repair {
     pub fn new(context: &mut Context, lanes: &Lanes) -> Self {
+        // The timeout is fixed, because the deadline of the leader depends on it. One peer may be
+        // the only holder for every lane.
+        let limits = FetchLimits {
+            min_timeout_ms: context.timing.repair_timeout_ms,
+            max_timeout_ms: context.timing.repair_timeout_ms,
+            max_pause_ms: context.timing.max_repair_pause_ms,
+            min_window: MAX_OPERATORS,
+            max_window: MAX_OPERATORS,
+            max_fanout: 6,
+        };
         let rate = lanes.window_bytes as u64 * SERVED_WINDOWS_PER_SECOND;
         Self {
             gaps: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
             fetcher: Fetcher::new(
-                FETCH_LIMITS,
+                limits,
                 &context.committee,
                 context.local.id,
                 context.rng.random(),
@@ -170,7 +163,7 @@ impl Repair {
             .filter_map(|query| context.committee.find_index(query.lane))
         {
             let pending_request = self.pending_requests.entry((peer, lane)).or_default();
-            pending_request.until_ms = now_ms + PENDING_REQUEST_MS;
+            pending_request.until_ms = now_ms + context.timing.relay_window_ms;
             pending_request.unanswered_count =
                 MAX_UNANSWERED_QUERIES.min(pending_request.unanswered_count + 1);
         }
@@ -189,9 +182,9 @@ impl Repair {
         if now_ms < self.next_scan_ms {
             return;
         }
-        self.next_scan_ms = now_ms + SCAN_INTERVAL_MS;
+        self.next_scan_ms = now_ms + context.timing.repair_scan_ms;
         let reports: Vec<_> = peers
-            .iterate_live(now_ms, MAX_REPORT_AGE_MS)
+            .iterate_live(now_ms, context.timing.max_report_age_ms)
             .filter(|(_, progress)| {
                 progress.committed_height.0 <= committed_height.0 + MAX_HEIGHT_LEAD
             })
@@ -351,7 +344,7 @@ impl Repair {
             let (member, owed_sequence) = source.expect("a source is a member with a claim");
             let request = LaneRequest {
                 owed_sequence,
-                deadline_ms: now_ms + REQUEST_TIMEOUT_MS,
+                deadline_ms: now_ms + context.timing.repair_timeout_ms,
                 has_reply: false,
                 is_accepted: false,
             };

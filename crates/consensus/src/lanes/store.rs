@@ -18,10 +18,6 @@ pub(crate) const WINDOW_BATCHES: u64 = 64;
 /// Unordered bytes of all lanes together, unless that leaves a lane below `MIN_WINDOW_BYTES`.
 const TOTAL_WINDOW_BYTES: usize = 64 * 1024 * 1024;
 const MIN_WINDOW_BYTES: usize = 1024 * 1024;
-/// How long a lane is throttled after evidence of a fork. An honest owner forks after a restart if
-/// it has forgotten unordered batches, so the penalty starts short and doubles with each repetition.
-const MIN_FORK_PENALTY_MS: u64 = 1_000;
-const MAX_FORK_PENALTY_MS: u64 = 16_000;
 
 pub(crate) struct Slot {
     pub batch: Arc<ParsedBatch>,
@@ -54,6 +50,8 @@ pub(crate) struct Lane {
     /// When the last evidence of a fork was accepted, and its penalty; 0 without any.
     forked_ms: u64,
     fork_penalty_ms: u64,
+    /// When the longest penalty for that evidence would end.
+    max_penalty_end_ms: u64,
     fork_evidence: Option<ForkEvidence>,
     /// The recent sequences for which evidence was accepted.
     forked_sequences: BTreeSet<u64>,
@@ -96,7 +94,7 @@ impl Lane {
 
     /// Returns whether a leader, which may have seen more forks, can still be throttling the lane.
     pub fn was_forked_recently(&self, now_ms: u64) -> bool {
-        self.fork_penalty_ms > 0 && now_ms < self.forked_ms + MAX_FORK_PENALTY_MS
+        now_ms < self.max_penalty_end_ms
     }
 
     /// Returns the evidence for which the lane is throttled at `now_ms`.
@@ -104,14 +102,16 @@ impl Lane {
         self.fork_evidence.filter(|_| self.is_forked(now_ms))
     }
 
-    fn start_fork_penalty(&mut self, now_ms: u64, evidence: &ForkEvidence) {
-        let is_repeated = now_ms < self.forked_ms + 2 * MAX_FORK_PENALTY_MS;
+    fn start_fork_penalty(&mut self, context: &Context, now_ms: u64, evidence: &ForkEvidence) {
+        let penalty_ms = &context.timing.fork_penalty_ms;
+        self.max_penalty_end_ms = now_ms + penalty_ms.end;
+        let is_repeated = now_ms < self.forked_ms + 2 * penalty_ms.end;
         let doubled_ms = if is_repeated {
             2 * self.fork_penalty_ms
         } else {
             0
         };
-        self.fork_penalty_ms = doubled_ms.clamp(MIN_FORK_PENALTY_MS, MAX_FORK_PENALTY_MS);
+        self.fork_penalty_ms = doubled_ms.clamp(penalty_ms.start, penalty_ms.end);
         (self.forked_ms, self.fork_evidence) = (now_ms, Some(*evidence));
         self.forked_sequences
             .retain(|sequence| sequence + WINDOW_BATCHES > self.committed_sequence);
@@ -283,7 +283,7 @@ impl Lanes {
             });
         if is_valid {
             tracing::warn!(operator = %first.lane, sequence = first.sequence, "lane has two batches with one sequence");
-            lane.start_fork_penalty(now_ms, evidence);
+            lane.start_fork_penalty(context, now_ms, evidence);
         }
         is_valid
     }

@@ -16,8 +16,6 @@ use crate::context::{Action, Context};
 /// Bytes at which a job is full: about 2,000 requests, beyond which the cost per signature no
 /// longer falls. A larger job would only delay the batches that a vote waits for.
 const JOB_BYTES: usize = 280 * 1024;
-/// Longest wait for more batches when no proposal needs the queued ones.
-const MAX_DELAY_MS: u64 = 25;
 const MAX_RUNNING_JOBS: usize = 4;
 /// Most batches of one sender that wait for a verdict.
 const MAX_PENDING_BATCHES: usize = 512;
@@ -75,7 +73,7 @@ pub(crate) struct Verifier {
     pub pending_bytes: usize,
     lane_bytes: BTreeMap<OperatorId, usize>,
     queued_bytes: usize,
-    first_queued_ms: u64,
+    next_job_ms: u64,
     running_job_count: usize,
 }
 
@@ -105,7 +103,7 @@ impl Verifier {
         let weight = compute_weight(&batch.payload);
         state.pending.insert(digest, (batch.header, weight));
         if self.queue.is_empty() {
-            self.first_queued_ms = now_ms;
+            self.next_job_ms = now_ms + context.timing.tick_ms;
         }
         self.queued_bytes += batch.payload.len();
         self.pending_bytes += weight;
@@ -146,7 +144,7 @@ impl Verifier {
 
     pub fn get_deadline_ms(&self) -> Option<u64> {
         (!self.queue.is_empty() && self.running_job_count < MAX_RUNNING_JOBS)
-            .then_some(self.first_queued_ms + MAX_DELAY_MS)
+            .then_some(self.next_job_ms)
     }
 
     /// Starts jobs while enough is queued or has waited, or if `is_urgent` and none is running.

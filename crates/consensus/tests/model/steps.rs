@@ -141,7 +141,7 @@ impl Model {
             block.parent.into(),
             has_opening,
         ) {
-            Err(VoteRefusal::Locked) => self.has_mutation(Mutation::NoLock),
+            Err(VoteRefusal::Locked { .. }) => self.has_mutation(Mutation::NoLock),
             result => result.is_ok(),
         }
     }

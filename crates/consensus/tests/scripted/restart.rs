@@ -105,3 +105,19 @@ fn abstain_until_commit_above_fence() {
     let block = harness.extend_chain(Some(block), 1, 60);
     assert_eq!(harness.take_votes(), [build_vote(&block)]);
 }
+
+/// Only the last block of a commit is logged with the certificate, which catch-up needs.
+#[test]
+fn commit_again_after_crash_within_commit_of_several_blocks() {
+    let mut before = Harness::start_fresh(3);
+    let first = before.extend_chain(None, 1, 10);
+    let second = before.build_block(Some(&first), 1, 1);
+    before.deliver_block(&second, Some(build_opening(1)));
+    let certificate = certify_block(&before.build_block(Some(&second), 1, 2));
+    before.deliver_message(1, Body::Certificate(certificate));
+    assert_eq!(before.commits.len(), 2);
+
+    let harness = Harness::start_operator(3, before.safety, before.voted, false);
+    let certificates = Vec::from_iter(harness.commits.iter().map(|commit| commit.certificate));
+    assert_eq!(certificates, [None, Some(certificate)]);
+}

@@ -1,0 +1,150 @@
+//! Every duration of lanes and consensus.
+//!
+//! Each derives from one of three bases. Deadlines follow the leader timeout `T`, which states how
+//! slow the network may be. Scans and retransmissions follow a *step* of `T / 6`, at most 100 ms.
+//! Penalties and queueing limits follow the checkpoint period, which states what clients expect.
+
+use std::ops::Range;
+
+use vidalia_types::{Parameters, limits::PERIOD_MS};
+
+/// Steps in a leader timeout.
+const STEPS_PER_TIMEOUT: u64 = 6;
+/// The lower bound keeps every derived duration above 1 ms.
+const STEP_RANGE_MS: (u64, u64) = (10, PERIOD_MS / 20);
+
+/// The durations that follow from `Parameters`.
+#[derive(Clone, Debug)]
+pub(crate) struct Timing {
+    /// Least time between two proposals.
+    pub round_ms: u64,
+    /// Longest time between two runs of the timers that have no deadline of their own, and longest
+    /// wait of a batch for others with which it is verified.
+    pub tick_ms: u64,
+    /// Progress goes out with the first batch after the lower bound, and by itself at the upper one.
+    pub progress_ms: Range<u64>,
+    /// Interval at which a proposal, complaint or `NewView` is repeated.
+    pub resend_ms: u64,
+    /// A certificate is broadcast by itself only if the next proposal is at least this far away.
+    pub min_certificate_gain_ms: u64,
+    pub block_request_ms: u64,
+    /// How long an operator with a log waits for the slowest replies to its probe.
+    pub probe_timeout_ms: u64,
+    pub probe_resend_ms: u64,
+
+    /// Time for a proposed batch that is in flight to arrive before it is requested from the leader.
+    pub vote_fetch_delay_ms: u64,
+    pub vote_fetch_interval_ms: u64,
+    /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
+    pub repair_scan_ms: u64,
+    pub repair_timeout_ms: u64,
+    /// Longest pause of the requests to a peer that does not deliver.
+    pub max_repair_pause_ms: u64,
+    /// Time for the remaining operators to fetch a batch that a quorum reports.
+    pub repair_grace_ms: u64,
+    /// How long a relayed batch is accepted after it was requested.
+    pub relay_window_ms: u64,
+    /// Reports older than this are ignored.
+    pub max_report_age_ms: u64,
+    /// Voters are behind while no quorum reports a batch that the leader has held for this long.
+    pub max_report_delay_ms: u64,
+    /// Time after a restart in which peers return the own lane's unordered batches.
+    pub lane_restart_ms: u64,
+
+    /// A lane may use its equal share of this much time at once.
+    pub burst_ms: u64,
+    /// How long every lane is ordered only from reports after a slow round.
+    pub pessimistic_ms: u64,
+    /// How long a lane is ordered only from reports after a voter had to fetch one of its batches.
+    pub demotion_ms: u64,
+    /// A lane is starved once its next batch has waited this much longer than its equal share needs.
+    pub starvation_ms: u64,
+    /// How long a lane is throttled after evidence of a fork. An honest owner forks after a restart
+    /// if it has forgotten unordered batches, so the penalty starts at the lower bound and doubles.
+    pub fork_penalty_ms: Range<u64>,
+    /// Least time between two batches of forked lanes, each of which voters may have to fetch.
+    pub forked_batch_interval_ms: u64,
+    /// Least time between two discards of a lane's deferred batches.
+    pub discard_interval_ms: u64,
+    /// Longest pause of a peer's lane traffic for one batch.
+    pub max_throttle_ms: u64,
+}
+
+impl Timing {
+    pub fn new(parameters: &Parameters) -> Self {
+        let timeout_ms = parameters.leader_timeout_ms;
+        let step_ms = (timeout_ms / STEPS_PER_TIMEOUT).clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
+        let timing = Self {
+            round_ms: parameters.round_interval_ms,
+            tick_ms: step_ms / 4,
+            progress_ms: step_ms * 7 / 5..step_ms * 5 / 2,
+            resend_ms: step_ms * 5 / 2,
+            min_certificate_gain_ms: step_ms / 5,
+            block_request_ms: step_ms,
+            probe_timeout_ms: 5 * step_ms,
+            probe_resend_ms: 2 * step_ms,
+
+            vote_fetch_delay_ms: step_ms / 2,
+            vote_fetch_interval_ms: step_ms * 3 / 2,
+            repair_scan_ms: step_ms * 3 / 4,
+            repair_timeout_ms: step_ms * 11 / 5,
+            max_repair_pause_ms: 64 * step_ms,
+            repair_grace_ms: 3 * step_ms,
+            relay_window_ms: PERIOD_MS,
+            max_report_age_ms: PERIOD_MS / 2,
+            max_report_delay_ms: step_ms * 7 / 2,
+            lane_restart_ms: 7 * step_ms,
+
+            burst_ms: PERIOD_MS / 4,
+            pessimistic_ms: PERIOD_MS / 2,
+            demotion_ms: 15 * PERIOD_MS,
+            starvation_ms: PERIOD_MS,
+            fork_penalty_ms: PERIOD_MS / 2..8 * PERIOD_MS,
+            forked_batch_interval_ms: PERIOD_MS / 2,
+            discard_interval_ms: 5 * PERIOD_MS,
+            max_throttle_ms: PERIOD_MS,
+        };
+        timing.assert_relations();
+        timing
+    }
+
+    fn assert_relations(&self) {
+        let repair_ms = 2 * self.repair_scan_ms + self.repair_timeout_ms;
+        #[rustfmt::skip]
+        let relations = [
+            ("a tick advances the time", 1, self.tick_ms),
+            ("a scan runs on a tick", self.tick_ms, self.repair_scan_ms),
+            ("a report outlasts one lost successor", 2 * self.progress_ms.end, self.max_report_age_ms),
+            ("a timely report is no backlog", self.progress_ms.end + self.tick_ms, self.max_report_delay_ms),
+            ("the grace covers one fetch", self.repair_scan_ms + self.repair_timeout_ms, self.repair_grace_ms),
+            ("a restarted owner fetches its batches", self.progress_ms.end + repair_ms, self.lane_restart_ms),
+            ("a late reply is accepted", 2 * self.repair_timeout_ms, self.relay_window_ms),
+            ("a probe is repeated before it ends", 2 * self.probe_resend_ms, self.probe_timeout_ms),
+        ];
+        for (relation, lower_ms, upper_ms) in relations {
+            assert!(
+                lower_ms <= upper_ms,
+                "{relation}: {lower_ms} ms exceeds {upper_ms} ms in {self:?}"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn satisfy_relations_for_every_valid_timeout() {
+        for round_interval_ms in [1, 7, 100, 299, PERIOD_MS] {
+            for leader_timeout_ms in round_interval_ms + 1..=60_000 {
+                let timing = Timing::new(&Parameters {
+                    round_interval_ms,
+                    leader_timeout_ms,
+                    ..Parameters::default()
+                });
+                assert!(timing.tick_ms <= leader_timeout_ms);
+            }
+        }
+    }
+}
