@@ -159,44 +159,86 @@ fn keep_signing_and_repair_different_damage_in_every_active_log() -> Result<(), 
     Ok(())
 }
 
+fn drop_history_requests(cluster: &mut Cluster) {
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Sync(vidalia_sync::Message::Request(Item::History { .. })) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+}
+
+/// Makes `holder` the only source of history, and lets it send each peer one new page in 20 s.
+fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
+    use vidalia_sync::Message::Response;
+    let mut last_pages = std::collections::BTreeMap::new();
+    cluster.set_filter(move |envelope| {
+        let Message::Sync(Response { item, .. }) = *envelope.message else {
+            return Delivery::Deliver;
+        };
+        let is_denied = match item {
+            Item::History { .. } | Item::ExecutionsHash { .. } if envelope.from != holder => true,
+            Item::History { end, .. } => {
+                let (last_end, sent_ms) = last_pages
+                    .entry(envelope.to)
+                    .or_insert((end, envelope.unix_ms));
+                if end < *last_end && envelope.unix_ms >= *sent_ms + 20_000 {
+                    (*last_end, *sent_ms) = (end, envelope.unix_ms);
+                }
+                end < *last_end
+            }
+            _ => false,
+        };
+        if is_denied {
+            Delivery::Replace(Box::new(Message::Sync(Response { item, bytes: None })))
+        } else {
+            Delivery::Deliver
+        }
+    });
+}
+
+fn wipe_operator(cluster: &mut Cluster, operator: OperatorId) -> Result<(), Violation> {
+    cluster.stop_operator(operator);
+    cluster.get_disks(operator).wipe_data();
+    cluster.mark_byzantine(operator);
+    cluster.start_operator(operator)?;
+    cluster.run_for(10_000)
+}
+
 #[test]
 fn remove_member_that_alone_holds_old_history_and_sends_it_slowly() -> Result<(), Violation> {
-    use vidalia_sync::Message::{Request, Response};
-    const PAGE_INTERVAL_MS: u64 = 20_000;
     let scenario = Scenario::new(0, Setup::new(5));
     let (mut cluster, faulty) = (Cluster::open(&scenario)?, OperatorId(4));
     cluster.run_for(300_000)?;
-    cluster.set_filter(|envelope| match envelope.message {
-        Message::Sync(Request(Item::History { .. })) => Delivery::Drop,
-        _ => Delivery::Deliver,
-    });
+    drop_history_requests(&mut cluster);
     for operator in build_set(0..4) {
-        cluster.stop_operator(operator);
-        cluster.get_disks(operator).wipe_data();
-        cluster.mark_byzantine(operator);
-        cluster.start_operator(operator)?;
-        cluster.run_for(10_000)?;
+        wipe_operator(&mut cluster, operator)?;
     }
-    let mut last_pages = std::collections::BTreeMap::new();
-    cluster.set_filter(move |envelope| match *envelope.message {
-        Message::Sync(Response {
-            item: item @ Item::History { end, .. },
-            ..
-        }) if envelope.from == faulty => {
-            let (last_end, sent_ms) = last_pages
-                .entry(envelope.to)
-                .or_insert((end, envelope.unix_ms));
-            if end < *last_end && envelope.unix_ms >= *sent_ms + PAGE_INTERVAL_MS {
-                (*last_end, *sent_ms) = (end, envelope.unix_ms);
-            }
-            if end >= *last_end {
-                return Delivery::Deliver;
-            }
-            Delivery::Replace(Box::new(Message::Sync(Response { item, bytes: None })))
-        }
-        _ => Delivery::Deliver,
-    });
+    throttle_sole_holder(&mut cluster, faulty);
     cluster.run_for(30_000)?;
     cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
     cluster.run_until(90_000, |cluster| cluster.has_switched(OperatorId(0)))
+}
+
+#[test]
+fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(5));
+    // With these rules, the switch waits for every report.
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        (
+            genesis.format_version,
+            genesis.parameters.switch_deadline_ms,
+        ) = (1, 3_600_000);
+    })?;
+    let (operator, faulty) = (OperatorId(0), OperatorId(4));
+    cluster.run_for(20_000)?;
+    drop_history_requests(&mut cluster);
+    wipe_operator(&mut cluster, operator)?;
+    cluster.stop_operator(operator);
+    cluster.run_for(300_000)?;
+    cluster.start_operator(operator)?;
+    cluster.run_until(30_000, |cluster| {
+        get_log(cluster, operator).list_gaps().len() == 2
+    })?;
+    throttle_sole_holder(&mut cluster, faulty);
+    cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
+    cluster.run_until(150_000, |cluster| cluster.has_switched(operator))
 }
