@@ -31,7 +31,7 @@ pub enum Item {
         end: Height,
     },
     /// The hashes of the execution records of the highest heights from `start` to before `end`.
-    ExecutionsHash {
+    ExecutionHashes {
         start: Height,
         end: Height,
     },

@@ -147,7 +147,7 @@ impl RepairClient {
             Item::History { .. } if is_needed => {
                 self.blocks.handle_page(context, from, item, bytes)
             }
-            Item::ExecutionsHash { .. } => self.blocks.handle_hashes(from, item, &bytes),
+            Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
             Item::Checkpoints { .. } => {
                 (self.checkpoints).handle_response(context, (from, item), &bytes, is_needed)
             }

@@ -153,7 +153,7 @@ impl SyncServer {
                 .map(TermsChunk::into_bytes)),
             Item::Chunk(id) => self.open_snapshots(false)?.chunks.read_chunk(&id),
             Item::History { start, end } => self.read_log(|log| read_page(log, start..end)),
-            Item::ExecutionsHash { start, end } => {
+            Item::ExecutionHashes { start, end } => {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
             }
             Item::Checkpoints { start, end } => {

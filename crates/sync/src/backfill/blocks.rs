@@ -218,7 +218,7 @@ impl BlockBackfill {
         }
         let (start, end) = (Height(gap.anchor.height.0 - 1), gap.anchor.height);
         let holders = (gap.holders)
-            .get_or_insert_with(|| Survey::new(context, Item::ExecutionsHash { start, end }));
+            .get_or_insert_with(|| Survey::new(context, Item::ExecutionHashes { start, end }));
         holders.send_due_requests(context);
         holders.started_ms = *gap.first_survey_ms.get_or_insert(context.now_ms);
         let claims = holders
@@ -258,7 +258,7 @@ impl BlockBackfill {
         self.step = Step::Paused(now_ms);
     }
 
-    /// Handles the response `bytes` of `peer` for `Item::ExecutionsHash`.
+    /// Handles the response `bytes` of `peer` for `Item::ExecutionHashes`.
     pub(crate) fn handle_hashes(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
         let hashes = decode_list(bytes).unwrap_or_default();
         if let Step::Confirming { survey, .. } = &mut self.step {
@@ -359,7 +359,7 @@ impl BlockBackfill {
                     return self.accept_page(context, (provider, item), *page, requested_ms);
                 }
                 let start = page.anchor.height;
-                let survey = Survey::new(context, Item::ExecutionsHash { start, end });
+                let survey = Survey::new(context, Item::ExecutionHashes { start, end });
                 self.step = Step::Confirming {
                     provider,
                     item,

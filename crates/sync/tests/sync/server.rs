@@ -101,7 +101,7 @@ fn survive_mutated_messages() {
         Item::Terms { start: 5, end: 50 },
         Item::Chunk(manifest.list_chunks()[0]),
         Item::History { start, end },
-        Item::ExecutionsHash { start, end },
+        Item::ExecutionHashes { start, end },
         Item::Checkpoints {
             start: Period(0),
             end: Period(u64::MAX),
@@ -153,7 +153,7 @@ fn survive_mutated_messages() {
 #[test]
 fn charge_execution_records_that_are_only_hashed() {
     let source = Source::create_with_snapshot();
-    let request = Message::Request(Item::ExecutionsHash {
+    let request = Message::Request(Item::ExecutionHashes {
         start: Height(1),
         end: Height(2),
     });

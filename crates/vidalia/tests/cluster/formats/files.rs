@@ -221,7 +221,7 @@ fn serve_expected_sync_responses() {
     );
     let items = [
         ("History", Item::History { start, end }),
-        ("ExecutionsHash", Item::ExecutionsHash { start, end }),
+        ("ExecutionHashes", Item::ExecutionHashes { start, end }),
     ];
     let samples = items.map(|(label, item)| {
         let (response, _) = server.build_job(0, Message::Request(item)).run();

@@ -215,7 +215,11 @@ fn encode_recovery_messages() -> Samples {
             hash: HASH,
         }),
         Item::History { start: height, end },
-        Item::ExecutionsHash { start: height, end },
+        Item::ExecutionHashes { start: height, end },
+        Item::Checkpoints {
+            start: CHECKPOINT.period,
+            end: CHECKPOINT.period.get_next(),
+        },
     ];
     let sync_messages = [
         sync::Message::ListOffers,
