@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use rand::{RngExt, seq::IteratorRandom};
 use vidalia_crypto::{SigningKey, derive_test_account_key, sign_request};
-use vidalia_replica::{AcknowledgmentLookup, Input};
+use vidalia_history::read_acknowledgment;
+use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
 use vidalia_types::{
     AccountId, ByteString, CommodityId, Height, Issuance, Operation, OperatorId, Period, ReceiptId,
     RequestBody, RequestId, Signer, SiteId, Unit, VersionedReceipt, limits::FORMAT_VERSION,
@@ -183,12 +184,37 @@ impl Cluster<'_> {
         Ok(())
     }
 
+    /// Looks in the result window and then in the log, as the HTTP API does. The model replaces the
+    /// history index.
+    fn find_acknowledgment(&self, frontend: &Frontend, id: &RequestId) -> AcknowledgmentLookup {
+        match (
+            frontend.get_acknowledgment(id),
+            self.checker.get_model().get_result(id),
+        ) {
+            (AcknowledgmentLookup::Unknown, Some(result))
+                if result.height <= frontend.get_status().height =>
+            {
+                let logged = frontend
+                    .get_block_signature(result.height)
+                    .and_then(|signature| {
+                        read_acknowledgment(&frontend.get_log(), result.height, id, signature)
+                            .ok()?
+                    });
+                logged.map_or(
+                    AcknowledgmentLookup::Unsigned(result.height),
+                    |acknowledgment| AcknowledgmentLookup::Ready(Box::new(acknowledgment)),
+                )
+            }
+            (lookup, _) => lookup,
+        }
+    }
+
     /// Returns whether `request` is acknowledged. One acknowledged request in ten is sent again, as
     /// after a lost reply, and must then get the same outcome.
     fn advance_request(&mut self, request: &mut PendingRequest) -> Result<bool, Violation> {
         let now_ms = self.queue.now_ms;
         let frontend = self.machines[request.machine].get_frontend();
-        match frontend.map(|frontend| frontend.get_acknowledgment(&request.id)) {
+        match frontend.map(|frontend| self.find_acknowledgment(&frontend, &request.id)) {
             Some(AcknowledgmentLookup::Ready(acknowledgment)) => {
                 self.checker
                     .observe_acknowledgment(now_ms, &request.id, *acknowledgment)?;
@@ -231,6 +257,9 @@ impl Cluster<'_> {
         };
         if let Some(request) = self.requests.iter().find(is_due) {
             return Some(format!("request {} has no acknowledgment", request.id));
+        }
+        if !self.checker.is_model_complete() {
+            return Some("no honest operator serves a committed block".to_owned());
         }
         let is_held = |period: &&Period| {
             let mut frontends = operators.iter().filter_map(|id| self.get_frontend(*id));
