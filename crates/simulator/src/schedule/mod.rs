@@ -1,6 +1,7 @@
 //! Adversarial schedules: random committee changes, outages and message policies, each drawn when
 //! the previous one ends. The faulty operators then stop for good, and the honest ones must continue.
 
+mod interruption;
 mod policy;
 mod recovery;
 
@@ -11,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use vidalia_governance::{Governance, GovernanceOperation};
 use vidalia_types::{OperatorId, get_fault_limit};
 
-use self::policy::Policy;
+use self::{interruption::Interruption, policy::Policy};
 use crate::{
     CatchUpForgery, Cluster, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
     SimulationError, Violation, generator::choose_item,
@@ -120,7 +121,8 @@ struct Schedule<'a> {
 
 impl Schedule<'_> {
     fn run_steps(&mut self) -> Result<(), Violation> {
-        for _ in 0..self.rng.random_range(1..=6) {
+        let ends_in_broadcast = self.rng.random::<bool>();
+        for _ in 0..self.rng.random_range(1..=6) - u32::from(ends_in_broadcast) {
             let expects_switch = self.apply_event()? || self.next_members.is_some();
             let victim = self.choose_honest_member();
             let policy = Policy::draw(&mut self.rng, self.faulty.clone(), victim, expects_switch);
@@ -141,27 +143,57 @@ impl Schedule<'_> {
             ))?;
             self.follow_committee();
         }
+        if ends_in_broadcast {
+            self.interrupt_broadcast()?;
+        }
         Ok(())
+    }
+
+    fn interrupt_broadcast(&mut self) -> Result<(), Violation> {
+        self.end_outages()?;
+        let expects_switch = self.try_start_ceremony()? || self.next_members.is_some();
+        let victim = self.choose_honest_member();
+        let interruption =
+            Interruption::draw(&mut self.rng, self.faulty.clone(), victim, expects_switch);
+        tracing::warn!(?interruption, "interruption is armed");
+        let interruption = Rc::new(RefCell::new(interruption));
+        let filter = interruption.clone();
+        self.cluster
+            .set_filter(move |envelope| filter.borrow_mut().filter_message(envelope));
+        let deadline_ms = self.cluster.get_unix_ms()
+            + if expects_switch {
+                TRIGGER_TIMEOUT_MS
+            } else {
+                1_500
+            };
+        self.cluster.run_until(u64::MAX, |cluster| {
+            interruption.borrow().has_stopped() || cluster.get_unix_ms() > deadline_ms
+        })
+    }
+
+    /// Proposes a membership change or requests a resharing, if the run may have another ceremony.
+    fn try_start_ceremony(&mut self) -> Result<bool, Violation> {
+        if self.remaining_ceremony_count == 0 || self.next_members.is_some() {
+            return Ok(false);
+        }
+        self.remaining_ceremony_count -= 1;
+        if self.rng.random_ratio(2, 3) {
+            self.propose_change();
+        } else {
+            let (signer, epoch) = (
+                self.choose_honest_member(),
+                self.governance.get_committee().epoch,
+            );
+            tracing::warn!(%signer, "resharing is requested");
+            let operation = GovernanceOperation::RequestReshare { epoch };
+            self.cluster.submit_governance(signer, signer, &operation)?;
+        }
+        Ok(true)
     }
 
     /// Returns whether the event starts a resharing.
     fn apply_event(&mut self) -> Result<bool, Violation> {
-        if self.remaining_ceremony_count > 0 && self.next_members.is_none() && self.rng.random() {
-            self.remaining_ceremony_count -= 1;
-            if self.rng.random_ratio(2, 3) {
-                self.propose_change();
-            } else {
-                let (signer, epoch) = (
-                    self.choose_honest_member(),
-                    self.governance.get_committee().epoch,
-                );
-                tracing::warn!(%signer, "resharing is requested");
-                self.cluster.submit_governance(
-                    signer,
-                    signer,
-                    &GovernanceOperation::RequestReshare { epoch },
-                )?;
-            }
+        if self.rng.random_ratio(2, 5) && self.try_start_ceremony()? {
             return Ok(true);
         }
         let operator = self.choose_honest_member();

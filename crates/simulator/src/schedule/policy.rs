@@ -15,13 +15,16 @@ use crate::{Delivery, Envelope, OperatorSet, generator::choose_item};
 
 /// The variant of a message, and for the steps of a round also its role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum MessageKind {
+pub(super) enum MessageKind {
     Opening,
     FinalProposal,
     Proposal,
     /// A vote whose certificate commits the parent block.
     CommitVote,
     Vote,
+    /// The certificate that commits a final block.
+    FinalCertificate,
+    Certificate,
     ViewCertificate,
     Batch,
     OtherConsensus(u8),
@@ -29,7 +32,7 @@ enum MessageKind {
 }
 
 impl MessageKind {
-    fn from_message(message: &Message) -> Self {
+    pub fn from_message(message: &Message) -> Self {
         let Message::Consensus(message) = message else {
             let bytes = encode(message);
             return Self::Other([bytes[0], bytes[1]]);
@@ -42,6 +45,12 @@ impl MessageKind {
                 Self::CommitVote
             }
             Body::Vote { .. } => Self::Vote,
+            Body::Certificate(certificate)
+                if certificate.data.block_hash == certificate.data.parent_hash =>
+            {
+                Self::FinalCertificate
+            }
+            Body::Certificate(_) => Self::Certificate,
             Body::ViewCertificate(_) => Self::ViewCertificate,
             Body::Batch(_) => Self::Batch,
             body => Self::OtherConsensus(encode(body)[0]),
