@@ -6,10 +6,6 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Height, ParsedBatch, QuorumCertificate, VoteData,
 };
 
-/// Most blocks kept without a vote while a distant commit is known. Beyond it each new highest
-/// block replaces the lowest, which is fetched again later.
-const MAX_UNVOTED_BLOCKS: usize = 128;
-
 /// A block for which this operator votes, and all of its batches.
 pub type VotedBlock = (Arc<Block>, Vec<Arc<ParsedBatch>>);
 
@@ -50,17 +46,19 @@ pub(crate) struct Chain {
     /// The most recent certificate that commits a block above `committed`.
     commit_target: Option<QuorumCertificate>,
     blocks: BTreeMap<BlockHash, Entry>,
+    max_unvoted_blocks: usize,
     /// A quorum has committed a block that conflicts with `committed`.
     pub has_conflict: bool,
 }
 
 impl Chain {
-    pub fn new(committed: ChainPosition) -> Self {
+    pub fn new(committed: ChainPosition, max_unvoted_blocks: usize) -> Self {
         Self {
             highest: Self::build_anchor(&committed),
             committed,
             commit_target: None,
             blocks: BTreeMap::new(),
+            max_unvoted_blocks,
             has_conflict: false,
         }
     }
@@ -113,8 +111,8 @@ impl Chain {
                 .filter(|(_, entry)| entry.batches.is_none())
         };
         if is_highest
-            && unvoted().count() > MAX_UNVOTED_BLOCKS
-            && !self.is_near_commit_target(MAX_UNVOTED_BLOCKS as u64)
+            && unvoted().count() > self.max_unvoted_blocks
+            && !self.is_near_commit_target(self.max_unvoted_blocks as u64)
             && let Some(lowest) = unvoted()
                 .min_by_key(|(_, entry)| entry.block.height)
                 .map(|(hash, _)| *hash)

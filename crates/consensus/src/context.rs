@@ -12,8 +12,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Body, CONSENSUS_DST, CommittedBlock, Message, Statement, VerifiedBatches, VotedBlock,
-    timing::Timing,
+    Body, CONSENSUS_DST, ChainLimits, CommittedBlock, Message, Statement, VerifiedBatches,
+    VotedBlock, timing::Timing,
 };
 
 /// Encoded size of a single transfer in a batch; converts request rates to byte rates.
@@ -34,6 +34,7 @@ pub struct LocalOperator {
     pub id: OperatorId,
     pub parameters: Parameters,
 
+    pub limits: ChainLimits,
     pub scheme: Arc<dyn SignatureScheme>,
     pub identity_key: SigningKey,
     pub vote_key: BlsSecretKey,

@@ -204,6 +204,7 @@ fn build_environment(
         extra_peers: config.peers.read_identities()?,
         should_prune_history: config.prune_history,
         sync_bytes_per_second: config.peers.sync_bytes_per_second.map(u64::from),
+        limits: Default::default(),
     };
     Ok(Environment {
         genesis,

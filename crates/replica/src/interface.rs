@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::CeremonyError;
+use vidalia_consensus::ChainLimits;
 use vidalia_crypto::{EntropySource, SignatureScheme};
 use vidalia_ledger::{Ledger, LedgerError, LedgerResult};
 use vidalia_storage::{FileSystem, StorageError, StorageResult};
-use vidalia_sync::catch_up::{self};
+use vidalia_sync::catch_up::{self, CatchUpLimits};
 use vidalia_types::{
     BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
@@ -17,7 +18,15 @@ use crate::{
     running::RunningCompletion,
 };
 
-/// Settings in which operators may differ.
+/// Limits on numbers of blocks, equal on all operators. A node always has the defaults; the
+/// simulator draws small values, so that short runs reach them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProtocolLimits {
+    pub chain: ChainLimits,
+    pub catch_up: CatchUpLimits,
+}
+
+/// Settings in which operators may differ, except for `limits`.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// Lets an operator without state verify snapshots although it knows few current peers.
@@ -30,6 +39,7 @@ pub struct Settings {
     /// Rate at which this operator serves state and old history, over all peers. The default
     /// depends on the number of founders.
     pub sync_bytes_per_second: Option<u64>,
+    pub limits: ProtocolLimits,
 }
 
 /// Everything that a replica takes from the outside world.

@@ -8,10 +8,7 @@ use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
 use vidalia_storage::{BlockLog, Recovered};
-use vidalia_sync::{
-    SyncClient, SyncServer,
-    catch_up::{self, CatchUpLimits},
-};
+use vidalia_sync::{SyncClient, SyncServer, catch_up};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
@@ -327,13 +324,14 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         server: PeerServer::new(
             log.get_reader(),
             SyncServer::new(context.clone()),
-            CatchUpLimits::default(),
+            settings.limits.catch_up,
             genesis.operators.len(),
             settings.sync_bytes_per_second,
         ),
         local: Arc::new(LocalOperator {
             registry_id,
             id: operator,
+            limits: settings.limits.chain,
             parameters: genesis.parameters,
             scheme,
             identity_key,

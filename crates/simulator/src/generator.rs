@@ -5,6 +5,9 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use rand_chacha::ChaCha8Rng;
+use vidalia_consensus::ChainLimits;
+use vidalia_replica::ProtocolLimits;
+use vidalia_sync::catch_up::CatchUpLimits;
 use vidalia_types::{OperatorId, get_fault_limit};
 
 use crate::{
@@ -35,12 +38,33 @@ impl Scenario {
         scenario.load_ms = choose_item(&mut rng, &[3_000, 5_000, 5_000, 8_000, 16_000]);
         let mut generator = Generator { rng, scenario };
         generator.add_faults();
+        generator.scenario.limits = draw_limits(&mut generator.rng);
         generator.scenario
     }
 }
 
 pub(crate) fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
     items.choose(rng).expect("items is not empty").clone()
+}
+
+/// Returns limits of a few blocks, or in one draw of four those of the product.
+pub(crate) fn draw_limits(rng: &mut ChaCha8Rng) -> ProtocolLimits {
+    if rng.random_ratio(1, 4) {
+        return ProtocolLimits::default();
+    }
+    let [page_blocks, fetch_window_blocks, max_uncommitted_blocks] =
+        [(); 3].map(|()| choose_item(rng, &[3, 4, 8]));
+    ProtocolLimits {
+        chain: ChainLimits {
+            max_uncommitted_blocks,
+            max_unvoted_blocks: max_uncommitted_blocks as usize * rng.random_range(1..=2),
+        },
+        catch_up: CatchUpLimits {
+            min_page_blocks: page_blocks,
+            max_page_blocks: page_blocks + rng.random_range(0..=1),
+            fetch_window_blocks,
+        },
+    }
 }
 
 struct Generator {

@@ -1,5 +1,6 @@
 //! The description of one simulation run.
 
+use vidalia_replica::ProtocolLimits;
 use vidalia_types::OperatorId;
 
 use crate::{Fault, FaultKind, FaultPlan, OperatorSet};
@@ -85,8 +86,7 @@ pub struct Scenario {
     /// Starts from empty disks, not from images taken after key generation.
     pub includes_key_generation: bool,
     pub should_prune_history: bool,
-    /// Replaces the product's limits on numbers of blocks by small ones that depend on `seed`.
-    pub has_small_limits: bool,
+    pub limits: ProtocolLimits,
     /// At most `f` operators. Only they lie, lose their disks or stay down.
     pub faulty: OperatorSet,
     pub plan: FaultPlan,
@@ -105,7 +105,7 @@ impl Scenario {
             setup,
             includes_key_generation: false,
             should_prune_history: false,
-            has_small_limits: false,
+            limits: ProtocolLimits::default(),
             faulty: OperatorSet::new(),
             plan: FaultPlan::default(),
             disturbances: Vec::new(),

@@ -8,8 +8,6 @@ use vidalia_types::{Block, BlockHash, Now, QuorumCertificate, Round};
 use super::Consensus;
 use crate::{Action, Body, CommittedBlock, Statement, chain::Chain, safety};
 
-/// Blocks to a known commit beyond which an operator stops voting and relies on catch-up.
-const MAX_COMMIT_DISTANCE: u64 = 32;
 /// Random signers of the highest certificate that are asked for a missing block each time.
 const BLOCK_REQUEST_PEER_COUNT: usize = 3;
 
@@ -85,7 +83,8 @@ impl Consensus {
     }
 
     pub(super) fn is_near_commit(&self) -> bool {
-        self.chain.is_near_commit_target(MAX_COMMIT_DISTANCE)
+        self.chain
+            .is_near_commit_target(self.context.local.limits.max_uncommitted_blocks)
     }
 
     /// Stores `block` if it is a missing ancestor of the highest certificate.

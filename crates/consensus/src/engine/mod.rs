@@ -179,7 +179,7 @@ impl Consensus {
             next_tick_ms: now_ms,
             next_new_view_ms: now_ms,
             next_block_request_ms: now_ms,
-            chain: Chain::new(start.position),
+            chain: Chain::new(start.position, context.local.limits.max_unvoted_blocks),
             context,
             safety,
             lanes,

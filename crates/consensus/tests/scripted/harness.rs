@@ -159,6 +159,7 @@ impl Harness {
     ) -> Self {
         let (genesis, operator) = (derive_genesis(member_count), OperatorId(id));
         let local = LocalOperator {
+            limits: ChainLimits::default(),
             registry_id: REGISTRY_ID,
             id: operator,
             parameters,

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
-use vidalia_sync::catch_up::{self, CatchUpClient, CatchUpLimits};
+use vidalia_sync::catch_up::{self, CatchUpClient};
 use vidalia_types::{ChainPosition, Committee, Height, Now, OperatorId, Recipient};
 
 use super::{Running, RunningCompletion};
@@ -12,7 +12,7 @@ use crate::{Message, host::Host, known_committee::KnownEpoch};
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
 
 pub(super) fn create_client(host: &mut Host, committee: &Committee) -> CatchUpClient {
-    let (local, limits) = (&host.local, CatchUpLimits::default());
+    let (local, limits) = (&host.local, host.settings.limits.catch_up);
     CatchUpClient::new(
         local.registry_id,
         limits,

@@ -66,6 +66,7 @@ impl Cluster<'_> {
             secrets: Arc::new(machine.disks.secrets.clone()),
             settings: Settings {
                 should_prune_history: self.scenario.should_prune_history,
+                limits: self.scenario.limits,
                 ..machine.settings.clone()
             },
             entropy: vidalia_crypto::EntropySource::Seeded(self.rng.random()),

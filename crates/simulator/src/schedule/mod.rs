@@ -15,7 +15,8 @@ use vidalia_types::{OperatorId, get_fault_limit};
 use self::{interruption::Interruption, policy::Policy};
 use crate::{
     CatchUpForgery, Cluster, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
-    SimulationError, Violation, generator::choose_item,
+    SimulationError, Violation,
+    generator::{choose_item, draw_limits},
 };
 
 const MIN_MEMBERS: usize = 4;
@@ -68,7 +69,7 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
     };
     let mut scenario = Scenario {
         should_prune_history: rng.random_ratio(1, 4),
-        has_small_limits: rng.random_ratio(3, 4),
+        limits: draw_limits(rng),
         request_interval_ms: choose_item(rng, &[100, 300]),
         load_ms: u64::MAX,
         ..Scenario::new(seed, setup)
