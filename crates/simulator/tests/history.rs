@@ -175,7 +175,7 @@ fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
             return Delivery::Deliver;
         };
         let is_denied = match item {
-            Item::History { .. } | Item::ExecutionsHash { .. } if envelope.from != holder => true,
+            Item::History { .. } | Item::ExecutionHashes { .. } if envelope.from != holder => true,
             Item::History { end, .. } => {
                 let (last_end, sent_ms) = last_pages
                     .entry(envelope.to)
