@@ -228,6 +228,51 @@ fn execute_promptly_while_a_member_answers_batch_requests_ever_later() -> Result
     Ok(())
 }
 
+#[test]
+fn keep_running_when_a_member_adds_a_surplus_batch_to_the_requested_ones() -> Result<(), Violation>
+{
+    let scenario = Scenario::new(0, Setup::new(4));
+    let altered_count = &Cell::new(0);
+    let mut cluster = Cluster::open(&scenario)?;
+    let status = get_status(&cluster, OperatorId(0));
+    let leader = status.consensus.as_ref().unwrap().leader;
+    let [target, faulty] = [1, 2].map(|offset| OperatorId((leader.0 + offset) % 4));
+    let mut surplus_batch = None;
+    cluster.set_filter(
+        move |envelope| match (envelope.message, get_body(envelope)) {
+            (_, Some(Body::Batch(batch))) if batch.header.lane == faulty => {
+                drop_if(envelope.to == target && surplus_batch.is_some())
+            }
+            (_, Some(Body::Batch(batch))) => {
+                surplus_batch.get_or_insert_with(|| Batch::clone(batch));
+                Delivery::Deliver
+            }
+            // The faulty member is the first to report each commit.
+            (_, Some(Body::Progress(_))) if envelope.to == target && envelope.from != faulty => {
+                Delivery::Delay { delay_ms: 150 }
+            }
+            (Message::CatchUp(catch_up::Message::Batches { height, batches }), _)
+                if envelope.from == faulty =>
+            {
+                altered_count.update(|count| count + 1);
+                Delivery::Replace(Box::new(Message::CatchUp(catch_up::Message::Batches {
+                    height: *height,
+                    batches: batches.iter().chain(&surplus_batch).cloned().collect(),
+                })))
+            }
+            _ => Delivery::Deliver,
+        },
+    );
+    for _ in 0..50 {
+        let rejected = GovernanceOperation::RequestReshare { epoch: Epoch(0) };
+        cluster.submit_governance(faulty, faulty, &rejected)?;
+        cluster.run_for(100)?;
+    }
+    assert!(altered_count.get() > 0);
+    cluster.stop_operator(faulty);
+    cluster.run_until_checkpoint(&[target].into(), 5_000)
+}
+
 /// Returns the messages that commit a child of `parent` with the votes of `voters`,
 /// which are the first members.
 fn forge_commit(

@@ -1,6 +1,9 @@
 //! Holds committed blocks until all of their batches are present, and fetches the missing ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vidalia_consensus::CommittedBlock;
 use vidalia_peers::{FetchLimits, Fetcher, Verdict};
@@ -133,18 +136,20 @@ impl BatchFetcher {
     }
 }
 
+/// Adds `batches` to `commit`. An invalid response changes nothing, so only `Verdict::Complete`,
+/// which ends the requests for its height, completes a block.
 fn fill_block(commit: &mut CommittedBlock, batches: Vec<Arc<ParsedBatch>>) -> Verdict {
-    let mut by_digest =
+    let by_digest =
         BTreeMap::from_iter(batches.into_iter().map(|batch| (batch.get_digest(), batch)));
-    for (reference, batch) in commit.block.batches.iter().zip(&mut commit.batches) {
+    let references = &commit.block.batches;
+    let expected = BTreeSet::from_iter(references.iter().map(|reference| reference.digest));
+    if !by_digest.keys().all(|digest| expected.contains(digest)) {
+        return Verdict::Invalid;
+    }
+    for (reference, batch) in references.iter().zip(&mut commit.batches) {
         *batch = (batch.take()).or_else(|| by_digest.get(&reference.digest).cloned());
     }
-    for reference in &commit.block.batches {
-        by_digest.remove(&reference.digest);
-    }
-    if !by_digest.is_empty() {
-        Verdict::Invalid
-    } else if has_all_batches(commit) {
+    if has_all_batches(commit) {
         Verdict::Complete
     } else {
         Verdict::Incomplete
