@@ -386,3 +386,29 @@ async fn repair_terms_found_corrupt_while_serving() {
     }
     check_target(&mut cluster, 1).await;
 }
+
+#[tokio::test]
+async fn erase_share_of_operator_that_was_down_during_its_removal() {
+    let plan = ClusterPlan {
+        operators: Some(5),
+        ..ClusterPlan::default()
+    };
+    let mut cluster = start_with_config(plan, |_| ()).await;
+    cluster.wait_until_signing().await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    let run_governance = |command: &str, id: u16, arguments: &str| {
+        let config = format!("--config net/operator-{id}/config.toml");
+        (cluster.workspace).check_command(&format!("governance {command} {config} {arguments}"), 0)
+    };
+    let proposal = run_governance("propose", 0, &format!("membership --remove {TARGET}"));
+    for id in [1, 2, 4] {
+        run_governance("approve", id, proposal["id"].as_str().unwrap());
+    }
+    wait_for_status(&cluster, PEER, |status| status["key_epoch"] == 1).await;
+    wait_for_height(&cluster, PEER, get_height(&cluster).await + 10).await;
+    cluster.processes.start_operator(TARGET).unwrap();
+    wait_for_status(&cluster, TARGET, |status| {
+        status["key_epoch"] == 1 && status["ceremony"]["has_share"] == false
+    })
+    .await;
+}
