@@ -38,6 +38,10 @@ impl PeerMessage for Message {
     fn get_channel(&self) -> Channel {
         Message::get_channel(self)
     }
+
+    fn is_urgent(&self) -> bool {
+        matches!(self, Self::Consensus(_) | Self::Signing(_))
+    }
 }
 
 /// What the other threads of the process hold of a running core.

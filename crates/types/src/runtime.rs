@@ -32,15 +32,17 @@ pub enum Channel {
     Lane,
     /// Catch-up and state sync.
     Bulk,
+    /// Second copies of `Control` messages, so that one lost packet delays none of them.
+    ControlCopy,
 }
 
 impl Channel {
-    pub const ALL: [Self; 3] = [Self::Control, Self::Lane, Self::Bulk];
+    pub const ALL: [Self; 4] = [Self::Control, Self::Lane, Self::Bulk, Self::ControlCopy];
 
     /// Returns the size of the largest encoded message that this channel carries.
     pub fn get_max_message_bytes(self) -> usize {
         match self {
-            Self::Control => 1024 * 1024,
+            Self::Control | Self::ControlCopy => 1024 * 1024,
             Self::Lane => 4 * 1024 * 1024,
             Self::Bulk => crate::limits::MAX_MESSAGE_BYTES,
         }

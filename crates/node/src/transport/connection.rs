@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, BufRead, ErrorKind, IoSlice, Read, Write},
+    os::fd::AsFd,
     time::Instant,
 };
 
@@ -9,7 +10,7 @@ use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use vidalia_types::DecodeError;
 
 use super::{
-    frame::{FrameLengthError, FrameReader},
+    frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
     handshake::Session,
     send_queue::SendQueue,
 };
@@ -42,6 +43,8 @@ pub enum ConnectionError {
     Decode(#[from] DecodeError),
     #[error("the message belongs to another channel")]
     WrongChannel,
+    #[error("a control frame does not start with a valid copy id")]
+    CopyId,
 }
 
 impl ConnectionError {
@@ -49,9 +52,14 @@ impl ConnectionError {
     pub fn is_protocol_violation(&self) -> bool {
         matches!(
             self,
-            Self::FrameLength(_) | Self::Decode(_) | Self::WrongChannel
+            Self::FrameLength(_) | Self::Decode(_) | Self::WrongChannel | Self::CopyId
         )
     }
+}
+
+/// Selects the congestion control of `socket`. Under packet loss, CUBIC cannot carry a busy lane.
+pub fn select_bbr(socket: &impl AsFd) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_congestion(b"bbr")
 }
 
 /// A TLS connection that is registered for edge-triggered readiness.
@@ -78,6 +86,8 @@ impl Connection {
         peer_count: usize,
         now: Instant,
     ) -> io::Result<Self> {
+        // `doctor` reports a kernel without BBR.
+        select_bbr(&session.socket).ok();
         if session.channel == vidalia_types::Channel::Lane {
             let socket = socket2::SockRef::from(&session.socket);
             socket.set_tcp_notsent_lowat(MAX_UNSENT_LANE_BYTES)?;
@@ -91,7 +101,7 @@ impl Connection {
         Ok(Self {
             socket,
             tls,
-            frames: FrameReader::new(session.channel.get_max_message_bytes()),
+            frames: FrameReader::new(get_max_frame_bytes(session.channel)),
             is_writable: true,
             is_closing: false,
             is_outbound: session.is_outbound,

@@ -6,17 +6,20 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    num::NonZeroU32,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use borsh::BorshDeserialize;
 use mio::{Events, Poll, Token};
 use vidalia_types::{Channel, OperatorId, Recipient, decode};
 
 use super::{
     PeerMessage,
     connection::{Connection, ConnectionError},
-    frame::encode_frame,
+    copies::{CopyFilter, CopyId},
+    frame::{encode_frame, get_max_frame_bytes},
     handshake::{HandshakeError, Handshaker, Session},
     link::Link,
     mailbox::{MailSender, Mailbox, Notifier, WAKE_TOKEN},
@@ -25,7 +28,7 @@ use super::{
 };
 
 const READ_BYTES: usize = 64 * 1024;
-/// Exceeds the number of connections to a current and a next committee on two channels.
+/// Exceeds the number of connections to a current and a next committee on three channels.
 const MAX_EVENTS: usize = 1_024;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -75,6 +78,9 @@ pub struct EventLoop {
     handshake_sender: MailSender<HandshakeEvent>,
     handshakes: Mailbox<HandshakeEvent>,
     links: BTreeMap<LinkKey, Link>,
+    copy_filters: BTreeMap<OperatorId, CopyFilter>,
+    /// Starts at random, so that it does not repeat the unpaired ids of an earlier process.
+    last_copy_id: u32,
     readable_links: BTreeSet<LinkKey>,
     /// Readable links without message budget, until the next maintenance.
     throttled_links: BTreeSet<LinkKey>,
@@ -103,6 +109,8 @@ impl EventLoop {
             handshake_sender,
             handshakes,
             links: BTreeMap::new(),
+            copy_filters: BTreeMap::new(),
+            last_copy_id: rand::random(),
             readable_links: BTreeSet::new(),
             throttled_links: BTreeSet::new(),
             unflushed_links: Vec::new(),
@@ -141,7 +149,14 @@ impl EventLoop {
     pub fn queue_message(&mut self, to: Recipient, message: &impl PeerMessage) {
         self.update_peers();
         let (channel, now) = (message.get_channel(), Instant::now());
-        let frame = match encode_frame(message, channel.get_max_message_bytes()) {
+        let has_copy = channel == Channel::Control && message.is_urgent();
+        self.last_copy_id = self.last_copy_id.wrapping_add(1);
+        let id: CopyId = NonZeroU32::new(self.last_copy_id).filter(|_| has_copy);
+        let frame = match channel {
+            Channel::Control => encode_frame(&(id, message), get_max_frame_bytes(channel)),
+            _ => encode_frame(message, get_max_frame_bytes(channel)),
+        };
+        let frame = match frame {
             Ok(frame) => frame,
             Err(error) => return tracing::error!(?channel, %error, "cannot send a message"),
         };
@@ -149,10 +164,16 @@ impl EventLoop {
             Recipient::Operator(operator) => (operator, operator),
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
         };
-        for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
-            if to != Recipient::All || !link.peer.is_former {
-                link.push_frame(&frame, now);
-                self.unflushed_links.push(*key);
+        for channel in [channel]
+            .into_iter()
+            .chain(has_copy.then_some(Channel::ControlCopy))
+        {
+            for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
+                if !link.peer.is_former || (to != Recipient::All && channel != Channel::ControlCopy)
+                {
+                    link.push_frame(&frame, now);
+                    self.unflushed_links.push(*key);
+                }
             }
         }
     }
@@ -191,7 +212,15 @@ impl EventLoop {
                     return false;
                 }
                 let previous_count = messages.len();
-                let is_readable = read_link(link, buffer, &self.context.statistics, messages, now);
+                let copies = self.copy_filters.entry(key.1).or_default();
+                let is_readable = read_link(
+                    link,
+                    copies,
+                    buffer,
+                    &self.context.statistics,
+                    messages,
+                    now,
+                );
                 let byte_count = (link.connection.as_mut())
                     .map_or(0, |connection| std::mem::take(&mut connection.read_bytes));
                 link.charge_messages(messages.len() - previous_count, byte_count);
@@ -259,6 +288,8 @@ impl EventLoop {
             let peer = table.get(operator);
             peer.is_some_and(|peer| peer.identity_key == link.peer.identity_key)
         });
+        self.copy_filters
+            .retain(|operator, _| table.contains_key(operator));
         let LoopContext {
             operator,
             statistics,
@@ -322,6 +353,7 @@ impl EventLoop {
 /// Reads one turn of `link` into `messages`, and returns whether more may be readable.
 fn read_link<M: PeerMessage>(
     link: &mut Link,
+    copies: &mut CopyFilter,
     buffer: &mut [u8],
     statistics: &TransportStatistics,
     messages: &mut Vec<(OperatorId, M)>,
@@ -331,9 +363,17 @@ fn read_link<M: PeerMessage>(
         return false;
     };
     let counters = statistics.get_counters(link.channel);
-    let result = connection.read_frames(buffer, now, &mut |payload| {
+    let result = connection.read_frames(buffer, now, &mut |mut payload| {
+        let mut channel = link.channel;
+        if matches!(channel, Channel::Control | Channel::ControlCopy) {
+            let id = CopyId::deserialize(&mut payload).map_err(|_| ConnectionError::CopyId)?;
+            if !copies.record_arrival(id) {
+                return Ok(());
+            }
+            channel = Channel::Control;
+        }
         let message: M = decode(payload)?;
-        if message.get_channel() != link.channel {
+        if message.get_channel() != channel {
             return Err(ConnectionError::WrongChannel);
         }
         counters.received_messages.inc();

@@ -2,6 +2,7 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
+use vidalia_types::Channel;
 
 const HEADER_BYTES: usize = 4;
 /// A larger reassembly buffer is freed at the next small frame or heartbeat. It is
@@ -17,6 +18,12 @@ pub const HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
 pub struct FrameLengthError {
     pub limit: usize,
     pub actual: usize,
+}
+
+/// Returns the largest payload of a frame on `channel`: a message, after a `CopyId` if it has one.
+pub fn get_max_frame_bytes(channel: Channel) -> usize {
+    let has_id = matches!(channel, Channel::Control | Channel::ControlCopy);
+    channel.get_max_message_bytes() + usize::from(has_id) * (1 + size_of::<u32>())
 }
 
 fn check_length(actual: usize, limit: usize) -> Result<usize, FrameLengthError> {

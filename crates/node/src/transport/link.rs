@@ -43,7 +43,7 @@ const REFUSED_DIAL_DELAY: Duration = Duration::from_secs(4);
 /// Returns the queued bytes at which further frames to one peer are dropped.
 fn get_queue_limit(channel: Channel) -> usize {
     match channel {
-        Channel::Control => 1024 * 1024,
+        Channel::Control | Channel::ControlCopy => 1024 * 1024,
         Channel::Lane => 8 * 1024 * 1024,
         Channel::Bulk => 24 * 1024 * 1024,
     }

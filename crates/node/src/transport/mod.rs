@@ -5,6 +5,7 @@
 //! on the async runtime. No call blocks on a peer.
 
 mod connection;
+mod copies;
 mod dialer;
 mod event_loop;
 mod frame;
@@ -30,14 +31,15 @@ use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::JoinSet};
 use vidalia_types::{Channel, OperatorId, Recipient, RegistryId};
 
-use self::{
-    event_loop::{EventLoop, HandshakeEvent, LoopContext, get_shard_index},
-    handshake::{Handshaker, Session},
-};
 pub use self::{
+    connection::select_bbr,
     mailbox::{MailSender, Mailbox, Notifier},
     peers::{Peer, PeerTable},
     statistics::{ChannelCounters, PeerStatus, TransportStatistics},
+};
+use self::{
+    event_loop::{EventLoop, HandshakeEvent, LoopContext, get_shard_index},
+    handshake::{Handshaker, Session},
 };
 
 /// `Bulk` messages on the way to their thread; a further one is dropped.
@@ -54,7 +56,13 @@ struct BulkInbox<M> {
 
 /// A message that a `Transport` carries. Its encoding is never empty.
 pub trait PeerMessage: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
+    /// Never returns `Channel::ControlCopy`.
     fn get_channel(&self) -> Channel;
+
+    /// Returns whether a round, a view change or a signature waits for this `Control` message.
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }
 
 /// The identity and pacing of a `Transport`.
@@ -104,8 +112,11 @@ impl<M: PeerMessage> Transport<M> {
             runtime: runtime.clone(),
             statistics: Arc::default(),
         };
-        let event_loop =
-            EventLoop::new(context.clone(), &[Channel::Control, Channel::Lane], (0, 1))?;
+        let event_loop = EventLoop::new(
+            context.clone(),
+            &[Channel::Control, Channel::Lane, Channel::ControlCopy],
+            (0, 1),
+        )?;
         let thread_count = settings.bulk_thread_count;
         let mut bulk_inboxes = Vec::new();
         let (mut senders, mut bulk_senders) = (vec![event_loop.get_handshake_sender()], Vec::new());

@@ -12,6 +12,7 @@ use crate::listener::bind_listener;
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// Simultaneous dials may replace a new connection, which loses what it has buffered.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+const CHANNELS: [Channel; 3] = [Channel::Control, Channel::Lane, Channel::Bulk];
 const REGISTRY_ID: RegistryId = RegistryId([7; 32]);
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,10 @@ struct TestMessage(Channel, Vec<u8>);
 impl PeerMessage for TestMessage {
     fn get_channel(&self) -> Channel {
         self.0
+    }
+
+    fn is_urgent(&self) -> bool {
+        true
     }
 }
 
@@ -119,7 +124,7 @@ impl Network {
     /// Resends a message on each channel from `from` until `to` has received it.
     #[track_caller]
     fn check_delivery(&mut self, from: u16, to: u16) {
-        for channel in Channel::ALL {
+        for channel in CHANNELS {
             let expected = (
                 OperatorId(from),
                 TestMessage(channel, encode(&rand::random::<u64>())),
@@ -153,7 +158,7 @@ fn deliver_broadcasts_of_every_size_in_order() {
         network.check_delivery(0, peer);
     }
     network.run_for(SETTLING_TIME);
-    for channel in Channel::ALL {
+    for channel in CHANNELS {
         network
             .endpoints
             .iter_mut()
@@ -495,4 +500,28 @@ fn answer_former_member_without_broadcasts_and_read_it_slowly() {
     let expected = (OperatorId(1), message);
     network.run_until(|network| network.endpoints[0].inbox.contains(&expected));
     assert!(started_at.elapsed() > Duration::from_secs(2));
+}
+
+#[test]
+fn deliver_urgent_messages_once_although_either_connection_stalls() {
+    let mut network = Network::start(2);
+    network.check_delivery(0, 1);
+    network.run_for(SETTLING_TIME);
+    let message = TestMessage(Channel::Control, Vec::new());
+    let expected = vec![(OperatorId(0), message.clone()); 3];
+    for (stalled, duration) in [
+        (Channel::ControlCopy, SETTLING_TIME),
+        (Channel::Control, 2 * TIMEOUT),
+    ] {
+        let receiver = &mut network.endpoints[1];
+        receiver.inbox.clear();
+        (receiver.transport.event_loop).pause_link((stalled, OperatorId(0)), duration);
+        for _ in &expected {
+            let transport = &mut network.endpoints[0].transport;
+            transport.queue_message(Recipient::All, message.clone());
+        }
+        network.run_until(|network| network.endpoints[1].inbox.len() >= expected.len());
+        network.run_for(2 * SETTLING_TIME);
+        assert_eq!(network.endpoints[1].inbox, expected);
+    }
 }

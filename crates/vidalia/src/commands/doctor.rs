@@ -94,6 +94,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
             check_clock(&peers, &probe, diagnostics.as_ref()).await,
         ),
         ("signing", check_signing(diagnostics.as_ref())),
+        ("tcp", check_congestion_control()),
     ];
     let checks = results.map(|(name, result)| {
         let (level, description) =
@@ -139,6 +140,18 @@ async fn list_peers(
     };
     peers.retain(|peer| peer.id != config.operator);
     Ok(peers)
+}
+
+fn check_congestion_control() -> Result<Finding> {
+    match vidalia_node::transport::select_bbr(&tokio::net::TcpSocket::new_v4()?) {
+        Ok(()) => warn_if(false, "peer connections use BBR".to_owned()),
+        Err(error) => warn_if(
+            true,
+            format!(
+                "cannot select BBR ({error}), so packet loss slows the lanes; run `modprobe tcp_bbr`"
+            ),
+        ),
+    }
 }
 
 fn check_genesis(genesis: &Genesis) -> Result<Finding> {
