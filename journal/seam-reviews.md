@@ -10,7 +10,7 @@ The review traced identities, proposals, approvals, registrations, dealings, rep
 
 | Finding | Evidence before the fix | Fix and test |
 |---|---|---|
-| A member that alone holds old history postponed its own removal. Recipients withhold their reports during a backfill, and each full page restarted the timeout. | With one page in 20 s, the removal took 241 s after 300 s of history, and 759 s after 900 s (simulated, 5 operators). A first attempt that dropped requests showed only 37 to 53 s; the holder has to answer that it lacks the page. | A gap that a quorum lacks has one deadline for the report. `remove_member_that_alone_holds_old_history_and_sends_it_slowly` |
+| A member that alone holds old history postponed its own removal. Recipients withhold their reports during a backfill, and each full page restarted the timeout. | With one page in 20 s, the removal took 241 s after 300 s of history, and 759 s after 900 s (simulated, 5 operators). A first attempt that dropped requests showed only 37 to 53 s; the holder has to answer that it lacks the page. | A gap that a quorum lacks has one deadline for the report. `remove_member_that_alone_holds_old_history_and_sends_it_slowly`, `remove_member_that_sends_the_higher_of_two_gaps_slowly` |
 | Under version 1, one member blocked every membership change, its own removal included, by keeping a removal proposal open. The commands took it for a concurrent change. | `governance propose` exited with 2. Only the activation of version 2 helped. | A proposal whose approvers may all be faulty, before and after the change, is no conflict: with `f` more approvals it is still below both quorums. `remove_member_despite_its_own_open_removal_under_version_1` |
 | Faulty members grew `/v1/governance`, which anyone may call and which each call builds anew. | 40,765,767 bytes with 33 of 100. By calculation, 200 unread responses fill an 8 GiB operator; that was not run. | The summary lists the smallest proposals up to 192 KiB, and any other on request. `bound_summary_and_list_every_proposal_on_request` |
 

@@ -180,10 +180,10 @@ fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
                 let (last_end, sent_ms) = last_pages
                     .entry(envelope.to)
                     .or_insert((end, envelope.unix_ms));
-                if end < *last_end && envelope.unix_ms >= *sent_ms + 20_000 {
+                if end != *last_end && envelope.unix_ms >= *sent_ms + 20_000 {
                     (*last_end, *sent_ms) = (end, envelope.unix_ms);
                 }
-                end < *last_end
+                end != *last_end
             }
             _ => false,
         };
@@ -233,11 +233,15 @@ fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violat
     drop_history_requests(&mut cluster);
     wipe_operator(&mut cluster, operator)?;
     cluster.stop_operator(operator);
-    cluster.run_for(300_000)?;
+    cluster.run_for(540_000)?;
     cluster.start_operator(operator)?;
     cluster.run_until(30_000, |cluster| {
         get_log(cluster, operator).list_gaps().len() == 2
     })?;
+    // After a restart, the backfill begins with the higher gap.
+    cluster.run_for(10_000)?;
+    cluster.stop_operator(operator);
+    cluster.start_operator(operator)?;
     throttle_sole_holder(&mut cluster, faulty);
     cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
     cluster.run_until(150_000, |cluster| cluster.has_switched(operator))

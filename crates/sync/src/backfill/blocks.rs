@@ -449,7 +449,8 @@ impl BlockBackfill {
                 (gap.progress_ms, gap.first_survey_ms) = (now_ms, None);
             }
         }
-        // An overdue gap must not delay one that has no deadline yet.
+        // An overdue gap must not delay one that has no deadline yet. A flush after a short page
+        // selects no new gap.
         let is_preempted = |start| {
             self.deadlines_ms[&start] <= now_ms
                 && self
