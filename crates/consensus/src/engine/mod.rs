@@ -79,6 +79,7 @@ pub struct Consensus {
     chain: Chain,
     lanes: Lanes,
     own_lane: OwnLane,
+    last_poll: Now,
     intake: Intake,
     verifier: Verifier,
     repair: Repair,
@@ -141,18 +142,14 @@ impl Consensus {
         );
         let needs_probe = (context.own_member.is_some() && !start.is_continuation)
             || (safety.is_vote_log_incomplete && start.safety.epoch <= epoch);
+        let first_cut_ms =
+            now_ms + u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
-            own_lane: OwnLane::new(
-                now_ms
-                    + if start.is_continuation {
-                        0
-                    } else {
-                        context.timing.lane_restart_ms
-                    },
-            ),
+            own_lane: OwnLane::new(&mut context, first_cut_ms),
+            last_poll: now,
             intake: Intake::default(),
-            verifier: Verifier::default(),
+            verifier: Verifier::new(&mut context),
             repair: Repair::new(&mut context, &lanes),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),
@@ -240,8 +237,11 @@ impl Consensus {
 
     /// Queues an encoded `request`, whose length and signature are valid, for the own lane.
     pub fn submit_request(&mut self, request: &[u8]) {
-        self.own_lane
-            .enqueue_request(&self.context, &self.lanes, request);
+        (self.own_lane.backlog).enqueue_request(
+            (&self.context, &self.lanes),
+            self.last_poll,
+            request,
+        );
     }
 
     /// Returns the bytes of requests that the own lane can admit now.
@@ -268,11 +268,9 @@ impl Consensus {
         let sent = lane
             .into_iter()
             .flat_map(|lane| lane.iterate_slots())
-            .map(|slot| &slot.batch.get_batch().payload);
-        for payload in sent.chain(self.own_lane.iterate_payloads()) {
-            split_payload(payload)
-                .flatten()
-                .for_each(|request| next.submit_request(request));
+            .flat_map(|slot| split_payload(&slot.batch.get_batch().payload).flatten());
+        for request in sent.chain(self.own_lane.backlog.iterate_requests()) {
+            next.submit_request(request);
         }
     }
 
@@ -364,12 +362,16 @@ impl Consensus {
 
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         let now_ms = now.monotonic_ms;
+        self.last_poll = now;
         let mut is_cut_due = false;
         if !self.has_ended() {
             let own = self.context.own_member.filter(|_| self.probe.is_none());
-            is_cut_due = self
-                .own_lane
-                .cut_batches(&mut self.context, &mut self.lanes, now_ms, own);
+            is_cut_due = self.own_lane.cut_batches(
+                &mut self.context,
+                (&mut self.lanes, &self.verifier),
+                now,
+                own,
+            );
             self.advance_view(now);
             self.advance_previous_leader(now);
             self.request_missing_block(now);

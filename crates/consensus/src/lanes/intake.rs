@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 
 use vidalia_types::{Batch, BatchDigest, Parameters, limits::MAX_BATCH_BYTES, split_payload};
 
-use super::{Lanes, Verifier};
+use super::{Lanes, Verifier, WINDOW_BATCHES};
 use crate::context::{Context, TRANSFER_BYTES, compute_ordered_bytes};
 
 /// A lane's quota is its equal share of the ordering rate for this fraction of the leader timeout.
 const QUOTA_FRACTION: (u64, u64) = (5, 6);
 /// The same for a batch of several requests, by which a lane can exceed its quota.
 const BATCH_FRACTION: (u64, u64) = (1, 3);
-/// Quotas that an owner may have uncommitted, so that its next batches wait at every receiver.
+/// Quotas that an owner may have in flight and in its backlog together.
 const OWNER_QUOTAS: usize = 2;
 
 fn compute_share_bytes(
@@ -83,6 +83,10 @@ impl InFlight<'_> {
         total_bytes < compute_quota(self.context) * self.context.get_member_count() / 2
     }
 
+    fn has_room(self, lane: usize) -> bool {
+        self.get_lane_bytes(lane) < compute_quota(self.context) || self.has_idle_capacity(0)
+    }
+
     /// Returns whether the verification of `sender`'s batch at `sequence` of `lane` may start.
     pub fn may_verify(self, sender: usize, lane: usize, sequence: u64) -> bool {
         let (state, owner) = (&self.lanes.lanes[lane], self.context.get_operator(lane));
@@ -90,12 +94,19 @@ impl InFlight<'_> {
         // A restarted owner must learn all its earlier batches, or it forks its lane.
         let is_returned = sender != lane && Some(lane) == self.context.own_member;
         sequence <= state.held_sequence.max(state.committed_sequence + 1)
-            || (is_returned
-                || self.get_lane_bytes(lane) < compute_quota(self.context)
-                || self.has_idle_capacity(0))
+            || (is_returned || self.has_room(lane))
                 && (sequence == state.held_sequence + 1
                     || follows_pending(lane)
                     || follows_pending(sender))
+    }
+
+    /// Returns whether the owner of `lane` may send another batch. It fills only half of what
+    /// receivers store, because they may learn of a commit later.
+    pub fn may_send(self, lane: usize) -> bool {
+        let state = &self.lanes.lanes[lane];
+        self.has_room(lane)
+            && state.held_sequence - state.committed_sequence < WINDOW_BATCHES / 2
+            && state.byte_count < self.lanes.window_bytes / 2
     }
 
     /// Returns the bytes that the owner of `lane` may admit after `queued_bytes`.

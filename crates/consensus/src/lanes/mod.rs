@@ -1,8 +1,11 @@
 //! Lanes: each operator's numbered sequence of batches, and their dissemination.
 
+mod backlog;
+mod copies;
 mod equal_share;
 mod intake;
 mod own;
+mod recent;
 mod repair;
 mod store;
 mod verification;

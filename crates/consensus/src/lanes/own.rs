@@ -1,20 +1,15 @@
 //! This operator's lane: collects admitted requests into batches.
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, OperatorId, ParsedBatch, RegistryId,
-    append_request, hash_parts,
+    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId,
+    hash_parts,
 };
 
-use super::{InFlight, Lanes, WINDOW_BATCHES, compute_batch_limit, compute_request_weight};
+use super::{InFlight, Lanes, Verifier, backlog::Backlog, compute_batch_limit};
 use crate::{Body, context::Context};
-
-/// Requests are refused while an own batch has been passed over by commits for this long.
-const MAX_QUEUEING_MS: u64 = 900;
-/// Requests are refused while an own batch has waited this long, for whatever reason.
-const MAX_WAITING_MS: u64 = 2_500;
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
 pub fn sign_batch(
@@ -37,9 +32,7 @@ pub fn sign_batch(
 }
 
 pub(crate) struct OwnLane {
-    /// Payloads of future batches; only the last one still grows.
-    payloads: VecDeque<Vec<u8>>,
-    last_payload_weight: usize,
+    pub backlog: Backlog,
     next_cut_ms: u64,
     earliest_cut_ms: u64,
 }
@@ -47,39 +40,12 @@ pub(crate) struct OwnLane {
 impl OwnLane {
     /// `first_cut_ms` leaves a restarted operator time to learn the batches that it sent before,
     /// which are not logged until a block names them.
-    pub fn new(first_cut_ms: u64) -> Self {
+    pub fn new(context: &mut Context, first_cut_ms: u64) -> Self {
         Self {
-            payloads: VecDeque::new(),
-            last_payload_weight: 0,
+            backlog: Backlog::new(context),
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
         }
-    }
-
-    pub fn iterate_payloads(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.payloads.iter()
-    }
-
-    fn get_queued_bytes(&self) -> usize {
-        self.payloads.iter().map(Vec::len).sum()
-    }
-
-    /// Queues a `request` with a valid signature, or drops it if a window's worth is queued.
-    pub fn enqueue_request(&mut self, context: &Context, lanes: &Lanes, request: &[u8]) {
-        let max_bytes = compute_batch_limit(&context.local.parameters, context.get_member_count());
-        let weight = compute_request_weight(request);
-        if self.payloads.is_empty() || self.last_payload_weight + weight > max_bytes {
-            if self.get_queued_bytes() >= lanes.window_bytes {
-                return;
-            }
-            self.payloads.push_back(Vec::new());
-            self.last_payload_weight = 0;
-        }
-        self.last_payload_weight += weight;
-        append_request(
-            self.payloads.back_mut().expect("a payload has room"),
-            request,
-        );
     }
 
     /// Returns the bytes of requests that the lane `own` can admit. Queueing counts only during
@@ -91,19 +57,19 @@ impl OwnLane {
         now_ms: u64,
         commit_run_ms: RangeInclusive<u64>,
     ) -> usize {
-        let lanes = in_flight.lanes;
+        let (lanes, timing) = (in_flight.lanes, &in_flight.context.timing);
         let (lane, (first_ms, last_ms)) = (&lanes.lanes[own], commit_run_ms.into_inner());
         let is_delayed = lane.get_head().is_some_and(|head| {
-            last_ms > head.available_ms.max(first_ms) + MAX_QUEUEING_MS
-                || now_ms > head.available_ms + MAX_WAITING_MS
+            last_ms > head.available_ms.max(first_ms) + timing.max_queueing_ms
+                || now_ms > head.available_ms + timing.max_waiting_ms
         });
         if is_delayed || lane.is_forked(now_ms) {
             return 0;
         }
         lanes
             .window_bytes
-            .saturating_sub(lane.byte_count + self.get_queued_bytes())
-            .min(in_flight.compute_admission_limit(own, self.get_queued_bytes()))
+            .saturating_sub(lane.byte_count + self.backlog.total_bytes)
+            .min(in_flight.compute_admission_limit(own, self.backlog.waiting_bytes))
     }
 
     /// Aligns the next batch with the leader's rounds, so that it arrives just before a proposal.
@@ -115,39 +81,47 @@ impl OwnLane {
         self.next_cut_ms
     }
 
-    /// Broadcasts the batches that are due or full. Returns whether the scheduled cut was due.
-    ///
-    /// The owner fills only half of its window, because peers may learn of a commit later.
+    /// Broadcasts the batches that are due or full, while receivers have room to verify them. Returns
+    /// whether the scheduled cut was due.
     pub fn cut_batches(
         &mut self,
         context: &mut Context,
-        lanes: &mut Lanes,
-        now_ms: u64,
+        (lanes, verifier): (&mut Lanes, &Verifier),
+        now: Now,
         own: Option<usize>,
     ) -> bool {
+        let now_ms = now.monotonic_ms;
         let is_due = now_ms >= self.next_cut_ms;
-        let may_cut = is_due || now_ms >= self.earliest_cut_ms;
+        let own = own.filter(|_| is_due || now_ms >= self.earliest_cut_ms);
         if is_due {
             let interval_ms = context.timing.round_ms;
             (self.earliest_cut_ms, self.next_cut_ms) =
                 (now_ms + interval_ms / 2, now_ms + interval_ms * 3 / 2);
+            self.backlog.review_deferred_requests((context, lanes), now);
         }
-        while let Some(own) = own.filter(|_| may_cut && self.payloads.len() > usize::from(!is_due))
+        let max_bytes = compute_batch_limit(&context.local.parameters, context.get_member_count());
+        let retained_bytes = if is_due { 0 } else { max_bytes };
+        while let Some(own) = own
+            && self.backlog.waiting_bytes > retained_bytes
+            && (InFlight {
+                context,
+                lanes,
+                verifier,
+            })
+            .may_send(own)
         {
-            let lane = &lanes.lanes[own];
-            if lane.held_sequence - lane.committed_sequence >= WINDOW_BATCHES / 2
-                || lane.byte_count >= lanes.window_bytes / 2
-            {
+            let payload = self.backlog.take_payload((context, lanes), now, max_bytes);
+            if payload.is_empty() {
                 break;
             }
-            let (local, payload) = (
-                &context.local,
-                self.payloads.pop_front().expect("a payload is queued"),
-            );
+            let (local, sequence) = (&context.local, lanes.lanes[own].held_sequence + 1);
+            self.backlog
+                .copies
+                .record_batch(now_ms, (own, sequence), &payload);
             let batch = sign_batch(
                 &local.registry_id,
                 &local.identity_key,
-                (context.committee.epoch, local.id, lane.held_sequence + 1),
+                (context.committee.epoch, local.id, sequence),
                 payload,
             );
             let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())

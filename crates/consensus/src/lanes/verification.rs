@@ -2,15 +2,20 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use parking_lot::Mutex;
 use rand::RngExt;
 use vidalia_crypto::SignatureBatch;
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchDigest, BatchHeader, Committee, Epoch, Job, OperatorId,
-    ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId,
+    ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId, split_payload,
 };
 
-use super::{EqualShare, Lanes, intake::compute_weight};
+use super::{
+    EqualShare, Lanes,
+    intake::compute_weight,
+    recent::{Fingerprinter, RecentRequests},
+};
 use crate::context::{Action, Context};
 
 /// Bytes at which a job is full: about 2,000 requests, beyond which the cost per signature no
@@ -37,12 +42,19 @@ struct Group {
     batches: Vec<Batch>,
 }
 
+/// The requests whose signature is known to be valid, shared by all jobs.
+struct ValidRequests {
+    fingerprinter: Fingerprinter,
+    fingerprints: Mutex<RecentRequests<()>>,
+}
+
 /// The parameters of one job.
 struct JobParameters {
     committee: Arc<Committee>,
     /// An operator outside the committee checks only the owners' signatures. It neither votes nor
     /// serves lanes, and executes only batches that a quorum has verified.
     is_member: bool,
+    valid_requests: Arc<ValidRequests>,
     seed: [u8; 32],
 }
 
@@ -57,10 +69,12 @@ struct Verdict {
 pub struct VerifiedBatches {
     epoch: Epoch,
     verdicts: Vec<Verdict>,
+    /// The signatures that the job has checked.
+    pub signature_count: usize,
 }
 
-#[derive(Default)]
 pub(crate) struct Verifier {
+    valid_requests: Arc<ValidRequests>,
     senders: BTreeMap<usize, Sender>,
     /// Bans the senders of invalid batches. Their batches are verified apart from the others from
     /// then on, so that they cannot make a combined check fail again.
@@ -78,6 +92,28 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            valid_requests: Arc::new(ValidRequests {
+                fingerprinter: Fingerprinter::new(context),
+                fingerprints: Mutex::new(RecentRequests::new(context)),
+            }),
+            senders: BTreeMap::new(),
+            score: PeerScore::default(),
+            queue: BTreeMap::new(),
+            virtual_time: 0,
+            pending_bytes: 0,
+            lane_bytes: BTreeMap::new(),
+            queued_bytes: 0,
+            next_job_ms: 0,
+            running_job_count: 0,
+        }
+    }
+
+    pub fn is_banned(&self, context: &Context, now_ms: u64, sender: usize) -> bool {
+        self.score.is_banned(now_ms, context.get_operator(sender))
+    }
+
     /// Queues `batch` unless `sender` is penalized or has `max_bytes` waiting already. Its own
     /// and its relayed batches count separately, because faulty owners control the latter.
     pub fn try_enqueue_batch(
@@ -212,6 +248,7 @@ impl Verifier {
         let parameters = JobParameters {
             committee: context.committee.clone(),
             is_member: context.committee.find_index(context.local.id).is_some(),
+            valid_requests: self.valid_requests.clone(),
             seed: context.rng.random(),
         };
         let job = Job::new(Queue::Verify, "verify_batches", move || {
@@ -291,26 +328,34 @@ fn verify_groups(
         .iter()
         .filter(|(is_isolated, _)| !is_isolated)
         .flat_map(|(_, verdict)| verdict.batches.iter().flatten());
-    let is_combined_valid = verify_batches(parameters, combined);
+    let mut signature_count = 0;
+    let is_combined_valid = verify_batches(parameters, combined, &mut signature_count);
     for (_, verdict) in parsed
         .iter_mut()
         .filter(|(is_isolated, _)| *is_isolated || !is_combined_valid)
     {
         verdict
             .batches
-            .take_if(|batches| !verify_batches(parameters, batches.iter()));
+            .take_if(|batches| !verify_batches(parameters, batches.iter(), &mut signature_count));
     }
     VerifiedBatches {
         epoch: parameters.committee.epoch,
+        signature_count,
         verdicts: parsed.into_iter().map(|(_, verdict)| verdict).collect(),
     }
 }
 
+/// Checks the owners' signatures, and once each request that is not known to be valid.
 fn verify_batches<'a>(
     parameters: &JobParameters,
     batches: impl Iterator<Item = &'a Arc<ParsedBatch>>,
+    signature_count: &mut usize,
 ) -> bool {
-    let mut signatures = SignatureBatch::new();
+    let ValidRequests {
+        fingerprinter,
+        fingerprints,
+    } = &*parameters.valid_requests;
+    let (mut signatures, mut requests) = (SignatureBatch::new(), Vec::new());
     for batch in batches {
         let Some(owner) = parameters
             .committee
@@ -324,17 +369,35 @@ fn verify_batches<'a>(
             &batch.get_digest().0,
             &batch.get_batch().signature,
         );
-        if !parameters.is_member {
-            continue;
-        }
-        for (id, request) in batch.iterate_requests() {
-            signatures.add(
-                &request.get_public_key(),
-                REQUEST_NAMESPACE,
-                &id.0,
-                &request.get_signature(),
+        if parameters.is_member {
+            let encodings = split_payload(&batch.get_batch().payload).flatten();
+            requests.extend(
+                encodings
+                    .map(|bytes| fingerprinter.compute_fingerprint(bytes))
+                    .zip(batch.iterate_requests()),
             );
         }
     }
-    signatures.verify(parameters.seed)
+    requests.sort_unstable_by_key(|(fingerprint, _)| *fingerprint);
+    requests.dedup_by_key(|(fingerprint, _)| *fingerprint);
+    let known = fingerprints.lock();
+    requests.retain(|(fingerprint, _)| known.find_value(*fingerprint).is_none());
+    drop(known);
+    for (_, (id, request)) in &requests {
+        signatures.add(
+            &request.get_public_key(),
+            REQUEST_NAMESPACE,
+            &id.0,
+            &request.get_signature(),
+        );
+    }
+    *signature_count += signatures.len();
+    let is_valid = signatures.verify(parameters.seed);
+    if is_valid {
+        let mut known = fingerprints.lock();
+        for (fingerprint, _) in requests {
+            known.insert_value(fingerprint, ());
+        }
+    }
+    is_valid
 }

@@ -278,7 +278,7 @@ fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
     // The same quota, with more idle capacity.
     let idle = Harness::start_with_members_and_rate(3, 100, 25 * RATE);
     for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 5)] {
-        let admitted = (0..10).take_while(|nonce| {
+        let admitted = (1..=10).take_while(|nonce| {
             let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
             harness
                 .consensus
@@ -291,14 +291,14 @@ fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
 
 #[test]
 fn split_own_requests_and_refuse_batches_above_batch_limit() {
-    let request = build_request(0, 0);
     let (mut owner, mut receiver) = (
         Harness::start_with_rate(1, RATE),
         Harness::start_with_rate(3, RATE),
     );
     let mut payload = Vec::new();
     // 201 short requests have fewer bytes than the limit, and a greater weight.
-    for _ in 0..201 {
+    for nonce in 0..201 {
+        let request = build_request(nonce, 0);
         owner.consensus.submit_request(&request);
         append_request(&mut payload, &request);
     }

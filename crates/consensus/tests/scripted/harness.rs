@@ -58,15 +58,24 @@ pub fn build_opening(view: u64) -> Opening {
 
 /// Returns a request of `padding` bytes more than the smallest.
 pub fn build_request(nonce: u32, padding: usize) -> Vec<u8> {
+    build_account_request(AccountId(0), u64::MAX, nonce, padding)
+}
+
+pub fn build_account_request(
+    account: AccountId,
+    expires_at_ms: u64,
+    nonce: u32,
+    padding: usize,
+) -> Vec<u8> {
     let operations = vec![Operation::Governance(ByteString(vec![0; padding]))];
     let body = RequestBody {
         format_version: 1,
-        signer: Signer::Account(AccountId(0)),
-        expires_at_ms: 0,
+        signer: Signer::Account(account),
+        expires_at_ms,
         nonce,
         operations,
     };
-    sign_request(&REGISTRY_ID, &derive_test_account_key(AccountId(0)), &body).1
+    sign_request(&REGISTRY_ID, &derive_test_account_key(account), &body).1
 }
 
 pub fn build_batch(lane: u16, sequence: u64, request: &[u8]) -> Batch {

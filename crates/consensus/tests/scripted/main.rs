@@ -1,5 +1,6 @@
 //! One real operator against peers whose every message the test writes.
 
+mod backlog;
 mod bounds;
 mod flow_control;
 mod harness;

@@ -93,3 +93,31 @@ fn verify_batches_of_proposal_before_earlier_ones() {
     harness.advance_time(10);
     assert_eq!(harness.take_votes(), [build_vote(&block)]);
 }
+
+#[test]
+fn verify_copies_once_but_another_signature_of_the_same_id_again() {
+    let mut harness = Harness::start_fresh(3);
+    let request = build_request(0, 0);
+    let mut forged = request.clone();
+    forged[size_of::<PublicKey>() + size_of::<Signature>() / 2] ^= 1;
+    // Each batch has its owner's signature, and a failed check is repeated for each sender.
+    for (lanes, sequence, request, expected_count, expected_sequences) in [
+        (&[0, 1][..], 1, &request, 3, [1, 1, 0, 0]),
+        (&[2], 1, &request, 1, [1, 1, 1, 0]),
+        (&[2], 2, &forged, 4, [1, 1, 1, 0]),
+        (&[1], 2, &forged, 4, [1, 1, 1, 0]),
+    ] {
+        for lane in lanes {
+            enqueue_message(
+                &mut harness,
+                *lane,
+                Body::Batch(build_batch(*lane, sequence, request)),
+            );
+        }
+        harness.now.monotonic_ms += 25;
+        let result = take_jobs(&mut harness).remove(0).run();
+        assert_eq!(result.signature_count, expected_count);
+        (harness.consensus).handle_verified_batches(harness.now, result);
+        assert_eq!(harness.read_held_sequences(), expected_sequences);
+    }
+}

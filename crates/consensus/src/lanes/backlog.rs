@@ -1,0 +1,166 @@
+//! The admitted requests that are in no batch yet, where copies and expired ones are still dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::BorshDeserialize;
+use vidalia_types::{Now, PublicKey, RawRequest, Signer, append_request};
+
+use super::{
+    Lanes, compute_request_weight,
+    copies::{CopyFilter, Disposition},
+    recent::Fingerprint,
+};
+use crate::context::Context;
+
+struct QueuedRequest {
+    bytes: Vec<u8>,
+    fingerprint: Fingerprint,
+    key: PublicKey,
+    arrival_index: u64,
+    admitted_ms: u64,
+    expires_at_ms: u64,
+}
+
+/// Shares the lane among signing keys by start-time fair queueing.
+pub(crate) struct Backlog {
+    pub copies: CopyFilter,
+    /// The requests that wait for room, by virtual start time and arrival index.
+    waiting: BTreeMap<(u64, u64), QueuedRequest>,
+    /// The requests that wait for the commit of another batch.
+    deferred: Vec<QueuedRequest>,
+    fingerprints: BTreeSet<Fingerprint>,
+    /// The virtual finish time, in bytes, of each key's last request.
+    virtual_finishes: BTreeMap<PublicKey, u64>,
+    virtual_time: u64,
+    arrival_count: u64,
+    /// Weight of `waiting`.
+    pub waiting_bytes: usize,
+    /// Weight of `waiting` and `deferred`.
+    pub total_bytes: usize,
+}
+
+impl Backlog {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            copies: CopyFilter::new(context),
+            waiting: BTreeMap::new(),
+            deferred: Vec::new(),
+            fingerprints: BTreeSet::new(),
+            virtual_finishes: BTreeMap::new(),
+            virtual_time: 0,
+            arrival_count: 0,
+            waiting_bytes: 0,
+            total_bytes: 0,
+        }
+    }
+
+    pub fn iterate_requests(&self) -> impl Iterator<Item = &[u8]> {
+        let requests = self.deferred.iter().chain(self.waiting.values());
+        requests.map(|request| request.bytes.as_slice())
+    }
+
+    /// Queues the request `bytes`, unless it is queued already or the backlog has two windows.
+    /// Admission stops at one, but it counts lengths, not weights.
+    pub fn enqueue_request(&mut self, state: (&Context, &Lanes), now: Now, bytes: &[u8]) {
+        let request = RawRequest::parse(bytes).expect("admitted requests have a valid length");
+        let fingerprint = self.copies.fingerprinter.compute_fingerprint(bytes);
+        if self.total_bytes >= 2 * state.1.window_bytes || !self.fingerprints.insert(fingerprint) {
+            return;
+        }
+        // These are the fields of a `RequestBody` up to `expires_at_ms`.
+        let header = <(u8, Signer, u64)>::deserialize(&mut request.get_body());
+        self.arrival_count += 1;
+        self.total_bytes += compute_request_weight(bytes);
+        let request = QueuedRequest {
+            bytes: bytes.to_vec(),
+            fingerprint,
+            key: request.get_public_key(),
+            arrival_index: self.arrival_count,
+            admitted_ms: now.monotonic_ms,
+            expires_at_ms: header.map_or(0, |(_, _, expires_at_ms)| expires_at_ms),
+        };
+        self.schedule_request(state, now, request);
+    }
+
+    /// Defers or drops `request`, or returns it if it must be sent.
+    fn filter_request(
+        &mut self,
+        state: (&Context, &Lanes),
+        now: Now,
+        request: QueuedRequest,
+    ) -> Option<QueuedRequest> {
+        let disposition = if request.expires_at_ms <= now.unix_ms {
+            Disposition::Drop
+        } else {
+            let admission = (request.fingerprint, request.admitted_ms);
+            (self.copies).choose_disposition(state, now.monotonic_ms, admission)
+        };
+        match disposition {
+            Disposition::Send => return Some(request),
+            Disposition::Defer => self.deferred.push(request),
+            Disposition::Drop => self.remove_request(&request),
+        }
+        None
+    }
+
+    fn remove_request(&mut self, request: &QueuedRequest) {
+        self.fingerprints.remove(&request.fingerprint);
+        self.total_bytes -= compute_request_weight(&request.bytes);
+    }
+
+    fn schedule_request(&mut self, state: (&Context, &Lanes), now: Now, request: QueuedRequest) {
+        let Some(request) = self.filter_request(state, now, request) else {
+            return;
+        };
+        let weight = compute_request_weight(&request.bytes);
+        let virtual_finish = self.virtual_finishes.entry(request.key).or_default();
+        let virtual_start = self.virtual_time.max(*virtual_finish);
+        *virtual_finish = virtual_start + weight as u64;
+        self.waiting_bytes += weight;
+        (self.waiting).insert((virtual_start, request.arrival_index), request);
+    }
+
+    /// Drops the deferred requests that have committed, and schedules those whose deferral has ended.
+    pub fn review_deferred_requests(&mut self, state: (&Context, &Lanes), now: Now) {
+        // Without a backlog, no key has delayed another.
+        (self.virtual_finishes)
+            .retain(|_, finish| !self.waiting.is_empty() && *finish > self.virtual_time);
+        for request in std::mem::take(&mut self.deferred) {
+            self.schedule_request(state, now, request);
+        }
+    }
+
+    /// Removes one request, or several with a weight of at most `max_bytes`, and returns them as
+    /// a payload in the order of their arrival.
+    pub fn take_payload(
+        &mut self,
+        state: (&Context, &Lanes),
+        now: Now,
+        max_bytes: usize,
+    ) -> Vec<u8> {
+        let (mut requests, mut byte_count, previous_time) = (Vec::new(), 0, self.virtual_time);
+        while let Some(entry) = self.waiting.first_entry() {
+            let weight = compute_request_weight(&entry.get().bytes);
+            if byte_count > 0 && byte_count + weight > max_bytes {
+                break;
+            }
+            let ((virtual_start, _), request) = entry.remove_entry();
+            self.virtual_time = self.virtual_time.max(virtual_start);
+            self.waiting_bytes -= weight;
+            if let Some(request) = self.filter_request(state, now, request) {
+                byte_count += weight;
+                requests.push(request);
+            }
+        }
+        // The time advances even if every request has a new key, so that no earlier one starves.
+        let service_bytes = byte_count.div_ceil(self.virtual_finishes.len().max(1));
+        self.virtual_time = self.virtual_time.max(previous_time + service_bytes as u64);
+        requests.sort_unstable_by_key(|request| request.arrival_index);
+        let mut payload = Vec::with_capacity(byte_count);
+        for request in requests {
+            append_request(&mut payload, &request.bytes);
+            self.remove_request(&request);
+        }
+        payload
+    }
+}

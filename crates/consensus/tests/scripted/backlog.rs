@@ -1,0 +1,109 @@
+//! Requests that wait unbatched at their owner, operator 3.
+
+use vidalia_consensus::*;
+use vidalia_types::*;
+
+use crate::harness::*;
+
+/// Returns the requests that the operator sends until `duration_ms` from now.
+fn collect_sent_requests(harness: &mut Harness, duration_ms: u64) -> Vec<Vec<u8>> {
+    harness.advance_time(duration_ms);
+    let batches = harness.take_sent(|body| match body {
+        Body::Batch(batch) => Some(batch),
+        _ => None,
+    });
+    let requests = batches
+        .iter()
+        .flat_map(|batch| split_payload(&batch.payload).flatten());
+    requests.map(Vec::from).collect()
+}
+
+/// Commits `batches` in the first block, and returns the last proposal.
+fn commit_batches(harness: &mut Harness, batches: &[Batch]) -> Block {
+    let block = Block {
+        batches: batches.iter().map(build_reference).collect(),
+        ..harness.build_block(None, 0, 1)
+    };
+    harness.deliver_block(&block, None);
+    harness.extend_chain(Some(block), 2, 30)
+}
+
+/// Returns an owner whose first batch fills the window, and that batch.
+fn start_with_full_window() -> (Harness, Batch) {
+    let mut harness = Harness::start_with_rate(3, 400);
+    let request = build_request(0, 150_000);
+    harness.consensus.submit_request(&request);
+    assert_eq!(collect_sent_requests(&mut harness, 200).len(), 1);
+    (harness, build_batch(3, 1, &request))
+}
+
+#[test]
+fn drop_copy_that_another_lane_commits_but_send_a_later_retry() {
+    let mut harness = Harness::start_fresh(3);
+    let request = build_request(0, 0);
+    let batch = build_batch(1, 1, &request);
+    harness.deliver_message(1, Body::Batch(batch.clone()));
+    harness.consensus.submit_request(&request);
+    assert!(collect_sent_requests(&mut harness, 1_500).is_empty());
+    commit_batches(&mut harness, &[batch]);
+    assert!(collect_sent_requests(&mut harness, 3_000).is_empty());
+    harness.consensus.submit_request(&request);
+    assert_eq!(collect_sent_requests(&mut harness, 200), [request]);
+}
+
+#[test]
+fn send_copy_if_the_other_batch_does_not_commit() {
+    // A batch after a gap is never verified, and a second version proves a fork.
+    for (sequence, is_forked, expected_delay_ms) in
+        [(1, false, 2_000), (2, false, 400), (1, true, 60)]
+    {
+        let mut harness = Harness::start_fresh(3);
+        let request = build_request(0, 0);
+        harness.deliver_message(1, Body::Batch(build_batch(1, sequence, &request)));
+        harness.consensus.submit_request(&request);
+        assert!(collect_sent_requests(&mut harness, expected_delay_ms - 10).is_empty());
+        harness.deliver_message(2, Body::Batch(build_batch(2, 1, &request)));
+        if is_forked {
+            harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(1, 0))));
+        }
+        assert_eq!(collect_sent_requests(&mut harness, 160), [request]);
+    }
+}
+
+#[test]
+fn send_a_request_once_although_its_client_repeats_it() {
+    let mut harness = Harness::start_fresh(3);
+    for _ in 0..10 {
+        harness.consensus.submit_request(&build_request(0, 0));
+        harness.advance_time(50);
+    }
+    assert_eq!(collect_sent_requests(&mut harness, 200).len(), 1);
+}
+
+#[test]
+fn drop_requests_that_expire_or_appear_elsewhere_while_the_window_is_full() {
+    let (mut harness, batch) = start_with_full_window();
+    let expiring = build_account_request(AccountId(0), harness.now.unix_ms + 300, 1, 0);
+    let [copy, remaining] = [2, 3].map(|nonce| build_request(nonce, 0));
+    for request in [&expiring, &copy, &remaining] {
+        harness.consensus.submit_request(request);
+    }
+    assert!(collect_sent_requests(&mut harness, 300).is_empty());
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &copy)));
+    commit_batches(&mut harness, &[batch]);
+    assert_eq!(collect_sent_requests(&mut harness, 300), [remaining]);
+}
+
+#[test]
+fn send_request_of_quiet_account_before_backlog_of_busy_one() {
+    let (mut harness, batch) = start_with_full_window();
+    for nonce in 1..=1_000 {
+        harness.consensus.submit_request(&build_request(nonce, 0));
+    }
+    let quiet = build_account_request(AccountId(1), u64::MAX, 0, 0);
+    harness.consensus.submit_request(&quiet);
+    commit_batches(&mut harness, &[batch]);
+    let sent = collect_sent_requests(&mut harness, 300);
+    // A batch has 20 requests.
+    assert!(sent[..20].contains(&quiet) && sent.len() < 1_000);
+}
