@@ -53,6 +53,8 @@ pub(crate) struct Timing {
 
     /// A lane may use its equal share of this much time at once.
     pub burst_ms: u64,
+    /// Time after its last commit from which the quota of an empty lane goes to the others.
+    pub lane_activity_ms: u64,
     /// How long every lane is ordered only from reports after a slow round.
     pub pessimistic_ms: u64,
     /// How long a lane is ordered only from reports after a voter had to fetch one of its batches.
@@ -103,6 +105,7 @@ impl Timing {
             lane_restart_ms: 7 * step_ms,
 
             burst_ms: PERIOD_MS / 4,
+            lane_activity_ms: PERIOD_MS / 2,
             pessimistic_ms: PERIOD_MS / 2,
             demotion_ms: 15 * PERIOD_MS,
             starvation_ms: PERIOD_MS,

@@ -436,6 +436,7 @@ impl Consensus {
             self.timeouts.start_view(now_ms, false);
             self.broadcast_progress(now_ms);
         }
+        self.lanes.update_active_quota(&self.context, now_ms);
         self.repair.scan_lanes(
             &mut self.context,
             now_ms,

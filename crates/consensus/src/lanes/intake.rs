@@ -58,6 +58,7 @@ pub(crate) fn is_within_batch_limit(context: &Context, batch: &Batch) -> bool {
         && (has_one_request || compute_weight(&batch.payload) <= max_weight)
 }
 
+/// Returns the quota while all lanes are active, which every operator grants at all times.
 pub(crate) fn compute_quota(context: &Context) -> usize {
     let member_count = context.get_member_count();
     compute_share_bytes(&context.local.parameters, member_count, QUOTA_FRACTION).max(1)
@@ -84,7 +85,7 @@ impl InFlight<'_> {
     }
 
     fn has_room(self, lane: usize) -> bool {
-        self.get_lane_bytes(lane) < compute_quota(self.context) || self.has_idle_capacity(0)
+        self.get_lane_bytes(lane) < self.lanes.active_quota || self.has_idle_capacity(0)
     }
 
     /// Returns whether the verification of `sender`'s batch at `sequence` of `lane` may start.
@@ -111,7 +112,7 @@ impl InFlight<'_> {
 
     /// Returns the bytes that the owner of `lane` may admit after `queued_bytes`.
     pub fn compute_admission_limit(self, lane: usize, queued_bytes: usize) -> usize {
-        let max_bytes = OWNER_QUOTAS * compute_quota(self.context);
+        let max_bytes = OWNER_QUOTAS * self.lanes.active_quota;
         match max_bytes.saturating_sub(self.get_lane_bytes(lane) + queued_bytes) {
             _ if self.has_idle_capacity(queued_bytes) => usize::MAX,
             0 => 0,

@@ -151,6 +151,8 @@ pub(crate) struct Lanes {
     /// In committee order.
     pub lanes: Vec<Lane>,
     pub window_bytes: usize,
+    /// The quota of a lane, including its part of the quotas of inactive lanes.
+    pub active_quota: usize,
     /// The sum of `byte_count` over `lanes`.
     pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
@@ -175,9 +177,21 @@ impl Lanes {
                 })
                 .collect(),
             window_bytes: (TOTAL_WINDOW_BYTES / context.get_member_count()).max(MIN_WINDOW_BYTES),
+            active_quota: compute_quota(context),
             byte_count: 0,
             required: BTreeMap::new(),
         }
+    }
+
+    /// Divides all quotas among the lanes that hold or have recently committed a batch. They count
+    /// as at least a quorum, so `f` flooding lanes never get more than half.
+    pub fn update_active_quota(&mut self, context: &Context, now_ms: u64) {
+        let is_active = |lane: &&Lane| {
+            lane.byte_count > 0 || now_ms < lane.committed_ms + context.timing.lane_activity_ms
+        };
+        let active_count = self.lanes.iter().filter(is_active).count();
+        self.active_quota = compute_quota(context) * self.lanes.len()
+            / active_count.max(context.committee.get_quorum());
     }
 
     /// Returns whether the empty slot `sequence` of `lane` is within the window. Batches after

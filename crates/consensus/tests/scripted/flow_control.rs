@@ -47,9 +47,18 @@ fn verify_beyond_quota_only_while_capacity_is_idle() {
             Body::Batch(build_batch(0, sequence, &build_request(0, 0))),
         );
     }
+    harness.consensus.submit_request(&build_request(1, 0));
     harness.advance_time(5_000);
-    assert_eq!(harness.read_held_sequences(), [10, 5, 3, 0]);
+    assert_eq!(harness.read_held_sequences(), [10, 5, 3, 1]);
     assert!(harness.throttled_peers.is_empty());
+}
+
+#[test]
+fn give_quotas_of_inactive_lanes_to_at_least_a_quorum() {
+    let mut harness = start_flooded();
+    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 0]);
+    harness.advance_time(1_000);
+    assert_eq!(harness.read_held_sequences(), [0, 5, 4, 0]);
 }
 
 #[test]
