@@ -3,7 +3,7 @@
 //! `cargo run --release -p vidalia-checkpoint --example signing_benchmark`
 //!
 //! Time is virtual, with a round trip of 40 ms. Every operator has a client that waits for each
-//! block, and the leader is never replaced. CPU time is the wall time of this single thread.
+//! block. CPU time is the wall time of this single thread.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -15,17 +15,19 @@ use vidalia_checkpoint::{Message, Subject};
 use vidalia_types::Height;
 
 const OPERATOR_COUNT: usize = 100;
-/// Lowest index that is honest in every scenario.
-const FIRST_HONEST_INDEX: usize = 34;
+const FAULTY_COUNT: usize = 33;
 const BLOCK_INTERVAL_MS: u64 = 100;
 const BLOCKS_PER_PERIOD: u64 = 20;
 const BLOCK_COUNT: u64 = 60;
 /// Blocks after which a waiting client causes a request.
 const CLIENT_TIMEOUT_BLOCKS: u64 = 3;
 
-fn run_scenario(name: &str, filter: fn(usize, usize, &mut Message) -> bool) {
+/// `filter` gets the distance of the sender after the first combiner.
+fn run_scenario(name: &str, filter: fn(usize, &mut Message) -> bool) {
     let mut network = Network::new(OPERATOR_COUNT, 0);
-    network.set_filter(filter);
+    let combiner = network.get_combiner(0);
+    let get_distance = move |index| (index + OPERATOR_COUNT - combiner) % OPERATOR_COUNT;
+    network.set_filter(move |from, _, message| filter(get_distance(from), message));
     let start = Instant::now();
     for height in 0..BLOCK_COUNT + 10 {
         if height < BLOCK_COUNT {
@@ -48,8 +50,9 @@ fn run_scenario(name: &str, filter: fn(usize, usize, &mut Message) -> bool) {
     let operator_seconds = (OPERATOR_COUNT as u64 * BLOCK_COUNT * BLOCK_INTERVAL_MS / 1_000) as f64;
     let cpu_ms = start.elapsed().as_secs_f64() * 1e3 / operator_seconds;
     let message_rate = network.count_sent_messages() as f64 / operator_seconds;
-    let latencies_ms = network.operators[FIRST_HONEST_INDEX..]
-        .iter()
+    let latencies_ms = (0..OPERATOR_COUNT)
+        .filter(|index| get_distance(*index) > FAULTY_COUNT)
+        .map(|index| &network.operators[index])
         .flat_map(|operator| {
             (0..BLOCK_COUNT).map(|height| {
                 operator.signed_at_ms[&Subject::Height(Height(height))] - height * BLOCK_INTERVAL_MS
@@ -64,14 +67,14 @@ fn main() {
         "{:<36}{:>16}{:>12}{:>10}",
         "per operator", "max latency ms", "messages/s", "CPU ms/s"
     );
-    run_scenario("healthy", |_, _, _| true);
-    run_scenario("33 send invalid shares first", |from, _, message| {
-        if (1..=33).contains(&from) {
+    run_scenario("healthy", |_, _| true);
+    run_scenario("33 send invalid shares first", |distance, message| {
+        if (1..=FAULTY_COUNT).contains(&distance) {
             corrupt_shares(message);
         }
         true
     });
-    run_scenario("the leader and 32 others are silent", |from, _, _| {
-        from >= 33
+    run_scenario("the combiner and 32 others are silent", |distance, _| {
+        distance >= FAULTY_COUNT
     });
 }

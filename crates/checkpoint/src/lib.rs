@@ -1,7 +1,7 @@
 //! Sans-I/O threshold signing of checkpoints and block digests.
 //!
 //! 1. An operator sends its share of a checkpoint to all peers, and each peer combines.
-//! 2. It sends its share of a block digest to the leader, which combines and broadcasts.
+//! 2. It sends its share of a block digest to the combiner, which broadcasts the signature.
 //! 3. While it lacks a checkpoint, or a block signature for which a client waits, it sends
 //!    requests. A peer answers with the group signature, or else resends its share.
 //! 4. A requested statement that has left the memory is read from the log again.
@@ -16,8 +16,7 @@
     clippy::unwrap_used
 )]
 
-mod delegation;
-mod leader_monitor;
+mod combiner;
 mod load_queue;
 mod message;
 mod peers;
@@ -27,7 +26,7 @@ mod slot;
 mod statistics;
 mod store;
 
-pub use delegation::Delegate;
+pub use combiner::CombinerTerms;
 pub use message::*;
 pub use signer::{REQUEST_RETENTION_MS, ThresholdSigner};
 pub use statistics::{OperatorStatistics, Statistics};

@@ -7,7 +7,7 @@ use vidalia_types::{
     Period, Recipient, StateRoot, build_checkpoint_message,
 };
 
-use crate::Delegate;
+use crate::CombinerTerms;
 
 /// Most items in one message; a receiver ignores a longer message.
 pub const MAX_MESSAGE_ITEMS: usize = 32;
@@ -117,19 +117,13 @@ pub struct SignatureRequest {
     pub held_shares: u128,
 }
 
-impl SignatureRequest {
-    /// The `held_shares` with which the leader is asked for a late block signature.
-    pub(crate) const ALL_SHARES: u128 = u128::MAX;
-}
-
 /// A message between the signers of two operators. The transport authenticates the sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Shares(Vec<Share>),
     Signatures(Vec<GroupSignature>),
     Requests(Vec<SignatureRequest>),
-    /// From the leader: who combines block signatures; `None` for the leader itself.
-    Delegation(Option<Delegate>),
+    CombinerTerms(CombinerTerms),
 }
 
 impl Message {
@@ -138,7 +132,7 @@ impl Message {
             Self::Shares(shares) => shares.len(),
             Self::Signatures(signatures) => signatures.len(),
             Self::Requests(requests) => requests.len(),
-            Self::Delegation(_) => 1,
+            Self::CombinerTerms(_) => 1,
         }
     }
 }

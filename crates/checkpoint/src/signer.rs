@@ -9,10 +9,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Action, GroupSignature, Message, SignatureRequest, SigningLimit, Statement, Statistics,
-    Subject,
-    delegation::Delegation,
-    leader_monitor::LeaderMonitor,
+    Action, GroupSignature, Message, SigningLimit, Statement, Statistics, Subject,
+    combiner::CombinerRotation,
     load_queue::LoadQueue,
     peers::Peers,
     schedule::Schedule,
@@ -39,6 +37,7 @@ struct ActiveKeys {
     /// Separate, so that the frequent valid block shares do not clear a suspect of periods.
     block_signers: Signers,
     group_key: VerifyingKey,
+    rotation: CombinerRotation,
 }
 
 /// One operator's part in the threshold signing of checkpoints and block digests.
@@ -47,7 +46,10 @@ pub struct ThresholdSigner {
     operator: OperatorId,
     entropy: EntropySource,
     active: Option<ActiveKeys>,
-    leader: Option<OperatorId>,
+    /// The combiner as of the last poll.
+    combiner: Option<OperatorId>,
+    /// The last height that this operator has taken on as the combiner.
+    combined_height: Option<Height>,
     limit: Option<SigningLimit>,
     has_diverged: bool,
     store: Store,
@@ -56,8 +58,6 @@ pub struct ThresholdSigner {
     load_queue: LoadQueue,
     /// The subjects that this operator has requested and that are queued or being read.
     own_loads: BTreeSet<Subject>,
-    leader_monitor: LeaderMonitor,
-    delegation: Delegation,
     faults: FaultLog,
     /// Recent unsigned heights with results.
     eager_heights: BTreeSet<Height>,
@@ -84,7 +84,8 @@ impl ThresholdSigner {
             operator,
             entropy,
             active: None,
-            leader: None,
+            combiner: None,
+            combined_height: None,
             limit: None,
             has_diverged: false,
             store: Store::default(),
@@ -92,8 +93,6 @@ impl ThresholdSigner {
             schedule: Schedule::default(),
             load_queue: LoadQueue::default(),
             own_loads: BTreeSet::new(),
-            leader_monitor: LeaderMonitor::default(),
-            delegation: Delegation::default(),
             faults: FaultLog::default(),
             eager_heights: BTreeSet::new(),
             unsent: BTreeSet::new(),
@@ -118,14 +117,6 @@ impl ThresholdSigner {
             _ => self.start_epoch(keys),
         }
         self.resume_signing(now);
-    }
-
-    /// Names the operator that is responsible for block signatures, and sends it the outstanding shares.
-    pub fn set_leader(&mut self, _now: Now, leader: OperatorId) {
-        if self.leader.replace(leader) != Some(leader) {
-            self.delegation = Delegation::default();
-            self.resend_eager_shares();
-        }
     }
 
     /// Allows the shares within `limit`. Without one, the signer only collects and verifies.
@@ -191,20 +182,6 @@ impl ThresholdSigner {
         {
             self.unsent.remove(&oldest);
         }
-        if self.find_own_share().is_some() && self.leader.is_some_and(|id| id != self.operator) {
-            self.leader_monitor.record_share(now, &digest.record);
-        }
-        if self.is_leader()
-            && let Some(delegate) = self.delegation.try_delegate(height)
-        {
-            tracing::debug!(operator = %delegate.operator, "delegated block signatures");
-            self.send_message(Recipient::All, Message::Delegation(Some(delegate)));
-        }
-    }
-
-    /// Returns whether the leader has recently failed to deliver several block signatures in time.
-    pub fn is_leader_withholding(&self, now: Now) -> bool {
-        self.leader_monitor.is_withholding(now.monotonic_ms)
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -215,6 +192,7 @@ impl ThresholdSigner {
             indices.map(|index| active.keys.committee.members[index].id)
         });
         Statistics {
+            combiner: self.get_combiner(),
             operators: self.faults.operators.clone(),
             suspects: suspects.collect(),
             unsigned_period_count: self.store.list_unsigned_periods().len(),
@@ -241,6 +219,7 @@ impl ThresholdSigner {
                 period_signers: signers.clone(),
                 block_signers: signers,
                 group_key,
+                rotation: CombinerRotation::new(committee.clone(), self.operator),
             }),
             (signers, group_key) => {
                 let errors = (signers.err(), group_key.err());
@@ -262,12 +241,6 @@ impl ThresholdSigner {
             self.schedule.set_timer(subject, now.monotonic_ms);
         }
         self.send_newest_period(now);
-        self.resend_eager_shares();
-    }
-
-    /// The leader may have broadcast these signatures before, so their delivery is not monitored.
-    fn resend_eager_shares(&mut self) {
-        self.leader_monitor = LeaderMonitor::default();
         self.unsent.extend(&self.eager_heights);
     }
 
@@ -345,10 +318,11 @@ impl ThresholdSigner {
             }
             Statement::Block(digest) => {
                 let height = digest.record.height;
+                // A replaced combiner finishes the blocks whose shares were already on their way.
                 if self.eager_heights.remove(&height)
-                    && self.find_combiner(height) == Some(self.operator)
+                    && (self.get_combiner() == Some(self.operator)
+                        || Some(height) <= self.combined_height)
                 {
-                    self.leader_monitor.cancel_deadline(height);
                     self.send_message(Recipient::All, Message::Signatures(vec![verified.signed]));
                 }
                 self.actions
@@ -375,23 +349,8 @@ impl ThresholdSigner {
         }
     }
 
-    fn is_leader(&self) -> bool {
-        self.leader == Some(self.operator)
-    }
-
-    /// Returns the operator that receives the shares of `height` and broadcasts its signature.
-    fn find_combiner(&self, height: Height) -> Option<OperatorId> {
-        self.delegation.find_delegate(height).or(self.leader)
-    }
-
-    /// As the leader, ends the delegation if `requests` show that a block signature is late.
-    fn revoke_late_delegate(&mut self, requests: &[SignatureRequest]) {
-        let is_for_block =
-            |request: &SignatureRequest| matches!(request.subject, Subject::Height(_));
-        if self.is_leader() && requests.iter().any(is_for_block) && self.delegation.try_revoke() {
-            tracing::debug!("revoked the delegation of block signatures");
-            self.send_message(Recipient::All, Message::Delegation(None));
-        }
+    fn get_combiner(&self) -> Option<OperatorId> {
+        Some(self.active.as_ref()?.rotation.get_combiner())
     }
 
     fn find_index(&self, operator: OperatorId) -> Option<usize> {

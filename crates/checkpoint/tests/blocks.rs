@@ -1,10 +1,10 @@
-//! Signing of block digests through the leader, and without it.
+//! Signing of block digests through the combiner, and without it.
 
 mod common;
 
 use common::*;
 use vidalia_checkpoint::*;
-use vidalia_types::{Height, OperatorId};
+use vidalia_types::{Epoch, Height, OperatorId};
 
 fn request_signature(network: &mut Network, index: usize, height: u64) {
     network.update_signers(index..index + 1, |signer, now| {
@@ -12,15 +12,15 @@ fn request_signature(network: &mut Network, index: usize, height: u64) {
     });
 }
 
-fn list_complainers(network: &Network) -> Vec<usize> {
-    let is_complaining = |index: &usize| {
-        network.operators[*index]
-            .signer
-            .is_leader_withholding(network.now)
-    };
-    (0..network.operators.len())
-        .filter(is_complaining)
-        .collect()
+/// Returns a network of 4, its first combiner and the other operators.
+fn create_network() -> (Network, usize, [usize; 3]) {
+    let network = Network::new(4, 0);
+    let combiner = network.get_combiner(0);
+    (
+        network,
+        combiner,
+        [1, 2, 3].map(|offset| (combiner + offset) % 4),
+    )
 }
 
 /// Executes 20 blocks with results at all 4 operators, one every 100 ms.
@@ -41,18 +41,17 @@ fn sign_block_with_two_messages_and_one_verification_per_operator() {
         assert_eq!(operator.scheme.take_verification_count(), 20);
     }
     assert_eq!(network.count_sent_messages(), 20 * 2 * 3);
-    assert_eq!(list_complainers(&network), []);
 }
 
 #[test]
 fn keep_signature_and_shares_that_precede_execution() {
-    let mut network = Network::new(4, 0);
-    for operators in [1..3, 0..1, 3..4] {
-        network.execute_block(operators, 1, 1);
+    let (mut network, combiner, [first, second, last]) = create_network();
+    for index in [first, second, combiner, last] {
+        network.execute_block(index..index + 1, 1, 1);
         network.run_for(2 * STEP_MS);
     }
     assert_eq!(network.list_height_holders(1), [0, 1, 2, 3]);
-    assert_eq!(network.operators[3].sent_message_count, 0);
+    assert_eq!(network.operators[last].sent_message_count, 0);
 }
 
 #[test]
@@ -67,21 +66,23 @@ fn sign_block_without_results_only_on_request() {
 }
 
 #[test]
-fn collect_shares_from_peers_when_leader_is_silent() {
-    let mut network = Network::new(4, 0);
-    network.set_filter(|from, _, _| from != 0);
-    request_signature(&mut network, 1, 1);
+fn collect_shares_from_peers_when_combiner_is_silent() {
+    let (mut network, combiner, others) = create_network();
+    network.set_filter(move |from, _, _| from != combiner);
+    let list_signed =
+        |network: &Network| others.map(|index| network.list_height_holders(1).contains(&index));
+    request_signature(&mut network, others[0], 1);
     network.run_for(100);
     network.execute_block(0..4, 1, 1);
     network.run_for(300);
-    assert_eq!(network.list_height_holders(1), [0, 1]);
-    request_signature(&mut network, 2, 1);
+    assert_eq!(list_signed(&network), [true, false, false]);
+    request_signature(&mut network, others[1], 1);
     network.run_for(3 * STEP_MS);
-    assert_eq!(network.list_height_holders(1), [0, 1, 2]);
+    assert_eq!(list_signed(&network), [true, true, false]);
 }
 
 #[test]
-fn request_lost_shares_as_leader() {
+fn request_lost_shares_as_combiner() {
     let mut network = Network::new(4, 0);
     network.set_filter(|_, _, _| false);
     network.execute_block(0..4, 1, 1);
@@ -92,56 +93,77 @@ fn request_lost_shares_as_leader() {
 }
 
 #[test]
-fn detect_withholding_and_recover_under_next_leader() {
-    let mut network = Network::new(4, 0);
-    network.set_filter(|from, to, message| {
-        // Operator 1 gets invalid signatures, operator 2 none, and operator 3 all but one.
-        match (from, to, message) {
-            (0, 1, Message::Signatures(signatures)) => signatures[0].signature.0[0] ^= 0x20,
-            (0, 2, _) => return false,
-            (0, 3, Message::Signatures(signatures)) => {
-                return signatures[0].statement.get_subject() != Subject::Height(Height(10));
-            }
-            _ => {}
+fn replace_combiner_that_fails_more_than_f_members() {
+    // One member gets invalid signatures, and another none.
+    let (mut network, combiner, others) = create_network();
+    network.set_filter(move |from, to, message| match message {
+        Message::Signatures(signatures) if (from, to) == (combiner, others[0]) => {
+            signatures[0].signature.0[0] ^= 0x20;
+            true
         }
-        true
+        _ => (from, to) != (combiner, others[1]),
     });
     execute_blocks(&mut network, 1);
-    assert_eq!(list_complainers(&network), [1, 2]);
+    for height in 8..=20 {
+        assert_eq!(network.list_height_holders(height), [0, 1, 2, 3]);
+    }
+}
 
-    network.set_filter(|from, _, _| from != 0);
-    network.update_signers(0..4, |signer, now| signer.set_leader(now, OperatorId(1)));
-    assert_eq!(list_complainers(&network), []);
-    request_signature(&mut network, 1, 20);
+#[test]
+fn resend_outstanding_shares_to_next_combiner_although_first_requests_are_lost() {
+    let (mut network, combiner, _) = create_network();
+    network.set_filter(|_, _, _| false);
+    execute_blocks(&mut network, 1);
+    network.set_filter(move |from, _, _| from != combiner);
     execute_blocks(&mut network, 21);
-    assert_eq!(list_complainers(&network), []);
-    assert_eq!(network.list_height_holders(20), [0, 1, 2, 3]);
+    for height in 15..=40 {
+        assert_eq!(network.list_height_holders(height), [0, 1, 2, 3]);
+    }
 }
 
 #[test]
-fn accept_leader_whose_signatures_were_missed_during_an_outage() {
-    let mut network = Network::new(4, 0);
-    network.set_filter(|_, to, _| to != 3);
-    for height in 1..=40 {
-        network.execute_block(0..3, height, 1);
-        network.run_for(100);
-    }
+fn replace_silent_combiner_although_clients_obtain_every_signature() {
+    let (mut network, combiner, others) = create_network();
+    network.set_filter(move |from, _, _| from != combiner);
+    network.execute_block(0..4, 1, 1);
+    others
+        .into_iter()
+        .for_each(|index| request_signature(&mut network, index, 1));
+    network.run_for(500);
+    assert!(
+        others
+            .iter()
+            .all(|index| network.get_combiner(*index) != combiner)
+    );
+}
+
+#[test]
+fn keep_combiner_that_only_f_members_oppose() {
+    let (mut network, combiner, [faulty, ..]) = create_network();
+    let terms = CombinerTerms {
+        epoch: Epoch(1),
+        current: u64::MAX,
+        requested: u64::MAX,
+    };
+    (0..4).for_each(|to| network.inject_message(faulty, to, Message::CombinerTerms(terms)));
+    network.set_filter(move |_, to, _| to != faulty);
+    execute_blocks(&mut network, 1);
+    assert!((0..4).all(|index| network.get_combiner(index) == combiner));
+    assert_eq!(network.list_height_holders(20).len(), 3);
+}
+
+#[test]
+fn learn_replacement_that_was_missed_during_an_outage() {
+    let (mut network, combiner, [absent, present, _]) = create_network();
+    network.set_filter(move |from, to, message| {
+        to != absent && (from != combiner || !matches!(message, Message::Signatures(_)))
+    });
+    execute_blocks(&mut network, 1);
+    let successor = network.get_combiner(present);
+    assert_ne!(network.get_combiner(absent), successor);
     network.set_filter(|_, _, _| true);
-    (1..=40).for_each(|height| network.execute_block(3..4, height, 1));
-    for _ in 0..30 {
-        network.run_for(100);
-        assert_eq!(list_complainers(&network), []);
-    }
-}
-
-#[test]
-fn resend_outstanding_shares_to_next_leader() {
-    let mut network = Network::new(4, 0);
-    network.execute_block(1..4, 1, 1);
-    network.run_for(100);
-    network.update_signers(1..4, |signer, now| signer.set_leader(now, OperatorId(2)));
-    network.run_for(3 * STEP_MS);
-    assert_eq!(network.list_height_holders(1), [1, 2, 3]);
+    execute_blocks(&mut network, 21);
+    assert!((0..4).all(|index| network.get_combiner(index) == successor));
 }
 
 #[test]
@@ -172,109 +194,6 @@ fn keep_digests_for_90_seconds() {
     network.run_for(1_000);
     assert_eq!(network.list_height_holders(1), []);
     assert_eq!(network.list_height_holders(2), [1]);
-}
-
-/// Returns a network whose leader has delegated to operator 2, the sender of the median share, after 40 blocks.
-fn start_delegation() -> Network {
-    let mut network = Network::new(4, 0);
-    execute_blocks(&mut network, 1);
-    execute_blocks(&mut network, 21);
-    network
-}
-
-#[test]
-fn sign_through_delegate_without_leader_messages() {
-    let mut network = start_delegation();
-    let sent_count = network.count_sent_messages();
-    network.set_filter(|from, to, message| {
-        assert!(
-            matches!(
-                (from, to, &message),
-                (_, 2, Message::Shares(_)) | (2, _, Message::Signatures(_))
-            ),
-            "{from} to {to}: {message:?}"
-        );
-        true
-    });
-    execute_blocks(&mut network, 41);
-    network.run_for(1_000);
-    assert_eq!(network.list_height_holders(60), [0, 1, 2, 3]);
-    assert_eq!(network.count_sent_messages() - sent_count, 20 * 2 * 3);
-    assert_eq!(list_complainers(&network), []);
-}
-
-#[test]
-fn revoke_withholding_delegate_without_blaming_leader() {
-    for served in [vec![], vec![0], vec![1], vec![0, 1], vec![1, 3]] {
-        for is_revocation_lost in [false, true] {
-            let (mut network, served) = (start_delegation(), served.clone());
-            network.set_filter(move |from, to, message| match message {
-                Message::Delegation(None) => !is_revocation_lost,
-                _ => from != 2 || served.contains(&to),
-            });
-            for height in 41..=60 {
-                network.execute_block(0..4, height, 1);
-                network.run_for(100);
-                assert_eq!(list_complainers(&network), []);
-            }
-            // The last block is signed within 100 ms, so without a request.
-            for height in 41..=60 {
-                let holders = network.list_height_holders(height);
-                assert!(
-                    [0, 1, 3].iter().all(|index| holders.contains(index)),
-                    "height {height}"
-                );
-            }
-        }
-    }
-}
-
-#[test]
-fn ignore_delegation_from_other_operator() {
-    let mut network = Network::new(4, 0);
-    let delegate = Delegate {
-        operator: OperatorId(1),
-        first_height: Height(0),
-    };
-    for to in [2, 3] {
-        network.inject_message(1, to, Message::Delegation(Some(delegate)));
-    }
-    network.set_filter(|from, _, _| from != 1);
-    network.execute_block(0..4, 1, 1);
-    network.run_for(100);
-    assert_eq!(network.list_height_holders(1), [0, 1, 2, 3]);
-}
-
-#[test]
-fn keep_delegate_when_a_client_asks_before_the_signature_is_due() {
-    for delay_ms in [0, STEP_MS, 2 * STEP_MS] {
-        let mut network = start_delegation();
-        network.set_filter(|_, _, message| {
-            assert_ne!(*message, Message::Delegation(None));
-            true
-        });
-        network.execute_block(0..4, 41, 1);
-        network.run_for(delay_ms);
-        request_signature(&mut network, 3, 41);
-        network.run_for(100);
-        execute_blocks(&mut network, 42);
-        assert_eq!(network.list_height_holders(61), [0, 1, 2, 3]);
-    }
-}
-
-#[test]
-fn blame_leader_that_names_each_operator_as_its_own_delegate() {
-    let mut network = Network::new(4, 0);
-    for to in 1..4 {
-        let delegate = Delegate {
-            operator: OperatorId(to),
-            first_height: Height(0),
-        };
-        network.inject_message(0, to.into(), Message::Delegation(Some(delegate)));
-    }
-    network.set_filter(|from, _, _| from != 0);
-    execute_blocks(&mut network, 1);
-    assert_eq!(list_complainers(&network), [1, 2, 3]);
 }
 
 #[test]

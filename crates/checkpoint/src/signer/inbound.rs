@@ -20,6 +20,9 @@ impl ThresholdSigner {
         {
             return;
         }
+        if let Some(active) = &mut self.active {
+            active.rotation.record_message(now.monotonic_ms, from);
+        }
         match message {
             Message::Shares(shares) => {
                 for share in shares {
@@ -31,25 +34,15 @@ impl ThresholdSigner {
                     self.handle_signature(now, from, signed);
                 }
             }
-            Message::Requests(requests) => {
-                // Any client can cause a request for shares, however early.
-                if (requests.iter())
-                    .any(|request| request.held_shares == SignatureRequest::ALL_SHARES)
+            Message::Requests(requests) => self.answer_requests(now, from, &requests),
+            Message::CombinerTerms(terms) => {
+                if let Some(active) = &mut self.active
+                    && self.peers.try_charge_requests(now.monotonic_ms, from, 0)
+                    && let Some(own) = active.rotation.handle_terms(from, terms)
                 {
-                    self.revoke_late_delegate(&requests);
+                    self.send_message(Recipient::Operator(from), Message::CombinerTerms(own));
                 }
-                self.answer_requests(now, from, &requests);
             }
-            Message::Delegation(_) if self.leader != Some(from) => {}
-            Message::Delegation(None) => self.clear_delegate(),
-            Message::Delegation(delegate) => self.delegation.delegate = delegate,
-        }
-    }
-
-    /// Sends the outstanding shares to the leader, if they went to a delegate.
-    fn clear_delegate(&mut self) {
-        if self.delegation.delegate.take().is_some() {
-            self.unsent.extend(&self.eager_heights);
         }
     }
 
@@ -96,14 +89,9 @@ impl ThresholdSigner {
             && collection
                 .shares
                 .insert_with_proof(index, share.signature, proof)
+            && collection.shares.len() >= active.keys.committee.get_quorum()
         {
-            let is_median = collection.shares.len() == active.keys.committee.members.len() / 2 + 1;
-            if is_median && from != self.operator && matches!(share.subject, Subject::Height(_)) {
-                self.delegation.candidate = Some(from);
-            }
-            if collection.shares.len() >= active.keys.committee.get_quorum() {
-                self.combinable.insert(share.subject);
-            }
+            self.combinable.insert(share.subject);
         }
     }
 
@@ -112,16 +100,10 @@ impl ThresholdSigner {
         if self.store.find_signature(subject).is_none() && self.store.has_room_for(subject) {
             self.verify_signature(now, from, signed);
         }
-        if let Subject::Height(height) = subject
-            && [self.leader, self.find_combiner(height)].contains(&Some(from))
+        if let (Subject::Height(height), Some(active)) = (subject, &mut self.active)
             && self.store.find_signature(subject) == Some(signed)
         {
-            self.leader_monitor
-                .record_delivery(now.monotonic_ms, height);
-            // The leader sends a delegated signature only after a revocation, which may have been lost.
-            if self.find_combiner(height) != Some(from) {
-                self.clear_delegate();
-            }
+            active.rotation.record_delivery(from, height);
         }
     }
 
@@ -173,12 +155,5 @@ impl ThresholdSigner {
         }
         self.send_message(Recipient::Operator(from), Message::Signatures(signatures));
         self.send_message(Recipient::Operator(from), Message::Shares(shares));
-        // Otherwise `from` would take a block signature from the leader for a revocation.
-        if let Some(delegate) = self.delegation.delegate.filter(|_| self.is_leader()) {
-            self.send_message(
-                Recipient::Operator(from),
-                Message::Delegation(Some(delegate)),
-            );
-        }
     }
 }

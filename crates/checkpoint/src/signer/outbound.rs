@@ -1,13 +1,11 @@
 //! Own shares, requests and the combination of shares.
 
-use std::collections::BTreeMap;
-
 use vidalia_crypto::BlsSecretKey;
 use vidalia_types::{Epoch, Height, Now, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
-    Action, GroupSignature, Message, Share, SignatureRequest, Subject,
+    Action, GroupSignature, Message, Share, SignatureRequest, Statement, Subject,
     schedule::{HEIGHT_RETRY_MS, PERIOD_RETRY_MS},
     statistics::Fault,
     store::{ALL_HEIGHTS, VerifiedSignature},
@@ -24,8 +22,8 @@ impl ThresholdSigner {
             if std::mem::take(&mut self.has_new_subjects) {
                 self.drain_early_shares();
             }
+            self.update_combiner(now);
             self.send_eager_shares(now);
-            self.request_undelivered_signatures(now);
             self.run_timers(now);
             for _ in 0..MAX_COMBINATIONS_PER_POLL {
                 self.combine_next_subject();
@@ -36,7 +34,7 @@ impl ThresholdSigner {
     }
 
     /// Returns the epoch and the key share, if this operator may sign now.
-    pub(super) fn find_own_share(&self) -> Option<(Epoch, &BlsSecretKey)> {
+    fn find_own_share(&self) -> Option<(Epoch, &BlsSecretKey)> {
         let keys = &self.active.as_ref().filter(|_| self.limit.is_some())?.keys;
         Some((keys.committee.epoch, keys.share.as_ref()?))
     }
@@ -96,42 +94,39 @@ impl ThresholdSigner {
             .set_timer(subject, now.monotonic_ms + PERIOD_RETRY_MS);
     }
 
-    fn send_eager_shares(&mut self, now: Now) {
-        let mut shares = BTreeMap::<_, Vec<_>>::new();
-        let last_height = self
-            .limit
-            .map_or(Height(u64::MAX), |limit| limit.last_height);
-        for height in Vec::from_iter(self.unsent.extract_if(..=last_height, |_| true)) {
-            let subject = Subject::Height(height);
-            if let Some(share) = self.try_sign(subject)
-                && let Some(combiner) = self.find_combiner(height)
-                && combiner != self.operator
-            {
-                shares.entry(combiner).or_default().push(share);
-            }
-            if self.is_leader() {
-                self.schedule
-                    .set_timer(subject, now.monotonic_ms + HEIGHT_RETRY_MS);
-            }
+    /// Requests another combiner if a signature is late, and gives a new one the outstanding shares.
+    fn update_combiner(&mut self, now: Now) {
+        if let Some(active) = &mut self.active
+            && let Some(terms) = active.rotation.poll_broadcast(now.monotonic_ms)
+        {
+            self.send_message(Recipient::All, Message::CombinerTerms(terms));
         }
-        for (combiner, shares) in shares {
-            self.send_message(Recipient::Operator(combiner), Message::Shares(shares));
+        let combiner = self.get_combiner();
+        if std::mem::replace(&mut self.combiner, combiner) != combiner {
+            self.unsent.extend(&self.eager_heights);
         }
     }
 
-    /// Asks the leader for the block signatures that will soon count as withheld, not for its shares.
-    fn request_undelivered_signatures(&mut self, now: Now) {
-        let (Some(leader), Some(active)) = (self.leader, &self.active) else {
+    fn send_eager_shares(&mut self, now: Now) {
+        let Some(combiner) = self.combiner else {
             return;
         };
-        let build_request = |height| SignatureRequest {
-            epoch: active.keys.committee.epoch,
-            subject: Subject::Height(height),
-            held_shares: SignatureRequest::ALL_SHARES,
-        };
-        let heights = self.leader_monitor.take_due_requests(now.monotonic_ms);
-        let requests = heights.into_iter().map(build_request).collect();
-        self.send_message(Recipient::Operator(leader), Message::Requests(requests));
+        let last_height = (self.limit).map_or(Height(u64::MAX), |limit| limit.last_height);
+        let mut shares = Vec::new();
+        for height in Vec::from_iter(self.unsent.extract_if(..=last_height, |_| true)) {
+            let subject = Subject::Height(height);
+            let share = self.try_sign(subject);
+            if combiner == self.operator {
+                self.combined_height = Some(height);
+                (self.schedule).set_timer(subject, now.monotonic_ms + HEIGHT_RETRY_MS);
+            } else if let (Some(share), Some(active)) = (share, &mut self.active)
+                && let Statement::Block(digest) = &self.store.slots[&subject].statement
+            {
+                active.rotation.record_share(now, &digest.record);
+                shares.push(share);
+            }
+        }
+        self.send_message(Recipient::Operator(combiner), Message::Shares(shares));
     }
 
     /// Broadcasts the first share of each due period of the backlog, and requests the rest.
@@ -166,7 +161,6 @@ impl ThresholdSigner {
                 held_shares,
             });
         }
-        self.revoke_late_delegate(&requests);
         self.send_message(Recipient::All, Message::Shares(shares));
         self.send_message(Recipient::All, Message::Requests(requests));
     }

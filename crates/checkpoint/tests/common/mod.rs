@@ -58,7 +58,7 @@ pub struct Operator {
     pub sent_message_count: usize,
 }
 
-/// Operator `i` has the id `i`. Operator 0 is the first leader.
+/// Operator `i` has the id `i`.
 pub struct Network {
     pub now: Now,
     pub operators: Vec<Operator>,
@@ -78,7 +78,6 @@ impl Network {
             let entropy = vidalia_crypto::EntropySource::Seeded([index as u8; 32]);
             let mut signer =
                 ThresholdSigner::new(scheme.clone(), OperatorId(index as u16), entropy);
-            signer.set_leader(Now::default(), OperatorId(0));
             signer.set_signing_limit(Now::default(), UNLIMITED);
             Operator {
                 signer,
@@ -205,6 +204,17 @@ impl Network {
     /// Returns the operators that have reported the signature of `height`.
     pub fn list_height_holders(&self, height: u64) -> Vec<usize> {
         self.list_holders(Subject::Height(Height(height)))
+    }
+
+    /// Returns the combiner of block signatures, according to operator `index`.
+    pub fn get_combiner(&self, index: usize) -> usize {
+        self.operators[index]
+            .signer
+            .get_statistics()
+            .combiner
+            .unwrap()
+            .0
+            .into()
     }
 
     pub fn count_sent_messages(&self) -> usize {

@@ -82,15 +82,13 @@ impl Running {
 
     pub(super) fn poll_signer(&mut self, host: &mut Host, now: Now) {
         let limit = self.poll_signed_chain(host);
-        let Some(consensus) = &mut self.consensus else {
+        if self.consensus.is_none() {
             return;
-        };
+        }
         if let Some(keys) = host.ceremony.get_keys() {
             self.signer.set_keys(now, keys);
         }
-        self.signer.set_leader(now, consensus.get_leader());
         self.signer.set_signing_limit(now, limit);
-        consensus.set_leader_withholding(self.signer.is_leader_withholding(now));
         for action in self.signer.poll_actions(now) {
             match action {
                 vidalia_checkpoint::Action::Send { to, message } => {

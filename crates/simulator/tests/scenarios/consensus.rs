@@ -38,8 +38,27 @@ fn replace_a_leader_that_reports_stale_time() {
 }
 
 #[test]
-fn replace_a_leader_that_withholds_acknowledgment_signatures() {
-    assert_leader_replaced(FaultKind::WithheldVotes(WithholdingMode::AllPeers));
+fn replace_a_combiner_that_withholds_acknowledgment_signatures() {
+    let get_combiner = |status: &vidalia_replica::Status| status.shares.combiner.unwrap();
+    for (scenario, report) in run_seeds(FirstLeader::Honest, |scenario| {
+        let rehearsal = run_scenario(scenario).unwrap();
+        scenario.faulty.pop_last();
+        (scenario.faulty).insert(get_combiner(&rehearsal.initial_statuses[&OperatorId(0)]));
+        add_endless_fault(
+            scenario,
+            FaultKind::WithheldVotes(WithholdingMode::AllPeers),
+        )
+    }) {
+        for operator in list_honest(&scenario) {
+            assert!(
+                !scenario
+                    .faulty
+                    .contains(&get_combiner(&report.statuses[&operator]))
+            );
+        }
+        let (first_view, last_view, _) = get_views(&scenario, &report);
+        assert_eq!(first_view, last_view, "seed {}", scenario.seed);
+    }
 }
 
 #[test]

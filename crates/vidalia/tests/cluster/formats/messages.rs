@@ -195,10 +195,11 @@ fn encode_signing_messages() -> Samples {
             subject: Subject::Height(HEIGHT),
             held_shares: 25,
         }]),
-        signing::Message::Delegation(Some(signing::Delegate {
-            operator: OperatorId(3),
-            first_height: HEIGHT,
-        })),
+        signing::Message::CombinerTerms(signing::CombinerTerms {
+            epoch: Epoch(3),
+            current: 26,
+            requested: 27,
+        }),
     ];
     encode_values("signing", &messages)
 }
