@@ -125,6 +125,17 @@ impl ThresholdSigner {
         match previous.zip(limit) {
             None if previous != limit => self.resume_signing(now),
             Some((previous, limit)) if previous.open_period != limit.open_period => {
+                let newly_allowed = |subject: &Subject| {
+                    limit.contains_subject(*subject) && !previous.contains_subject(*subject)
+                };
+                for subject in self
+                    .store
+                    .list_unsigned_periods()
+                    .into_iter()
+                    .filter(newly_allowed)
+                {
+                    self.schedule.set_timer(subject, now.monotonic_ms);
+                }
                 self.send_newest_period(now)
             }
             _ => {}
@@ -142,9 +153,14 @@ impl ThresholdSigner {
         } = sealed;
         let oldest = first.0.max(last.0.saturating_sub(MAX_BACKLOG_PERIODS - 1));
         for period in (oldest..=last.0).map(Period) {
-            if self.add_statement(now, Statement::Checkpoint { period, root }, height) {
-                self.schedule
-                    .set_timer(Subject::Period(period), now.monotonic_ms);
+            let subject = Subject::Period(period);
+            // A timer that fired before the limit allows the share would delay it by its backoff.
+            if self.add_statement(now, Statement::Checkpoint { period, root }, height)
+                && self
+                    .limit
+                    .is_none_or(|limit| limit.contains_subject(subject))
+            {
+                self.schedule.set_timer(subject, now.monotonic_ms);
             }
         }
         self.send_newest_period(now);

@@ -311,14 +311,14 @@ fn release_shares_only_within_the_signing_limit() {
         });
     };
     set_limit(&mut network, 1);
-    network.seal_periods(0..4, 1..2);
+    network.seal_periods(0..4, 1..3);
     network.execute_block(0..4, 2, 1);
     network.update_signers(0..4, |signer, now| {
         signer.request_signature(now, Subject::Height(Height(2)))
     });
     network.run_for(2_000);
     assert!(network.list_period_holders(1).is_empty() && network.list_height_holders(2).is_empty());
-    set_limit(&mut network, 2);
+    set_limit(&mut network, 3);
     network.run_for(3 * STEP_MS);
     assert_eq!(network.list_period_holders(1), [0, 1, 2, 3]);
     assert_eq!(network.list_height_holders(2), [0, 1, 2, 3]);
