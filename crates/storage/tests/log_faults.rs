@@ -129,9 +129,14 @@ fn write_nothing_after_failed_write_or_sync() {
 fn check_damage_report(disks: &Disks) {
     assert!(disks.open_log().unwrap().1.is_damaged);
     disks.lose_power(1);
-    let (mut log, recovered) = disks.open_log().unwrap();
+    let (log, recovered) = disks.open_log().unwrap();
     assert!(recovered.safety.unwrap().is_vote_log_incomplete);
-    let last_height = recovered.last_height.0;
+    check_appends(log, recovered.last_height);
+}
+
+/// Checks that `log` stores the blocks above `last_height`.
+#[track_caller]
+fn check_appends(mut log: BlockLog, Height(last_height): Height) {
     append_rounds(&mut log, last_height + 3..last_height + 9);
     check_history(&log, last_height + 1..last_height + 7);
 }
@@ -151,6 +156,12 @@ fn report_damage_at_every_byte_of_active_segment() {
             assert_eq!(recovered, expected);
         } else if recovered.safety == expected.safety {
             assert!(recovered.is_damaged && recovered.voted.contains(&build_block(10)));
+            disks.open_log().unwrap();
+            disks.lose_power(1);
+            let (log, reopened) = disks.open_log().unwrap();
+            assert_eq!(reopened.safety, expected.safety);
+            assert!(reopened.voted.contains(&build_block(10)));
+            check_appends(log, expected.last_height);
         } else {
             check_damage_report(&disks);
         }

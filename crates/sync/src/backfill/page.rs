@@ -72,7 +72,9 @@ pub(crate) struct Page {
 /// Returns the page in `bytes` if it continues the history from `anchor` down, within `heights`.
 pub(super) fn verify_page(heights: Range<Height>, anchor: Anchor, bytes: &[u8]) -> Option<Page> {
     let mut entries: Vec<HistoryEntry> = decode_list(bytes)?;
-    if !(1..=heights.end.0 - heights.start.0).contains(&(entries.len() as u64)) {
+    let actual_heights = (entries.iter()).map(|entry| entry.execution.digest.record.height.0);
+    let expected_heights = (heights.start.0..heights.end.0).rev().take(entries.len());
+    if entries.is_empty() || !actual_heights.eq(expected_heights) {
         return None;
     }
     let lowest_with_frontier = entries

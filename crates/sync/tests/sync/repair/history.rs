@@ -102,7 +102,7 @@ fn check_history(actual: &LogReader, expected: &LogReader, first_height: u64) {
 
 #[test]
 fn backfill_history_with_a_third_of_peers_faulty() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let (disk, _, mut client) = start_synced_client();
         // The honest peers are slow, so the faulty ones are asked too.
         let mut behaviors = [Delay(200); 9];
@@ -162,6 +162,11 @@ fn refuse_forged_execution_records_from_every_peer() {
         network.run_for(&mut client, 30_000);
         assert!(network.received_bytes.values().sum::<u64>() > 100_000);
         assert_eq!(log.get_first_height(), Height(SYNCED_HEIGHT));
+
+        serve_log(&mut network, 9, &SOURCE.log.get_reader());
+        serve_log(&mut network, 3, &forged_log);
+        network.run_for(&mut client, 100_000);
+        check_history(&log, &SOURCE.log.get_reader(), 1);
     }
 }
 
@@ -242,6 +247,57 @@ fn backfill_promptly_although_quickest_peers_send_one_block_pages() {
         Network::new(&SOURCE, &behaviors, seed).run_for(&mut client, 2_000);
         assert_eq!(log.find_last_gap(), None, "seed {seed}");
     }
+}
+
+/// A client to which the operators 1 to 3 answer each request for a page with `bytes`.
+struct FixedPages {
+    client: RepairClient,
+    bytes: Vec<u8>,
+    replaced_count: usize,
+}
+
+impl Client for FixedPages {
+    fn handle_message(&mut self, now: Now, from: OperatorId, mut message: Message) {
+        if let Message::Response {
+            item: Item::History { .. },
+            bytes,
+        } = &mut message
+            && from.0 <= 3
+        {
+            *bytes = Some(self.bytes.clone());
+            self.replaced_count += 1;
+        }
+        self.client.handle_message(now, from, message);
+    }
+
+    fn handle_completion(&mut self, now: Now, completion: Completion) -> LedgerResult<()> {
+        self.client.handle_completion(now, completion)
+    }
+
+    fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        self.client.poll_actions(now)
+    }
+}
+
+#[test]
+fn refuse_page_with_frontier_of_the_greatest_height() {
+    let source_log = SOURCE.log.get_reader();
+    let (block, _) = source_log.read_block(Height(1)).unwrap().unwrap();
+    let mut execution = source_log.read_execution(Height(1)).unwrap().unwrap();
+    execution.digest.record.height = Height(u64::MAX);
+    execution.frontier = Some(vec![Hash::default(); 63]);
+    let (_, log, client) = start_synced_client();
+    let mut client = FixedPages {
+        client,
+        bytes: encode(&vec![(block, Vec::<Batch>::new(), execution); 2]),
+        replaced_count: 0,
+    };
+    let mut behaviors = [Deny; 9];
+    behaviors[..4].copy_from_slice(&[Honest, Honest, Honest, Delay(200)]);
+    let mut network = Network::new(&SOURCE, &behaviors, 0);
+    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
+    assert!(client.replaced_count > 0);
+    check_history(&log, &source_log, 1);
 }
 
 #[test]
@@ -340,5 +396,22 @@ fn repair_corrupt_terms_and_history_that_no_client_reads() {
     let (_ledger, mut client) = start_client(&disk, log.clone());
     Network::new(&SOURCE, &[], 0).run_for(&mut client, 160_000);
     assert!(read_file(terms_name) == expected_terms);
+    check_history(&log, &SOURCE.log.get_reader(), 1);
+}
+
+#[test]
+fn repair_backfilled_segment_that_no_client_reads() {
+    let (disk, log, mut client) = start_synced_client();
+    let mut network = Network::new(&SOURCE, &[], 0);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
+    let get_length =
+        |name: &String| (disk.files.open_file(name).unwrap().unwrap().get_length()).unwrap();
+    let names = disk.files.list_files().unwrap().into_iter();
+    let sealed = names.filter(|name| name.starts_with("log-") && name.ends_with(".sealed"));
+    assert!((disk.files).flip_bit(&sealed.max_by_key(get_length).unwrap(), 200_000));
+
+    let (_ledger, mut client) = start_client(&disk, log.clone());
+    network.run_until(&mut client, |_, _| log.find_last_gap().is_some());
+    network.run_for(&mut client, 100_000);
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
