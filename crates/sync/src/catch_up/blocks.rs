@@ -202,6 +202,9 @@ impl BlockFetcher {
         }
         let blocks = self.link_blocks(page.blocks).ok_or(Verdict::Invalid)?;
         let ((hash, top), lower_blocks) = blocks.split_last().ok_or(Verdict::Incomplete)?;
+        if last.is_some_and(|last| top.height != last) {
+            return Err(Verdict::Invalid);
+        }
         if top.height <= committed {
             return Ok(None);
         }

@@ -29,6 +29,8 @@ enum Fault {
     AlteredBlocks,
     /// Answers each request for the next page with the end of the chain.
     DistantCertificates,
+    /// Answers each request for a named page with the end of the chain.
+    OtherPages,
     /// Serves another chain, with valid certificates.
     Fork,
     /// Overwrites bytes of each encoded response.
@@ -153,9 +155,19 @@ impl Network {
         {
             *first = Height(self.chain.len() as u64 - LIMITS.max_page_blocks + 1);
         }
+        let mut expected_last = None;
+        if let (
+            Fault::OtherPages,
+            Request::Blocks {
+                last: Some(last), ..
+            },
+        ) = (fault, &mut request)
+        {
+            expected_last = Some(std::mem::replace(last, Height(self.chain.len() as u64)));
+        }
         let job = self.servers[&peer].build_job(Queue::Transfer, request);
         let (mut reply, _) = job.run().unwrap();
-        let Message::Blocks { page, .. } = &mut reply else {
+        let Message::Blocks { page, last } = &mut reply else {
             panic!("expected blocks, got {reply:?}")
         };
         assert!((1..=LIMITS.max_page_blocks).contains(&(page.blocks.len() as u64)));
@@ -175,6 +187,7 @@ impl Network {
                     .for_each(|byte| *byte = u8::MAX);
                 return decode(&bytes).ok();
             }
+            Fault::OtherPages => *last = expected_last,
             Fault::None | Fault::DistantCertificates | Fault::Fork => {}
         }
         Some(reply)
@@ -261,6 +274,16 @@ fn fetch_run_with_more_pages_than_the_client_keeps_anchors() {
     assert!(
         duration_ms <= 4 * PAGE_COUNT * ROUND_TRIP_MS,
         "{duration_ms} ms"
+    );
+}
+
+#[test]
+fn avoid_peer_that_answers_with_another_valid_page() {
+    let [honest_ms, actual_ms] = [Fault::None, Fault::OtherPages]
+        .map(|fault| Network::new(&[100 * LIMITS.max_page_blocks], 2, fault, 0).fetch_chain());
+    assert!(
+        actual_ms <= honest_ms + 2 * ROUND_TRIP_MS,
+        "{actual_ms} ms against {honest_ms} ms"
     );
 }
 
