@@ -7,7 +7,9 @@ use vidalia_consensus::{Body, CONSENSUS_DST, Statement};
 use vidalia_crypto::{Bls, SignatureScheme};
 use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Message, Status};
-use vidalia_simulator::{Cluster, Delivery, Envelope, OperatorSet, Scenario, Setup, Violation};
+use vidalia_simulator::{
+    Cluster, Delivery, DisturbanceKind, Envelope, OperatorSet, Scenario, Setup, Violation,
+};
 use vidalia_sync::{Message as SyncMessage, catch_up};
 use vidalia_types::*;
 
@@ -155,6 +157,43 @@ fn catch_up_on_blocks_while_an_offered_snapshot_never_arrives() -> Result<(), Vi
         "{status:?}"
     );
     cluster.check_history()
+}
+
+#[test]
+fn end_download_that_blocks_overtake_while_responses_arrive() -> Result<(), Violation> {
+    let (offline, mut overtaken_count) = (OperatorId(2), 0);
+    for seed in 16..48 {
+        let mut scenario = Scenario::new(seed, Setup::new(4));
+        let slow_jobs = DisturbanceKind::SlowJobs { max_delay_ms: 100 };
+        scenario.add_disturbance(&[offline].into(), 0, 60_000, slow_jobs);
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.stop_operator(offline);
+        cluster.run_for(12_000)?;
+        cluster.set_filter(move |envelope| {
+            let is_blocks = matches!(envelope.message, Message::CatchUp(_))
+                || matches!(get_body(envelope), Some(Body::Block(_)));
+            drop_if(is_blocks && envelope.to == offline)
+        });
+        cluster.start_operator(offline)?;
+        cluster.run_until(20_000, |cluster| {
+            get_status(cluster, offline).sync.is_some()
+        })?;
+        let mut delay_ms = 0;
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Sync(SyncMessage::Response { .. }) => {
+                delay_ms += seed;
+                Delivery::Delay { delay_ms }
+            }
+            _ => Delivery::Deliver,
+        });
+        cluster.run_until(20_000, |cluster| {
+            let status = get_status(cluster, offline);
+            status.signing && status.sync.is_none()
+        })?;
+        overtaken_count += u32::from(get_status(&cluster, offline).rebuild_count == 0);
+    }
+    assert!(overtaken_count > 0);
+    Ok(())
 }
 
 #[test]

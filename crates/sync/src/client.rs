@@ -171,8 +171,8 @@ impl SyncClient {
         });
     }
 
-    /// Returns whether no job is running, so that the client may be dropped.
-    pub fn is_idle(&self) -> bool {
+    /// Returns whether no job is running or waits for the next poll.
+    fn is_idle(&self) -> bool {
         !self.worker.has_running_jobs()
     }
 

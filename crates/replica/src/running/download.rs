@@ -3,7 +3,8 @@
 //! A snapshot needs a checkpoint, and a checkpoint may need this operator's share. An operator that
 //! stopped executing to wait for a snapshot could therefore stop checkpoints for ever.
 
-use vidalia_sync::{Action, Item, Message as SyncMessage, SyncClient};
+use vidalia_ledger::LedgerResult;
+use vidalia_sync::{Action, Completion, Item, Message as SyncMessage, SyncClient};
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, RunningCompletion};
@@ -13,6 +14,15 @@ pub(crate) struct Download {
     pub client: Box<SyncClient>,
     /// The height of the offer that started the download, which ends if blocks reach it first.
     height: Height,
+    /// The jobs that have started. The client also counts those that only its next poll returns.
+    running_job_count: usize,
+}
+
+impl Download {
+    pub(super) fn finish_job(&mut self, now: Now, completion: Completion) -> LedgerResult<()> {
+        self.running_job_count -= 1;
+        self.client.handle_completion(now, completion)
+    }
 }
 
 impl Running {
@@ -24,11 +34,15 @@ impl Running {
         };
         let staged_height = download.client.get_staged_height();
         if staged_height.unwrap_or(download.height) < min_height {
-            self.download.take_if(|download| download.client.is_idle());
+            self.download
+                .take_if(|download| download.running_job_count == 0);
         } else if staged_height.is_some() {
             self.start_rebuild(host, Rebuild::Outdated);
         } else {
-            for action in download.client.poll_actions(now) {
+            let actions = download.client.poll_actions(now);
+            let jobs = (actions.iter()).filter(|action| matches!(action, Action::Run(_)));
+            download.running_job_count += jobs.count();
+            for action in actions {
                 match action {
                     Action::Send { to, message } => host.send_message(to, Message::Sync(message)),
                     Action::Run(job) => self.run_job(host, job, RunningCompletion::Download),
@@ -59,7 +73,11 @@ impl Running {
             tracing::info!(%height, "a peer offers a newer snapshot");
             let mut client = host.create_sync_client(now, min_height);
             client.enable_staging();
-            self.download = Some(Download { client, height });
+            self.download = Some(Download {
+                client,
+                height,
+                running_job_count: 0,
+            });
         }
     }
 

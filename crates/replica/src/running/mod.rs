@@ -234,7 +234,7 @@ impl Running {
             RunningCompletion::Download(completion) => {
                 let download = self.download.as_mut();
                 let download = download.expect("a download ends only when it has no running job");
-                download.client.handle_completion(now, completion)?
+                download.finish_job(now, completion)?
             }
             RunningCompletion::Repair(completion) => {
                 self.repair.handle_completion(now, completion)?
