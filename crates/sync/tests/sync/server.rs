@@ -92,6 +92,30 @@ fn report_corrupt_data_as_absent() {
 }
 
 #[test]
+fn serve_any_terms_range_without_a_ledger_correctly_or_not_at_all() {
+    let source = Source::create_with_snapshot();
+    let mut servers = [(); 2].map(|()| create_server(&source, u64::MAX).sync);
+    servers[1].clear_reader();
+    let terms_count = source.ledger.get_reader().get_terms_reader().get_count();
+    let segment_end = vidalia_storage::SEGMENT_TERMS;
+    let mut served_count = 0;
+    for boundary in [0, segment_end, terms_count, u32::MAX.into(), u64::MAX] {
+        for (before, after) in [(0, 0), (0, 1), (1, 0), (1, 1), (3, 0), (3, 3)] {
+            let (start, end) = (boundary.wrapping_sub(before), boundary.wrapping_add(after));
+            let [expected, actual] = servers.each_mut().map(|server| {
+                let request = Message::Request(Item::Terms { start, end });
+                server.build_job(0, request).run().0
+            });
+            if actual.get_item_bytes() > 0 {
+                assert_eq!(actual, expected, "terms {start}..{end}");
+                served_count += 1;
+            }
+        }
+    }
+    assert!(served_count >= 4, "{served_count} ranges were served");
+}
+
+#[test]
 fn survive_mutated_messages() {
     let source = Source::create_with_snapshot();
     let manifest = read_manifests(&source.disk.context).unwrap().remove(0);
