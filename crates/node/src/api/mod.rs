@@ -7,6 +7,7 @@ mod reads;
 mod requests;
 mod scheduler;
 mod versions;
+mod waiters;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -19,7 +20,7 @@ use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
 use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
 
-use self::{holdings::HoldingsIndexer, scheduler::ReadScheduler};
+use self::{holdings::HoldingsIndexer, scheduler::ReadScheduler, waiters::Waiters};
 use crate::{
     config::Config,
     driver::CoreHandle,
@@ -40,6 +41,7 @@ pub struct ApiState {
     genesis: Arc<Genesis>,
     registry_id: RegistryId,
     reads: ReadScheduler,
+    waiters: Waiters,
     holdings: HoldingsIndexer,
     history: HistoryService,
 }
@@ -125,6 +127,7 @@ pub fn build_api_router(
         .route("/v1/status", get(reads::get_status))
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     let state = ApiState {
+        waiters: Waiters::start(&core),
         reads: ReadScheduler::start(config.get_cpu_count())?,
         holdings: HoldingsIndexer::start(core.frontend.clone(), &config.queries)?,
         core,

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::FutureExt;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use vidalia_replica::{AcknowledgmentLookup, Input, Refusal};
 use vidalia_types::{
     Height, RawRequest, RequestId,
@@ -32,11 +32,6 @@ use crate::http::{
 const MAX_INLINE_REQUESTS: usize = 128;
 /// Upper bound of the memory of one `RequestStatus`.
 const STATUS_BYTES: usize = 1_024;
-/// Time for which the leader may leave an executed block unsigned before this operator asks its
-/// peers for shares.
-const SIGNATURE_DELAY: Duration = Duration::from_millis(300);
-/// Execution sends no notification, so a wait also looks for results at this interval.
-const RECHECK_INTERVAL: Duration = Duration::from_millis(150);
 
 const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
@@ -187,40 +182,15 @@ fn request_signature(api: &Api, height: Height) {
 /// Replaces each `Pending` of `statuses` that is acknowledged within `timeout`.
 async fn wait_for_acknowledgments(api: &Api, statuses: &mut [RequestStatus], timeout: Duration) {
     let deadline = Instant::now() + timeout;
-    let mut notifications = api.core.notifications.subscribe();
     // Only the first pending request is watched: the others usually follow in the same block.
     for status in statuses {
-        let RequestStatus::Pending { request_id } = *status else {
-            continue;
-        };
-        let mut request_signature_at = None;
-        loop {
-            let (lookup, now) = (
-                api.core.frontend.get_acknowledgment(&request_id),
-                Instant::now(),
-            );
-            match lookup {
-                AcknowledgmentLookup::Ready(acknowledgment) => {
-                    *status = RequestStatus::Acknowledged { acknowledgment };
-                    break;
-                }
-                AcknowledgmentLookup::Unsigned(height) => {
-                    if now >= *request_signature_at.get_or_insert(now + SIGNATURE_DELAY) {
-                        request_signature_at = None;
-                        request_signature(api, height);
-                    }
-                }
-                AcknowledgmentLookup::Unknown => {}
-            }
-            if now >= deadline {
-                break;
-            }
-            timeout_at(
-                deadline.min(now + RECHECK_INTERVAL),
-                notifications.changed(),
-            )
-            .await
-            .ok();
+        if let RequestStatus::Pending { request_id } = *status
+            && let Some(acknowledgment) = api
+                .waiters
+                .wait_for_acknowledgment(request_id, deadline)
+                .await
+        {
+            *status = RequestStatus::Acknowledged { acknowledgment };
         }
     }
 }
