@@ -1,11 +1,11 @@
 //! Submission of requests, and the wait for their acknowledgments.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use axum::{
     Json,
     extract::State,
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use futures_util::FutureExt;
@@ -25,11 +25,14 @@ use super::{
     old_acknowledgments::{find_result_height, wait_for_old_acknowledgment},
 };
 use crate::http::{
-    ApiError, ApiResult, Body, Format, NO_STORE, Path, Query, Reservation, check_count, limit_wait,
+    ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query, Reservation,
+    check_count, encode_gzip, is_gzip_accepted, limit_wait,
 };
 
 /// The signatures of more requests than this are verified off the async threads.
 const MAX_INLINE_REQUESTS: usize = 128;
+/// From this many results on, gzip pays: they repeat their block, its signature and most of their path.
+const MIN_COMPRESSED_RESULTS: usize = 4;
 /// Upper bound of the memory of one `RequestStatus`.
 const STATUS_BYTES: usize = 1_024;
 
@@ -62,6 +65,7 @@ pub async fn submit_request(
 pub async fn submit_batch(
     State(api): State<Api>,
     Query(query): Query<WaitQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Response> {
     let format = body.format;
@@ -70,16 +74,30 @@ pub async fn submit_batch(
     if !results.is_empty() && results.iter().all(is_transient) {
         return build_status_response(results.remove(0));
     }
+    let is_compressed = results.len() >= MIN_COMPRESSED_RESULTS && is_gzip_accepted(&headers);
     // The response head leaves at once: it tells the client that this operator is alive.
-    let (head, _) = format.build_response(&()).into_parts();
     let build_body = async move {
         wait_for_acknowledgments(&api, &mut results, get_submit_wait(query)).await;
-        let response = format.build_response(&BatchResponse { results });
+        let is_inline = results.len() <= MAX_INLINE_REQUESTS;
+        let encode_body = || {
+            let bytes = format.encode_value(&BatchResponse { results });
+            if is_compressed {
+                encode_gzip(&bytes)
+            } else {
+                bytes
+            }
+        };
+        let bytes = if is_inline {
+            encode_body()
+        } else {
+            tokio::task::block_in_place(encode_body)
+        };
         drop(reservation);
-        response.into_body().into_data_stream()
+        Ok::<_, Infallible>(bytes)
     };
-    let body = axum::body::Body::from_stream(build_body.flatten_stream());
-    Ok((head, NO_PROXY_BUFFERING, body).into_response())
+    let body = axum::body::Body::from_stream(build_body.into_stream());
+    let encoding = is_compressed.then_some(GZIP_ENCODING);
+    Ok((format.get_header(), encoding, NO_PROXY_BUFFERING, body).into_response())
 }
 
 pub async fn get_request(

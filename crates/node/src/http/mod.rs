@@ -1,5 +1,6 @@
 //! HTTP infrastructure that an operator and a mirror share.
 
+mod compression;
 mod description;
 mod error;
 mod extract;
@@ -18,8 +19,8 @@ use axum::{
 use vidalia_types::api::ErrorCode;
 
 pub use self::{
-    description::OPENAPI, error::*, extract::*, feed::*, memory::Reservation, proved::*,
-    server::serve_http,
+    compression::*, description::OPENAPI, error::*, extract::*, feed::*, memory::Reservation,
+    proved::*, server::serve_http,
 };
 
 /// A `Cache-Control` header, as a part of a response.

@@ -381,3 +381,36 @@ async fn refuse_client_above_rate_limit_with_retry_after() {
     assert_eq!(reply.headers["retry-after"], "1");
     crate::harness::wait_for_success(&cluster.get_url(OPERATOR, "/readyz")).await;
 }
+
+#[tokio::test]
+async fn compress_batch_response_only_for_client_that_accepts_gzip() {
+    let cluster = TestCluster::start().await;
+    let mut payload = Vec::new();
+    for index in 0..32 {
+        let request = sign_transfer(&cluster, index, get_unix_ms() + 50_000);
+        vidalia_types::append_request(&mut payload, &request.bytes);
+    }
+    let url = cluster.get_url(OPERATOR, "/v1/requests/batch?wait_ms=30000");
+    let fetch_body = async |accepted: &str, should_decode| {
+        let client = reqwest::Client::builder().no_proxy().gzip(should_decode);
+        let request = client
+            .build()
+            .unwrap()
+            .post(&url)
+            .header("accept-encoding", accepted)
+            .header("content-type", vidalia_types::api::BINARY_CONTENT_TYPE);
+        request
+            .body(payload.clone())
+            .send()
+            .await
+            .unwrap()
+            .bytes()
+            .await
+            .unwrap()
+    };
+    let plain = fetch_body("identity, gzip;q=0", false).await;
+    assert_eq!(fetch_body("br, gzip", true).await, plain);
+    let compressed = fetch_body("gzip", false).await;
+    println!("{} bytes, {} compressed", plain.len(), compressed.len());
+    assert!(3 * compressed.len() < plain.len());
+}
