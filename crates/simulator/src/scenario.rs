@@ -1,7 +1,7 @@
 //! The description of one simulation run.
 
 use vidalia_replica::ProtocolLimits;
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, ProtocolVersion};
 
 use crate::{Fault, FaultKind, FaultPlan, OperatorSet};
 
@@ -15,6 +15,8 @@ pub struct Setup {
     pub has_real_signatures: bool,
     /// Reshares the key every few seconds.
     pub has_frequent_refresh: bool,
+    /// The version at the founding.
+    pub protocol_version: ProtocolVersion,
 }
 
 impl Setup {
@@ -24,6 +26,7 @@ impl Setup {
             key_seed: 0,
             has_real_signatures: false,
             has_frequent_refresh: false,
+            protocol_version: ProtocolVersion::NEWEST,
         }
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct Checker {
     pub untrusted: OperatorSet,
     /// Operators whose log is lost, and those among them whose loss no peer may be able to see.
     forgetful: OperatorSet,
-    rolled_back: OperatorSet,
+    pub rolled_back: OperatorSet,
     /// The first group key that an honest operator reported.
     group_key: Option<(VerifyingKey, GroupKey)>,
     chain: Chain,
@@ -334,9 +334,13 @@ impl Checker {
     pub fn observe_proof(
         &mut self,
         receipt: ReceiptId,
+        period: Period,
         proof: ReceiptProof,
     ) -> Result<(), Violation> {
-        let expectation = Expectation::new(receipt, Freshness::Period(proof.checkpoint.period));
+        let expectation = Expectation::new(receipt, Freshness::Period(period));
+        Property::Freshness.require_equal(period, proof.checkpoint.period, || {
+            "the period of a proof".to_owned()
+        })?;
         self.check_paths(Property::Promise4, |key| {
             verify_receipt_proof(key, &proof, &expectation)
         })?;

@@ -50,8 +50,8 @@ impl Cluster<'_> {
         let Some((frontend, process)) = machine.get_frontend().zip(machine.process.as_ref()) else {
             return Ok(false);
         };
-        let (results, submission) =
-            frontend.admit_requests(process.read_clocks(self.queue.now_ms), &[request]);
+        let now = frontend.correct_clock_reading(process.read_clocks(self.queue.now_ms));
+        let (results, submission) = frontend.admit_requests(now, &[request]);
         if let Some(submission) = submission {
             self.deliver_input(index, Input::Submit(submission))?;
         }

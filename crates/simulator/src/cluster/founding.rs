@@ -13,9 +13,7 @@ use vidalia_devnet_state::write_test_state;
 use vidalia_ledger::LedgerContext;
 use vidalia_replica::initialize_log;
 use vidalia_storage::MemoryFileSystem;
-use vidalia_types::{
-    Genesis, OperatorId, OperatorIdentity, Parameters, ProtocolVersion, TestState,
-};
+use vidalia_types::{Genesis, OperatorId, OperatorIdentity, Parameters, TestState};
 
 use super::{Cluster, machine::Disks};
 use crate::{Scenario, Setup, Violation};
@@ -113,7 +111,7 @@ pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Gen
         ..Parameters::default()
     };
     let mut genesis = Genesis {
-        format_version: ProtocolVersion::NEWEST.0,
+        format_version: setup.protocol_version.0,
         name: "simulation".to_owned(),
         parameters,
         operators,

@@ -140,6 +140,13 @@ impl<'a> Cluster<'a> {
         process.expect("the operator runs").clock_error_ms = error_ms;
     }
 
+    /// Replaces the data of the stopped `operator`, but not its secrets, by those of `backup`.
+    pub fn restore_data(&mut self, operator: OperatorId, backup: Disks) {
+        self.checker.rolled_back.insert(operator);
+        let disks = self.get_disks(operator);
+        (disks.data, disks.bulk) = (backup.data, backup.bulk);
+    }
+
     pub fn get_disks(&mut self, operator: OperatorId) -> &mut Disks {
         &mut self.machines[usize::from(operator.0)].disks
     }

@@ -1,13 +1,13 @@
 //! Clients that fetch proofs: of a past period, of the operator's latest one, and live ones.
 
 use rand::RngExt;
-use vidalia_replica::Capability;
-use vidalia_types::{Now, Period, ReceiptId};
+use vidalia_replica::{Capability, Frontend};
+use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId};
 
 use super::Cluster;
-use crate::{FaultKind, Violation};
+use crate::{FaultKind, Property, Violation};
 
-/// Longest time by which the latest proof of an operator that answers may lag behind a write.
+/// Longest time by which the latest proof or the state of an operator that answers may lag behind a write.
 const MAX_LATEST_LAG_MS: u64 = 5_500;
 
 /// A fetch that waits for the period which covers every block committed before `start_ms`.
@@ -34,6 +34,9 @@ impl Cluster<'_> {
             monotonic_ms: 0,
             unix_ms: now_ms,
         };
+        if age == 2 {
+            self.check_readable_state(machine.operator, &frontend, now)?;
+        }
         let (period, due_ms) = match age {
             0 if frontend
                 .get_serving_state(now)
@@ -44,6 +47,9 @@ impl Cluster<'_> {
             0 | 1 => (Some(Period::bound_committed_blocks(start_ms)), start_ms),
             _ => (Some(Period(Period::from_timestamp(now_ms).0 - age)), 0),
         };
+        let latest_period = frontend
+            .get_latest_checkpoint()
+            .map(|checkpoint| checkpoint.period);
         let Ok(proof) = frontend.prove_receipt(receipt, period) else {
             return Ok(());
         };
@@ -51,7 +57,39 @@ impl Cluster<'_> {
         self.report.proof_count += 1;
         (self.checker.acknowledged_heights)
             .check_proof(&proof, due_ms.saturating_sub(self.get_clock_lead_ms()))?;
-        self.checker.observe_proof(receipt, proof)
+        self.checker.observe_proof(
+            receipt,
+            period.or(latest_period).expect("a proof has a checkpoint"),
+            proof,
+        )
+    }
+
+    /// An honest operator that answers from its last executed block must not be stale.
+    fn check_readable_state(
+        &self,
+        operator: OperatorId,
+        frontend: &Frontend,
+        now: Now,
+    ) -> Result<(), Violation> {
+        if self.scenario.faulty.contains(&operator)
+            || !frontend
+                .get_serving_state(now)
+                .has_capability(Capability::ReadState)
+        {
+            return Ok(());
+        }
+        let digest = frontend
+            .get_ledger()
+            .and_then(|ledger| ledger.get_recent_digests().pop());
+        let actual = digest.map_or(Height(0), |digest| digest.record.height);
+        let due_ms = now.unix_ms - MAX_LATEST_LAG_MS - self.get_clock_lead_ms();
+        let expected = self.checker.acknowledged_heights.get_height(due_ms);
+        if actual >= expected {
+            return Ok(());
+        }
+        Err(Property::Freshness.build_violation(format!(
+            "operator {operator} answers from height {actual}, but height {expected} was acknowledged over {MAX_LATEST_LAG_MS} ms ago"
+        )))
     }
 
     /// Returns the most by which the scenario sets the clock of an honest operator ahead.

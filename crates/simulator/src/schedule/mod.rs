@@ -1,26 +1,25 @@
 //! Adversarial schedules: random committee changes, outages and message policies, each drawn when
 //! the previous one ends. The faulty operators then stop for good, and the honest ones must continue.
 
+mod events;
 mod interruption;
 mod policy;
 mod recovery;
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use vidalia_governance::{Governance, GovernanceOperation};
-use vidalia_types::{OperatorId, get_fault_limit};
+use vidalia_governance::Governance;
+use vidalia_types::{OperatorId, ProtocolVersion, get_fault_limit};
 
 use self::{interruption::Interruption, policy::Policy};
 use crate::{
-    CatchUpForgery, Cluster, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
+    CatchUpForgery, Cluster, Disks, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
     SimulationError, Violation,
     generator::{choose_item, draw_limits},
 };
 
-const MIN_MEMBERS: usize = 4;
-const MAX_MEMBERS: usize = 7;
 /// Bounds the ids of a run: the founders and the newcomers of all its changes.
 const MAX_OPERATOR_ID: u16 = 24;
 /// Longest wait for the trigger of a policy.
@@ -46,6 +45,8 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         stopped: OperatorSet::new(),
         wiped: OperatorSet::new(),
         next_members: None,
+        is_upgrading: false,
+        backups: BTreeMap::new(),
         remaining_ceremony_count: choose_item(&mut rng, &[0, 0, 1, 1, 1, 2]),
         governance,
         cluster,
@@ -65,6 +66,11 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
     let founder_count = choose_item(rng, &[4, 4, 4, 4, 4, 5, 7]);
     let setup = Setup {
         key_seed: rng.random_range(0..5),
+        protocol_version: if founder_count == 4 && rng.random_ratio(1, 4) {
+            ProtocolVersion::V1
+        } else {
+            ProtocolVersion::NEWEST
+        },
         ..Setup::new(founder_count)
     };
     let mut scenario = Scenario {
@@ -112,16 +118,22 @@ struct Schedule<'a> {
     operators: OperatorSet,
     /// Together with `wiped`, at most `f` of each committee while it is the newest or the next.
     faulty: OperatorSet,
+    /// Honest operators whose data was wiped or restored from a backup.
     wiped: OperatorSet,
     stopped: OperatorSet,
     /// The members after the proposed change, until it is complete.
     next_members: Option<OperatorSet>,
+    /// Whether the administrators approve protocol version 2.
+    is_upgrading: bool,
+    /// An earlier copy of the disks of some operators.
+    backups: BTreeMap<OperatorId, Disks>,
     /// A ceremony costs as much as ten runs without one.
     remaining_ceremony_count: u32,
 }
 
 impl Schedule<'_> {
     fn run_steps(&mut self) -> Result<(), Violation> {
+        self.create_backups();
         let ends_in_broadcast = self.rng.random::<bool>();
         for _ in 0..self.rng.random_range(1..=6) - u32::from(ends_in_broadcast) {
             let expects_switch = self.apply_event()? || self.next_members.is_some();
@@ -172,48 +184,6 @@ impl Schedule<'_> {
         })
     }
 
-    /// Proposes a membership change or requests a resharing, if the run may have another ceremony.
-    fn try_start_ceremony(&mut self) -> Result<bool, Violation> {
-        if self.remaining_ceremony_count == 0 || self.next_members.is_some() {
-            return Ok(false);
-        }
-        self.remaining_ceremony_count -= 1;
-        if self.rng.random_ratio(2, 3) {
-            self.propose_change();
-        } else {
-            let (signer, epoch) = (
-                self.choose_honest_member(),
-                self.governance.get_committee().epoch,
-            );
-            tracing::warn!(%signer, "resharing is requested");
-            let operation = GovernanceOperation::RequestReshare { epoch };
-            self.cluster.submit_governance(signer, signer, &operation)?;
-        }
-        Ok(true)
-    }
-
-    /// Returns whether the event starts a resharing.
-    fn apply_event(&mut self) -> Result<bool, Violation> {
-        if self.rng.random_ratio(2, 5) && self.try_start_ceremony()? {
-            return Ok(true);
-        }
-        let operator = self.choose_honest_member();
-        match self.rng.random_range(0..8) {
-            0..4 if self.stopped.is_empty() || self.rng.random_ratio(1, 8) => {
-                self.stop_operator(operator)
-            }
-            4 => self.end_outages()?,
-            5 if self.tolerates_loss(operator) => {
-                self.stop_operator(operator);
-                tracing::warn!(%operator, "data is wiped");
-                self.wiped.insert(operator);
-                self.cluster.get_disks(operator).wipe_data();
-            }
-            _ => {}
-        }
-        Ok(false)
-    }
-
     fn list_honest_members(&self) -> OperatorSet {
         &list_members(&self.governance) - &self.faulty
     }
@@ -239,58 +209,6 @@ impl Schedule<'_> {
             self.cluster.start_operator(operator)?;
         }
         Ok(())
-    }
-
-    /// Returns by how many `members` could have more unreliable operators; `None` if it has too many.
-    fn count_spare_faults(&self, members: &OperatorSet) -> Option<usize> {
-        get_fault_limit(members.len()).checked_sub((&(&self.faulty | &self.wiped) & members).len())
-    }
-
-    fn tolerates_loss(&self, operator: OperatorId) -> bool {
-        let mut committees = self
-            .next_members
-            .iter()
-            .cloned()
-            .chain([list_members(&self.governance)]);
-        self.wiped.contains(&operator)
-            || committees.all(|members| self.count_spare_faults(&members) > Some(0))
-    }
-
-    /// Proposes to add and remove up to three operators each, if a draw gives a valid committee.
-    fn propose_change(&mut self) {
-        let (members, first_id) = (list_members(&self.governance), self.operators.len() as u16);
-        let Some((added, removed)) = (0..20).find_map(|_| {
-            let [added_count, removed_count] =
-                [(); 2].map(|()| choose_item(&mut self.rng, &[0, 0, 1, 2, 3]));
-            let added = OperatorSet::from_iter((first_id..first_id + added_count).map(OperatorId));
-            let removed = OperatorSet::from_iter(
-                members
-                    .iter()
-                    .copied()
-                    .sample(&mut self.rng, removed_count.into()),
-            );
-            let next = &(&members - &removed) | &added;
-            (next != members
-                && (MIN_MEMBERS..=MAX_MEMBERS).contains(&next.len())
-                && self.count_spare_faults(&next).is_some())
-            .then_some((added, removed))
-        }) else {
-            return;
-        };
-        let has_empty_disks = self.rng.random_ratio(1, 3);
-        tracing::warn!(?added, ?removed, has_empty_disks, "change is proposed");
-        for _ in &added {
-            let id = self.cluster.create_newcomer();
-            self.operators.insert(id);
-            if has_empty_disks {
-                self.cluster.get_disks(id).wipe_data();
-            }
-            let settings = self.cluster.get_settings(id);
-            settings.pinned_group_key = self.governance.get_group_key();
-            settings.extra_peers = self.governance.get_peers();
-        }
-        self.cluster.propose_membership(&added, &removed);
-        self.next_members = Some(&(&members - &removed) | &added);
     }
 
     /// Moves to the newest epoch that one of its honest members has reached. Former members are then

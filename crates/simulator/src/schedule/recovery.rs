@@ -1,6 +1,6 @@
 //! What the honest operators must achieve alone, without a restart of those that run.
 
-use vidalia_types::{OperatorId, Period};
+use vidalia_types::{OperatorId, Period, ProtocolVersion};
 
 use super::{Schedule, list_members};
 use crate::{Delivery, Property, Violation};
@@ -29,6 +29,7 @@ impl Schedule<'_> {
                     self.cluster.describe_operators()
                 )));
             }
+            self.approve_upgrade()?;
             self.cluster.run_for(POLL_INTERVAL_MS)?;
             self.follow_committee();
         }
@@ -49,6 +50,18 @@ impl Schedule<'_> {
         }
         if self.next_members.is_some() {
             return Some("the membership change is not complete".to_owned());
+        }
+        let is_outdated = |id: &&OperatorId| {
+            let governance = self.cluster.get_governance(**id);
+            governance
+                .is_some_and(|governance| governance.get_rules().version == ProtocolVersion::V1)
+        };
+        if let Some(id) = members
+            .iter()
+            .find(is_outdated)
+            .filter(|_| self.is_upgrading)
+        {
+            return Some(format!("member {id} has not activated version 2"));
         }
         let former = &(&self.operators - &list_members(&self.governance)) - &self.faulty;
         let has_share =
