@@ -256,7 +256,11 @@ impl Cluster<'_> {
                 || self.checker.get_model().get_result(&request.id).is_some()
         };
         if let Some(request) = self.requests.iter().find(is_due) {
-            return Some(format!("request {} has no acknowledgment", request.id));
+            let result = self.checker.get_model().get_result(&request.id);
+            return Some(format!(
+                "request {} with result {result:?} has no acknowledgment",
+                request.id
+            ));
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());

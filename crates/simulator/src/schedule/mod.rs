@@ -35,6 +35,7 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let scenario =
         draw_scenario(seed, &mut rng).map_err(|violation| build_error(None, violation))?;
+    tracing::warn!(setup = ?scenario.setup, limits = ?scenario.limits, scenario.should_prune_history, "schedule starts");
     let cluster = Cluster::open(&scenario).map_err(|violation| build_error(None, violation))?;
     let governance = cluster
         .get_governance(OperatorId(0))
