@@ -7,7 +7,10 @@ use std::ops::Range;
 
 use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
 use vidalia_storage::{LogReader, StorageResult};
-use vidalia_types::{Height, Job, Now, Period, Queue, limits::PERIOD_MS};
+use vidalia_types::{
+    Height, Job, Now, Period, Queue,
+    limits::{MAX_EXPIRY_MS, PERIOD_MS},
+};
 
 use super::reads::find_last_block;
 
@@ -76,13 +79,21 @@ pub(crate) struct BacklogScan {
     /// The first period to scan again, and when.
     retry: Option<(Period, u64)>,
     scanned_height: Height,
+    /// The time before which `scanned_height` does not advance.
+    retain_until_ms: u64,
     is_reading: bool,
 }
 
 impl BacklogScan {
-    /// Returns the height below which no unsigned period waits for its blocks.
+    /// Returns the height below which no unsigned period or result waits for its blocks.
     pub fn get_scanned_height(&self) -> Height {
         self.scanned_height
+    }
+
+    /// Keeps the blocks of a signing outage for one result window after `now_ms`. Their results are
+    /// signed only at a client's request, which can succeed only after the outage.
+    pub fn retain_results(&mut self, now_ms: u64) {
+        self.retain_until_ms = now_ms + MAX_EXPIRY_MS;
     }
 
     /// Abandons the current pass, so that the next one starts with the periods of this outage.
@@ -130,7 +141,10 @@ impl BacklogScan {
             return None;
         }
         if pass.remaining.is_empty() {
-            (self.next_first, self.scanned_height) = (pass.end, pass.certified_height);
+            self.next_first = pass.end;
+            if now_ms >= self.retain_until_ms {
+                self.scanned_height = pass.certified_height;
+            }
             (self.pass, self.next_pass_ms) = (None, now_ms + PERIOD_MS);
             return None;
         }

@@ -5,7 +5,7 @@ use vidalia_storage::StorageResult;
 use vidalia_types::{Job, Now, Queue};
 
 use super::{Running, RunningCompletion};
-use crate::{Capability, host::Host, old_statements::read_statement};
+use crate::{Capability, Restriction, host::Host, old_statements::read_statement};
 
 /// With `MIN_LOAD_PAUSE_MS`, at most 80 old statements a second are read and signed.
 const MAX_STATEMENTS_PER_JOB: usize = 8;
@@ -20,6 +20,13 @@ pub(crate) struct LoadedStatements {
 
 impl Running {
     pub(super) fn poll_backlog(&mut self, host: &mut Host, now: Now) {
+        if self
+            .serving_state
+            .get_restrictions()
+            .contains(&Restriction::SigningOutage)
+        {
+            self.backlog.retain_results(now.monotonic_ms);
+        }
         let is_on_time = self
             .serving_state
             .has_capability(Capability::PassHealthCheck);
