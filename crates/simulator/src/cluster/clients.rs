@@ -250,11 +250,23 @@ impl Cluster<'_> {
 
     /// Returns a request that has executed, or still can, and has no acknowledgment; or a signed
     /// checkpoint that none of `operators` holds.
-    pub(crate) fn find_missing_answer(&self, operators: &OperatorSet) -> Option<String> {
-        let is_due = |request: &&PendingRequest| {
-            self.queue.now_ms < request.first_sent_ms + EXPIRY_MS
-                || self.checker.get_model().get_result(&request.id).is_some()
+    pub(crate) fn find_missing_answer(
+        &self,
+        operators: &OperatorSet,
+        quorum: usize,
+    ) -> Option<String> {
+        // An operator that prunes never fetches the blocks that it has skipped, so it cannot sign them.
+        let has_signers = |height: Height| {
+            let has_executed =
+                |id: &&OperatorId| self.checker.skipped_heights.get(id) < Some(&height);
+            !self.scenario.should_prune_history
+                || operators.iter().filter(has_executed).count() >= quorum
         };
+        let is_due =
+            |request: &&PendingRequest| match self.checker.get_model().get_result(&request.id) {
+                _ if self.queue.now_ms < request.first_sent_ms + EXPIRY_MS => true,
+                result => result.is_some_and(|result| has_signers(result.height)),
+            };
         if let Some(request) = self.requests.iter().find(is_due) {
             let result = self.checker.get_model().get_result(&request.id);
             return Some(format!(

@@ -69,6 +69,7 @@ impl Schedule<'_> {
         if let Some(id) = former.iter().find(has_share) {
             return Some(format!("former member {id} keeps its share"));
         }
-        self.cluster.find_missing_answer(&members)
+        self.cluster
+            .find_missing_answer(&members, self.governance.get_committee().get_quorum())
     }
 }

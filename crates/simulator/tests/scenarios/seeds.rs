@@ -1,6 +1,6 @@
 //! Generated scenarios.
 
-use vidalia_simulator::{Scenario, Setup, run_scenario};
+use vidalia_simulator::{Scenario, Setup, run_scenario, run_schedule};
 
 #[test]
 fn keep_every_promise_in_the_fixed_seeds() {
@@ -9,6 +9,33 @@ fn keep_every_promise_in_the_fixed_seeds() {
     for seed in (0..60).chain([26_860, 42_015]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
+}
+
+#[test]
+fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
+    for seed in 0..30 {
+        run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
+    }
+}
+
+#[test]
+fn acknowledge_the_requests_of_a_signing_outage_despite_pruning() {
+    for seed in [616, 902] {
+        let report = run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
+        assert!(
+            report.duration_ms > 100_000,
+            "seed {seed} has no signing outage"
+        );
+    }
+}
+
+#[test]
+fn repeat_the_trace_of_a_schedule() {
+    let traces = [100, 100, 101].map(|seed| run_schedule(seed).unwrap().trace_hash);
+    assert!(
+        traces[0] == traces[1] && traces[0] != traces[2],
+        "{traces:?}"
+    );
 }
 
 #[test]
