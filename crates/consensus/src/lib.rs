@@ -11,11 +11,14 @@
     clippy::unwrap_used
 )]
 
+mod backoff;
 mod chain;
 mod context;
 mod engine;
 mod lanes;
+mod latency;
 mod leader;
+mod leader_monitor;
 mod limits;
 mod message;
 mod omission;
@@ -24,7 +27,6 @@ mod pacemaker;
 mod peers;
 mod probe;
 pub mod safety;
-mod timeouts;
 mod timing;
 mod voter;
 

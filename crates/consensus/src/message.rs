@@ -57,6 +57,10 @@ pub struct Progress {
     pub is_voting: bool,
     /// For each lane in committee order, the sequence up to which the sender holds every batch.
     pub held_sequences: Vec<u64>,
+    /// The low bits of the sender's monotonic clock.
+    pub sent_ms: u16,
+    /// For each member in committee order, its latest `sent_ms` plus the time since that arrived.
+    pub echoes_ms: Vec<Option<u16>>,
 }
 
 /// A requested batch: the one with `digest` if that is set, otherwise any.

@@ -12,11 +12,9 @@ use crate::{
 /// Commits by which an honest leader can pass over a batch: its reports, the time for its repair,
 /// and the two rounds of a commit.
 const MAX_PASSING_COMMITS: usize = 7;
-const REPORT_SCAN_INTERVAL_MS: u64 = 100;
-/// The part of the omission timeout that is meant for the peers' reports.
-const REPORT_ALLOWANCE_MS: u64 = 250;
-/// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator can prevent.
-const QUORUM_REPORT_TIMEOUT_MS: u64 = 5_000;
+/// Leader timeouts for which one lane may be omitted. They cover the report of a batch, its repair
+/// at the other operators, their reports and the commit.
+const OMISSION_TIMEOUTS: u64 = 3;
 
 /// The history of one lane.
 #[derive(Clone, Default)]
@@ -42,11 +40,11 @@ impl LaneService {
         let reported_ms = self
             .find_reported_ms(head)
             .unwrap_or(now_ms)
-            .min(head.available_ms + QUORUM_REPORT_TIMEOUT_MS);
+            .min(head.available_ms + context.timing.quorum_report_timeout_ms);
         served_ms
             .max(head.available_ms)
             .max(self.within_quota_ms)
-            .max(reported_ms.saturating_sub(REPORT_ALLOWANCE_MS))
+            .max(reported_ms.saturating_sub(context.timing.progress_ms.end))
     }
 
     fn find_reported_ms(&self, slot: &Slot) -> Option<u64> {
@@ -112,8 +110,11 @@ impl OmissionMonitor {
         if now_ms < self.next_scan_ms {
             return;
         }
-        self.next_scan_ms = now_ms + REPORT_SCAN_INTERVAL_MS;
+        self.next_scan_ms = now_ms + context.timing.report_scan_ms;
         for (index, (service, lane)) in self.services.iter_mut().zip(&lanes.lanes).enumerate() {
+            if lane.was_forked_recently(now_ms) {
+                service.finish_ms = now_ms;
+            }
             let reports = &mut service.reports;
             reports.retain(|(sequence, _)| *sequence > lane.committed_sequence);
             let known = reports
@@ -136,21 +137,20 @@ impl OmissionMonitor {
         self.commit_times_ms.push_front(now_ms);
     }
 
-    /// Returns whether most lanes have had a batch waiting and none committed, for `timeout_ms` and
-    /// more than `MAX_PASSING_COMMITS` commits. Faulty owners are too few to cause that.
-    pub fn are_most_lanes_omitted(&self, now_ms: u64, lanes: &Lanes, timeout_ms: u64) -> bool {
-        let Some(first_commit_ms) = self.commit_times_ms.get(MAX_PASSING_COMMITS) else {
-            return false;
-        };
-        let waiting_since_ms = lanes
-            .lanes
-            .iter()
+    /// Returns since when most lanes have had a batch waiting and none committed, once more than
+    /// `MAX_PASSING_COMMITS` commits have passed over them. Faulty owners are too few to cause that.
+    fn find_majority_wait_start_ms(&self, now_ms: u64, lanes: &Lanes) -> Option<u64> {
+        let first_commit_ms = self.commit_times_ms.get(MAX_PASSING_COMMITS)?;
+        let mut start_times_ms: Vec<_> = (lanes.lanes.iter())
             .filter(|lane| !lane.was_forked_recently(now_ms))
-            .filter_map(|lane| lane.get_waiting_since_ms());
-        let omitted = waiting_since_ms.filter(|since_ms| {
-            since_ms < first_commit_ms && now_ms > self.reset_ms.max(*since_ms) + timeout_ms
-        });
-        omitted.count() > lanes.lanes.len() / 2
+            .filter_map(|lane| lane.get_waiting_since_ms())
+            .filter(|since_ms| since_ms < first_commit_ms)
+            .collect();
+        start_times_ms.sort_unstable();
+        Some(
+            self.reset_ms
+                .max(*start_times_ms.get(lanes.lanes.len() / 2)?),
+        )
     }
 
     /// Returns when an honest leader orders `head` at the latest. Beyond its lane's equal share, it
@@ -170,21 +170,27 @@ impl OmissionMonitor {
         self.services[lane].record_commit(context, now_ms, slot);
     }
 
-    /// Returns a lane whose next batch is overdue by more than `timeout_ms`.
-    pub fn find_omitted_lane(
-        &mut self,
+    /// Returns the time from which a held batch is overdue under the leader timeout `timeout_ms`.
+    pub fn find_batch_deadline_ms(
+        &self,
         context: &Context,
         now_ms: u64,
         lanes: &Lanes,
         timeout_ms: u64,
-    ) -> Option<usize> {
-        lanes.lanes.iter().enumerate().position(|(index, lane)| {
-            if lane.was_forked_recently(now_ms) {
-                self.services[index].finish_ms = now_ms;
-            }
-            lane.get_head().is_some_and(|head| {
-                now_ms > self.compute_deadline_ms(context, now_ms, index, head) + timeout_ms
+    ) -> Option<u64> {
+        let heads = (lanes.lanes.iter().enumerate())
+            .filter(|(_, lane)| !lane.was_forked_recently(now_ms))
+            .filter_map(|(index, lane)| Some((index, lane.get_head()?)));
+        let majority_ms = self
+            .find_majority_wait_start_ms(now_ms, lanes)
+            .map(|start_ms| start_ms + timeout_ms);
+        let last_ms = heads
+            .map(|(lane, head)| {
+                self.compute_deadline_ms(context, now_ms, lane, head)
+                    + OMISSION_TIMEOUTS * timeout_ms
             })
-        })
+            .chain(majority_ms)
+            .min()?;
+        Some(last_ms + 1)
     }
 }

@@ -1,27 +1,9 @@
 //! Complaints about the leader. They bind nobody until a quorum of them ends the view.
 
 use vidalia_crypto::ShareSet;
-use vidalia_types::{BlsSignature, ComplaintCertificate, OperatorId, View};
+use vidalia_types::{BlsSignature, ComplaintCertificate, View};
 
-use crate::{Body, Statement, context::Context};
-
-/// An operator that does not complain itself forgets complaints after this time, so that brief
-/// local outages do not add up to a quorum.
-const COMPLAINT_LIFETIME_MS: u64 = 3_000;
-
-/// Why this operator complains about the leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ComplaintReason {
-    /// The leader is silent or says that it does not vote.
-    Unavailable,
-    LateCommit,
-    /// No block has committed with a timestamp after the end of the last period.
-    LatePeriod,
-    OmittedLane(OperatorId),
-    OmittedMostLanes,
-    OmittedFinalBlock,
-    WithheldSignatures,
-}
+use crate::{Body, Statement, context::Context, leader_monitor::Obligation};
 
 pub(crate) struct Pacemaker {
     view: View,
@@ -44,9 +26,9 @@ impl Pacemaker {
         }
     }
 
-    pub fn start_view(&mut self, now_ms: u64, view: View) {
+    pub fn start_view(&mut self, context: &Context, now_ms: u64, view: View) {
         (self.view, self.own, self.complaints) = (view, None, ShareSet::new());
-        self.expiry_ms = now_ms + COMPLAINT_LIFETIME_MS;
+        self.expiry_ms = now_ms + context.timing.complaint_lifetime_ms;
         for (member, early) in self.early.iter_mut().enumerate() {
             if let Some((_, signature)) = early.take_if(|(early_view, _)| *early_view == view) {
                 self.complaints.insert(member, signature);
@@ -72,12 +54,14 @@ impl Pacemaker {
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        reason: Option<ComplaintReason>,
+        reason: Option<Obligation>,
     ) {
         let (Some(reason), Some(own_member)) = (reason, context.own_member) else {
             if now_ms >= self.expiry_ms {
-                (self.complaints, self.expiry_ms) =
-                    (ShareSet::new(), now_ms + COMPLAINT_LIFETIME_MS);
+                (self.complaints, self.expiry_ms) = (
+                    ShareSet::new(),
+                    now_ms + context.timing.complaint_lifetime_ms,
+                );
             }
             return;
         };
@@ -90,7 +74,7 @@ impl Pacemaker {
         });
         if now_ms >= resend_ms {
             self.own = Some((signature, now_ms + context.timing.resend_ms));
-            self.expiry_ms = now_ms + COMPLAINT_LIFETIME_MS;
+            self.expiry_ms = now_ms + context.timing.complaint_lifetime_ms;
             self.complaints.insert(own_member, signature);
             context.broadcast_message(Body::Complaint {
                 view: self.view,

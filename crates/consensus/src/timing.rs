@@ -6,7 +6,10 @@
 
 use std::ops::Range;
 
-use vidalia_types::{Parameters, limits::PERIOD_MS};
+use vidalia_types::{
+    Parameters,
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+};
 
 /// Steps in a leader timeout.
 const STEPS_PER_TIMEOUT: u64 = 6;
@@ -16,6 +19,27 @@ const STEP_RANGE_MS: (u64, u64) = (10, PERIOD_MS / 20);
 /// The durations that follow from `Parameters`.
 #[derive(Clone, Debug)]
 pub(crate) struct Timing {
+    /// The configured leader timeout `T`.
+    pub timeout_ms: u64,
+    /// The round trip that `T` allows for, and the longest one by which deadlines grow. It is
+    /// measured beside batches, whose queues do not delay votes.
+    pub round_trip_ms: Range<u64>,
+    /// The time to persist a vote that `T` allows for.
+    pub write_ms: u64,
+    /// Time in a view after which its leader may no longer use an increased timeout to delay periods.
+    pub backoff_term_ms: u64,
+    /// Time without a failed view after which one is forgotten.
+    pub backoff_decay_ms: u64,
+    /// Silence after which a member's next message counts as its return from an outage.
+    pub min_absence_ms: u64,
+    /// An operator that does not complain itself forgets complaints after this time, so that brief
+    /// local outages do not add up to a quorum.
+    pub complaint_lifetime_ms: u64,
+    pub report_scan_ms: u64,
+    /// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator
+    /// can prevent.
+    pub quorum_report_timeout_ms: u64,
+
     /// Least time between two proposals.
     pub round_ms: u64,
     /// Longest time between two runs of the timers that have no deadline of their own, and longest
@@ -84,6 +108,16 @@ impl Timing {
         let timeout_ms = parameters.leader_timeout_ms;
         let step_ms = (timeout_ms / STEPS_PER_TIMEOUT).clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
         let timing = Self {
+            timeout_ms,
+            round_trip_ms: timeout_ms / 5..timeout_ms * 2 / 5,
+            write_ms: timeout_ms / 10,
+            backoff_term_ms: 2 * PERIOD_MS,
+            backoff_decay_ms: 5 * PERIOD_MS,
+            min_absence_ms: PERIOD_MS,
+            complaint_lifetime_ms: MAX_CHECKPOINT_LAG_MS,
+            report_scan_ms: step_ms,
+            quorum_report_timeout_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
+
             round_ms: parameters.round_interval_ms,
             tick_ms: step_ms / 4,
             progress_ms: step_ms * 7 / 5..step_ms * 5 / 2,
@@ -126,6 +160,7 @@ impl Timing {
         #[rustfmt::skip]
         let relations = [
             ("a tick advances the time", 1, self.tick_ms),
+            ("a complaint is repeated before it lapses", 2 * self.resend_ms, self.complaint_lifetime_ms),
             ("a scan runs on a tick", self.tick_ms, self.repair_scan_ms),
             ("a report outlasts one lost successor", 2 * self.progress_ms.end, self.max_report_age_ms),
             ("a timely report is no backlog", self.progress_ms.end + self.tick_ms, self.max_report_delay_ms),

@@ -70,7 +70,7 @@ impl Consensus {
         let hash = self.chain.find_missing_block()?;
         let ahead = (self
             .peers
-            .iterate_live(now.monotonic_ms, self.timeouts.get_timeout_ms()))
+            .iterate_live(now.monotonic_ms, self.monitor.get_timeout_ms()))
         .filter(|(_, progress)| progress.committed_height > self.chain.committed.height)
         .map(|(member, _)| self.context.get_operator(member));
         (self.is_near_commit()
@@ -115,7 +115,7 @@ impl Consensus {
         let signers = self.chain.highest.votes.signers;
         let live = self
             .peers
-            .iterate_live(now_ms, self.timeouts.get_timeout_ms())
+            .iterate_live(now_ms, self.monitor.get_timeout_ms())
             .map(|(member, _)| member);
         for member in live
             .filter(|member| signers >> member & 1 == 1)
@@ -169,7 +169,7 @@ impl Consensus {
         // The leader may have told only some, and catch-up would take the time that is left.
         let certificate = committed.last().and_then(|commit| commit.certificate);
         if let Some(certificate) = certificate.filter(|_| {
-            self.timeouts.is_closing_overdue(lag_ms) && self.get_closing_lag_ms(now) < lag_ms
+            self.monitor.is_closing_overdue(lag_ms) && self.get_closing_lag_ms(now) < lag_ms
         }) {
             self.context
                 .broadcast_message(Body::Certificate(certificate));
@@ -197,7 +197,7 @@ impl Consensus {
         self.persist_commit_certificate(&committed);
         for mut commit in committed {
             let (mut first_ms, last_ms) = self.commit_run_ms.clone().into_inner();
-            if now_ms > last_ms + self.timeouts.get_timeout_ms() {
+            if now_ms > last_ms + self.monitor.get_timeout_ms() {
                 self.omissions.reset_deadlines(now_ms);
                 first_ms = now_ms;
             }
@@ -226,8 +226,9 @@ impl Consensus {
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);
                 let highest_ms = highest.map(|block| block.timestamp_ms);
-                self.timeouts
-                    .record_commit(now, commit.block.timestamp_ms, highest_ms);
+                let excess_ms = self.latency.compute_round_excess_ms(&self.context, now_ms);
+                self.monitor
+                    .record_commit(now, commit.block.timestamp_ms, highest_ms, excess_ms);
                 self.omissions.record_block(now_ms);
             }
             tracing::debug!(height = %commit.block.height, batch_count = commit.batches.len(), held_bytes = self.lanes.byte_count, backlog_blocks = self.get_backlog_blocks(), "committed");

@@ -82,7 +82,7 @@ impl Consensus {
 
     fn record_contact(&mut self, now_ms: u64, sender: usize) {
         if Some(sender) != self.context.own_member {
-            self.timeouts
+            self.monitor
                 .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
         }
         self.peers.record_contact(now_ms, sender);
@@ -131,7 +131,12 @@ impl Consensus {
             self.context
                 .send_message(sender, Body::ViewCertificate(self.safety.view_certificate));
         }
-        self.peers.record_progress(sender, progress);
+        if self
+            .latency
+            .try_record_progress(&self.context, now.monotonic_ms, sender, &progress)
+        {
+            self.peers.record_progress(sender, progress);
+        }
     }
 
     pub(super) fn handle_proposal(&mut self, now: Now, sender: usize, proposal: Proposal) {
@@ -195,7 +200,7 @@ impl Consensus {
         self.release_required_batches(now_ms);
         let hash = block.compute_hash(&self.context.local.registry_id);
         self.handle_block(now, block.clone());
-        self.timeouts.record_proposal();
+        self.monitor.record_proposal();
         let candidate = Candidate {
             block,
             hash,

@@ -20,12 +20,13 @@ use crate::{
     chain::Chain,
     context::Context,
     lanes::{Intake, Lanes, OwnLane, Repair, Verifier},
+    latency::Latency,
     leader::{Leader, ProposalInputs},
+    leader_monitor::LeaderMonitor,
     omission::OmissionMonitor,
     pacemaker::Pacemaker,
     peers::Peers,
     probe::{Probe, VoteEvidence},
-    timeouts::Timeouts,
     voter::{VoteInputs, Voter},
 };
 
@@ -91,7 +92,8 @@ pub struct Consensus {
     /// The block of the highest round that each member has relayed.
     relayed_blocks: Vec<Option<(BlockHash, Arc<Block>)>>,
     pacemaker: Pacemaker,
-    timeouts: Timeouts,
+    monitor: LeaderMonitor,
+    latency: Latency,
     omissions: OmissionMonitor,
     evidence: VoteEvidence,
     /// Set until the vote log is known to be complete.
@@ -107,10 +109,8 @@ pub struct Consensus {
     executed_height: Height,
     /// When the executed state allowed a final block.
     switch_ready_ms: Option<u64>,
-    is_leader_withholding: bool,
     is_abstaining: bool,
     min_parent_round: Round,
-    view_start_ms: u64,
     /// The times of the first and the last commit since the last stall.
     commit_run_ms: RangeInclusive<u64>,
     last_progress_sent_ms: u64,
@@ -155,7 +155,8 @@ impl Consensus {
             voter: Voter::new(parameters.round_interval_ms),
             leader: None,
             pacemaker: Pacemaker::new(safety.view_certificate.view, member_count),
-            timeouts: Timeouts::new(now_ms, parameters),
+            monitor: LeaderMonitor::new(now_ms, context.timing.clone()),
+            latency: Latency::new(member_count),
             omissions: OmissionMonitor::new(now_ms, member_count),
             evidence: VoteEvidence::new(member_count),
             schedule: start.schedule,
@@ -167,10 +168,8 @@ impl Consensus {
             probe_budgets: RateLimiter::new(PEER_REQUESTS_PER_SECOND, PEER_REQUESTS_PER_SECOND),
             executed_height: start.position.height,
             switch_ready_ms: None,
-            is_leader_withholding: false,
             is_abstaining: false,
             min_parent_round: start.min_parent_round,
-            view_start_ms: now_ms,
             commit_run_ms: now_ms..=now_ms,
             last_progress_sent_ms: 0,
             next_tick_ms: now_ms,
@@ -223,11 +222,6 @@ impl Consensus {
         self.switch_ready_ms = self
             .switch_ready_ms
             .or(is_switch_ready.then_some(now.monotonic_ms));
-    }
-
-    /// Reports whether the leader fails to deliver block signatures.
-    pub fn set_leader_withholding(&mut self, is_withholding: bool) {
-        self.is_leader_withholding = is_withholding;
     }
 
     /// While `is_abstaining`, this operator follows commits like one that is not caught up.
@@ -326,7 +320,7 @@ impl Consensus {
     }
 
     pub fn get_status(&self, now: Now) -> ConsensusStatus {
-        let timeout_ms = self.timeouts.get_timeout_ms();
+        let timeout_ms = self.monitor.get_timeout_ms();
         let is_silent = |member: &usize| {
             Some(*member) != self.context.own_member
                 && self.peers.get_silence_ms(now.monotonic_ms, *member) > timeout_ms
@@ -402,7 +396,7 @@ impl Consensus {
         std::mem::take(&mut self.context.actions)
     }
 
-    fn build_progress(&self) -> Progress {
+    fn build_progress(&self, now_ms: u64) -> Progress {
         let held_sequences = self
             .lanes
             .lanes
@@ -414,13 +408,15 @@ impl Consensus {
             committed_height: self.chain.committed.height,
             is_voting: self.is_voting(),
             held_sequences,
+            sent_ms: now_ms as u16,
+            echoes_ms: self.latency.list_echoes(now_ms),
         }
     }
 
     fn broadcast_progress(&mut self, now_ms: u64) {
         self.last_progress_sent_ms = now_ms;
         self.context
-            .broadcast_message(Body::Progress(self.build_progress()));
+            .broadcast_message(Body::Progress(self.build_progress(now_ms)));
     }
 
     fn run_timers(&mut self, now: Now) {
@@ -433,7 +429,7 @@ impl Consensus {
             .is_some()
         {
             tracing::info!(epoch = %self.safety.epoch, view = %self.get_view(), "the vote log is complete");
-            self.timeouts.start_view(now_ms, false);
+            self.monitor.restart_deadlines(now_ms);
             self.broadcast_progress(now_ms);
         }
         self.lanes.update_active_quota(&self.context, now_ms);
@@ -494,7 +490,7 @@ impl Consensus {
             repair: &mut self.repair,
             verifier: &self.verifier,
             is_switch_ready: self.switch_ready_ms.is_some(),
-            timeout_ms: self.timeouts.get_timeout_ms(),
+            timeout_ms: self.monitor.get_timeout_ms(),
             min_parent_round: self.min_parent_round,
         };
         self.voter.try_vote(&mut self.context, now, &mut inputs);
@@ -511,8 +507,10 @@ impl Consensus {
             tracing::debug!(round = %candidate.block.round, duration_ms, "slow vote");
         }
         if candidate.needs_report {
-            self.context
-                .send_message(candidate.leader, Body::Report(self.build_progress()));
+            self.context.send_message(
+                candidate.leader,
+                Body::Report(self.build_progress(now.monotonic_ms)),
+            );
         }
     }
 }

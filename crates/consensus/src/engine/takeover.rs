@@ -25,7 +25,7 @@ impl Consensus {
         if duration_ms > self.context.timing.round_ms {
             tracing::debug!(duration_ms, "slow log write");
         }
-        self.timeouts.record_persist_duration(duration_ms);
+        self.latency.writes.record_sample(duration_ms);
     }
 
     /// Returns the time since the end of the last committed block's period, or 0 before that end.
@@ -40,7 +40,7 @@ impl Consensus {
         let lag_ms = self.get_closing_lag_ms(now);
         let parent = self.chain.get_block(&self.chain.highest.data.block_hash);
         let is_last_round = parent.is_some_and(|block| block.timestamp_ms + lag_ms >= now.unix_ms);
-        self.timeouts.is_closing_urgent(lag_ms, is_last_round)
+        self.monitor.is_closing_urgent(lag_ms, is_last_round)
     }
 
     /// Sends the last voted block and its uncommitted ancestors to the new leader and some peers,

@@ -3,13 +3,7 @@
 use vidalia_types::{ComplaintCertificate, Now, Round, View};
 
 use super::Consensus;
-use crate::{Body, Statement, leader::Leader, pacemaker::ComplaintReason};
-
-/// Leader timeouts for which a lane may be omitted. They cover the report of a batch, its repair
-/// at the other operators, their reports and the commit.
-const OMISSION_TIMEOUTS: u64 = 3;
-/// Leader timeouts for which a final block may be omitted.
-const FINAL_BLOCK_TIMEOUTS: u64 = 5;
+use crate::{Body, Statement, leader::Leader, leader_monitor::Observations};
 
 impl Consensus {
     pub(super) fn get_view(&self) -> View {
@@ -78,19 +72,17 @@ impl Consensus {
 
     fn enter_view(&mut self, now: Now, certificate: ComplaintCertificate) {
         let now_ms = now.monotonic_ms;
-        let has_timed_out =
-            now_ms >= self.get_leader_deadline_ms(now) && !self.is_leader_unavailable(now_ms);
+        self.monitor.change_view(self.observe_leader(now));
         let has_voted = self.safety.last_vote.round.view == self.get_view();
         // Faulty operators may have informed only some, and all must start their deadlines together.
         self.context
             .broadcast_message(Body::ViewCertificate(certificate));
         self.safety.view_certificate = certificate;
         self.previous_leader = self.leader.take();
-        (self.certified_leader, self.is_leader_withholding) = (None, false);
-        (self.view_start_ms, self.next_new_view_ms) = (now_ms, now_ms);
-        self.timeouts.start_view(now_ms, has_timed_out);
-        self.timeouts.expect_proposal(now_ms);
-        self.pacemaker.start_view(now_ms, certificate.view);
+        self.certified_leader = None;
+        self.next_new_view_ms = now_ms;
+        self.pacemaker
+            .start_view(&self.context, now_ms, certificate.view);
         self.omissions.reset_deadlines(now_ms);
         tracing::info!(view = %certificate.view, leader = %self.get_leader(), "entered a view");
         if has_voted {
@@ -117,78 +109,41 @@ impl Consensus {
             .persist_state(&self.safety, None, Some((self.get_leader_member(), body)));
     }
 
-    /// Returns the monotonic time from which the leader is late.
-    fn get_leader_deadline_ms(&self, now: Now) -> u64 {
-        let closing_deadline_ms = self.timeouts.find_closing_deadline_ms(
-            now.monotonic_ms,
-            self.view_start_ms,
-            self.get_closing_lag_ms(now),
-        );
-        self.timeouts
-            .get_deadline_ms()
-            .min(closing_deadline_ms.unwrap_or(u64::MAX))
+    fn observe_leader(&self, now: Now) -> Observations {
+        let (context, now_ms, leader) = (&self.context, now.monotonic_ms, self.get_leader_member());
+        let is_leader_voting = self
+            .peers
+            .get_progress(leader)
+            .is_none_or(|progress| progress.is_voting);
+        Observations {
+            now_ms,
+            leader_silence_ms: if Some(leader) == context.own_member {
+                Some(0)
+            } else {
+                is_leader_voting.then(|| self.peers.get_silence_ms(now_ms, leader))
+            },
+            closing_lag_ms: self.get_closing_lag_ms(now),
+            switch_ready_ms: self.switch_ready_ms,
+            batch_deadline_ms: self.omissions.find_batch_deadline_ms(
+                context,
+                now_ms,
+                &self.lanes,
+                self.monitor.get_timeout_ms(),
+            ),
+            has_honest_complaint: self.pacemaker.has_honest_complaint(context),
+            round_excess_ms: self.latency.compute_round_excess_ms(context, now_ms),
+        }
     }
 
     pub(super) fn monitor_leader(&mut self, now: Now) {
-        let (now_ms, deadline_ms) = (now.monotonic_ms, self.get_leader_deadline_ms(now));
+        let now_ms = now.monotonic_ms;
+        let (obligation, deadline_ms) =
+            self.monitor.find_next_obligation(&self.observe_leader(now));
         if deadline_ms > now_ms {
             self.next_tick_ms = self.next_tick_ms.min(deadline_ms);
         }
-        let reason = self
-            .is_voting()
-            .then(|| self.find_complaint_reason(now, deadline_ms))
-            .flatten();
+        let reason = (deadline_ms <= now_ms && self.is_voting()).then_some(obligation);
         self.pacemaker
             .update_complaint(&mut self.context, now_ms, reason);
-    }
-
-    /// The bound on silence is below the leader timeout, so that successors that failed together
-    /// with the leader are skipped at once.
-    fn is_leader_unavailable(&self, now_ms: u64) -> bool {
-        let leader = self.get_leader_member();
-        let is_silent =
-            self.peers.get_silence_ms(now_ms, leader) > self.timeouts.get_timeout_ms() * 3 / 4;
-        Some(leader) != self.context.own_member
-            && (is_silent
-                || self
-                    .peers
-                    .get_progress(leader)
-                    .is_some_and(|progress| !progress.is_voting))
-    }
-
-    fn find_complaint_reason(&mut self, now: Now, deadline_ms: u64) -> Option<ComplaintReason> {
-        let (now_ms, timeout_ms) = (now.monotonic_ms, self.timeouts.get_timeout_ms());
-        let (term_ms, lag_ms) = (now_ms - self.view_start_ms, self.get_closing_lag_ms(now));
-        // A view lasts for the shortest honest timeout, not the longest. That one still backs off.
-        let is_late_for_peers = self.pacemaker.has_honest_complaint(&self.context)
-            && now_ms >= self.timeouts.get_base_deadline_ms();
-        if self.is_leader_unavailable(now_ms) {
-            Some(ComplaintReason::Unavailable)
-        } else if is_late_for_peers || now_ms >= self.timeouts.get_deadline_ms() {
-            Some(ComplaintReason::LateCommit)
-        } else if now_ms >= deadline_ms || self.timeouts.is_backoff_suspect(term_ms, lag_ms) {
-            Some(ComplaintReason::LatePeriod)
-        } else if self.is_leader_withholding {
-            Some(ComplaintReason::WithheldSignatures)
-        } else if self.switch_ready_ms.is_some_and(|ready_ms| {
-            now_ms > ready_ms.max(self.view_start_ms) + FINAL_BLOCK_TIMEOUTS * timeout_ms
-        }) {
-            Some(ComplaintReason::OmittedFinalBlock)
-        } else if self
-            .omissions
-            .are_most_lanes_omitted(now_ms, &self.lanes, timeout_ms)
-        {
-            Some(ComplaintReason::OmittedMostLanes)
-        } else {
-            let lane = self.omissions.find_omitted_lane(
-                &self.context,
-                now_ms,
-                &self.lanes,
-                OMISSION_TIMEOUTS * timeout_ms,
-            )?;
-            Some(ComplaintReason::OmittedLane(
-                self.context.get_operator(lane),
-            ))
-        }
     }
 }

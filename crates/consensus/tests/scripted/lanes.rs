@@ -154,6 +154,7 @@ fn fetch_no_batch_that_waits_for_verification() {
         committed_height: Height(0),
         is_voting: true,
         held_sequences: vec![0, 1, 2, 0],
+        ..Progress::default()
     };
     harness.deliver_message(0, Body::Progress(progress));
     harness.advance_time(300);

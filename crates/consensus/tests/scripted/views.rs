@@ -206,3 +206,54 @@ fn keep_leader_until_increased_timeout_if_it_has_not_committed() {
     harness.advance_time(400);
     assert!(harness.has_complained());
 }
+
+#[test]
+fn tolerate_slow_commits_only_as_far_as_a_quorum_is_slow() {
+    for (round_trips_ms, interval_ms, expected_complaint) in [
+        ([240, 240, 240], 400, false),
+        ([10, 240, 240], 400, false),
+        ([1_000, 10, 10], 400, true),
+        ([1_000, 1_000, 1_000], 600, true),
+    ] {
+        let mut harness = Harness::start_fresh(3);
+        let mut block = harness.extend_chain(None, 3, 10);
+        for _ in 0..10 {
+            for (operator, round_trip_ms) in (0..).zip(round_trips_ms) {
+                let echo_ms = (harness.now.monotonic_ms as u16).wrapping_sub(round_trip_ms);
+                let progress = Progress {
+                    is_voting: true,
+                    echoes_ms: vec![Some(echo_ms); 4],
+                    ..Progress::default()
+                };
+                harness.deliver_message(operator, Body::Progress(progress));
+            }
+            block = harness.extend_chain(Some(block), 1, interval_ms);
+        }
+        assert_eq!(
+            harness.has_complained(),
+            expected_complaint,
+            "{round_trips_ms:?}"
+        );
+    }
+}
+
+#[test]
+fn ignore_overtaken_progress_but_accept_that_of_a_restarted_leader() {
+    for (sent_ms, expected_complaint) in [(4_900, false), (5_100, true), (0, true)] {
+        let mut harness = Harness::start_fresh(3);
+        let build_progress = |sent_ms, is_voting| Progress {
+            sent_ms,
+            is_voting,
+            held_sequences: vec![0; 4],
+            ..Progress::default()
+        };
+        harness.deliver_message(0, Body::Report(build_progress(5_000, true)));
+        harness.deliver_message(0, Body::Progress(build_progress(sent_ms, false)));
+        harness.advance_time(50);
+        assert_eq!(
+            harness.has_complained(),
+            expected_complaint,
+            "sent_ms {sent_ms}"
+        );
+    }
+}

@@ -117,6 +117,8 @@ fn encode_consensus_messages() -> Samples {
         committed_height: HEIGHT,
         is_voting: true,
         held_sequences: vec![20],
+        sent_ms: 21,
+        echoes_ms: vec![Some(22), None],
     };
     let bodies = [
         Body::Batch(build_batch()),

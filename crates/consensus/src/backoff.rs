@@ -1,0 +1,58 @@
+//! Increases the leader timeout while view after view fails.
+
+use std::collections::BTreeSet;
+
+use crate::timing::Timing;
+
+/// Consecutive views that may time out before the timeout grows. Up to this many are likelier to
+/// have faulty leaders than to mean a slow network.
+const FREE_FAILURES: u32 = 6;
+const MAX_FAILURES: u32 = FREE_FAILURES + 8;
+/// Commits within the configured timeout's half that restore the configured timeout.
+const FAST_COMMITS_TO_RESET: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+    fast_commit_count: u32,
+    next_decay_ms: u64,
+    /// Members whose return has restored the timeout since commits were last fast.
+    returned_members: BTreeSet<usize>,
+}
+
+impl Backoff {
+    /// Returns the leader timeout, which doubles with every second failure beyond the free ones.
+    pub fn get_timeout_ms(&self, timing: &Timing) -> u64 {
+        timing.timeout_ms << self.failure_count.saturating_sub(FREE_FAILURES).div_ceil(2)
+    }
+
+    /// Records the end of a view whose leader was responsive but late.
+    pub fn record_failure(&mut self, timing: &Timing, now_ms: u64) {
+        self.failure_count = MAX_FAILURES.min(self.failure_count + 1);
+        self.fast_commit_count = 0;
+        self.next_decay_ms = now_ms + timing.backoff_decay_ms.max(4 * self.get_timeout_ms(timing));
+    }
+
+    /// Records a fresh commit, `interval_ms` after the previous one.
+    pub fn record_commit(&mut self, timing: &Timing, now_ms: u64, interval_ms: u64) {
+        let is_fast = interval_ms < timing.timeout_ms / 2;
+        self.fast_commit_count = u32::from(is_fast) * (self.fast_commit_count + 1);
+        if self.fast_commit_count >= FAST_COMMITS_TO_RESET {
+            *self = Self::default();
+        } else if now_ms >= self.next_decay_ms {
+            self.failure_count = self.failure_count.saturating_sub(1);
+            self.next_decay_ms = now_ms + timing.backoff_decay_ms;
+        }
+    }
+
+    /// Restores the configured timeout if `member` returns after `silence_ms`: views may have failed
+    /// for lack of its vote, not for a slow network. Each member can cause that only once.
+    pub fn record_contact(&mut self, timing: &Timing, member: usize, silence_ms: u64) {
+        if silence_ms >= timing.min_absence_ms
+            && self.failure_count > FREE_FAILURES
+            && self.returned_members.insert(member)
+        {
+            self.failure_count = 0;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Measures the delays that a round has under any leader: round trips and log writes.
+
+use std::collections::VecDeque;
+
+use crate::{Progress, context::Context};
+
+const ROUND_TRIP_SAMPLES: usize = 5;
+const WRITE_SAMPLES: usize = 32;
+
+/// The latest `COUNT` measurements of a duration.
+#[derive(Clone, Default)]
+pub(crate) struct Durations<const COUNT: usize> {
+    samples_ms: VecDeque<u64>,
+    sorted_ms: Vec<u64>,
+}
+
+impl<const COUNT: usize> Durations<COUNT> {
+    pub fn record_sample(&mut self, duration_ms: u64) {
+        self.samples_ms.truncate(COUNT - 1);
+        self.samples_ms.push_front(duration_ms);
+        self.sorted_ms.clear();
+        self.sorted_ms.extend(&self.samples_ms);
+        self.sorted_ms.sort_unstable();
+    }
+
+    pub fn find_percentile_ms(&self, percent: usize) -> Option<u64> {
+        let index = self.sorted_ms.len() * percent / 100;
+        self.sorted_ms.get(index).copied()
+    }
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// The member's latest `Progress::sent_ms`, and when that arrived.
+    last_progress: Option<(u16, u64)>,
+    round_trips: Durations<ROUND_TRIP_SAMPLES>,
+}
+
+pub(crate) struct Latency {
+    links: Vec<Link>,
+    pub writes: Durations<WRITE_SAMPLES>,
+}
+
+impl Latency {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            links: vec![Link::default(); member_count],
+            writes: Durations::default(),
+        }
+    }
+
+    /// Returns `Progress::echoes_ms` for a message that is sent at `now_ms`.
+    pub fn list_echoes(&self, now_ms: u64) -> Vec<Option<u16>> {
+        let build_echo = |link: &Link| {
+            let (sent_ms, received_ms) = link.last_progress?;
+            Some(sent_ms.wrapping_add((now_ms - received_ms) as u16))
+        };
+        self.links.iter().map(build_echo).collect()
+    }
+
+    /// Records the times in `progress`. Returns false if a later message of `member` overtook it.
+    pub fn try_record_progress(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        member: usize,
+        progress: &Progress,
+    ) -> bool {
+        let (link, max_age_ms) = (&mut self.links[member], context.timing.max_report_age_ms);
+        if let Some((sent_ms, received_ms)) = link.last_progress {
+            let lead_ms = u64::from(sent_ms.wrapping_sub(progress.sent_ms));
+            if lead_ms > 0 && lead_ms + (now_ms - received_ms) < max_age_ms {
+                return false;
+            }
+        }
+        link.last_progress = Some((progress.sent_ms, now_ms));
+        let echo_ms = (context.own_member).and_then(|own| *progress.echoes_ms.get(own)?);
+        let sample_ms = echo_ms.map(|echo_ms| u64::from((now_ms as u16).wrapping_sub(echo_ms)));
+        // A longer time shows an outage, or an echo of this operator's previous process.
+        if let Some(sample_ms) = sample_ms.filter(|ms| *ms < context.timing.min_absence_ms) {
+            link.round_trips.record_sample(sample_ms);
+        }
+        true
+    }
+
+    /// Returns the round trip to the slowest member of the nearest quorum, this operator included.
+    /// Faulty members cannot raise it above that to an honest one while all of those are reachable.
+    pub fn find_quorum_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
+        let find_round_trip_ms = |(member, link): (usize, &Link)| {
+            if Some(member) == context.own_member {
+                return Some(0);
+            }
+            let is_reachable = now_ms <= link.last_progress?.1 + context.timing.max_report_age_ms;
+            link.round_trips
+                .find_percentile_ms(50)
+                .filter(|_| is_reachable)
+        };
+        let mut times_ms =
+            Vec::from_iter(self.links.iter().enumerate().filter_map(find_round_trip_ms));
+        times_ms.sort_unstable();
+        times_ms.get(context.committee.get_quorum() - 1).copied()
+    }
+
+    /// Returns by how much a round exceeds what the configured timeout allows for.
+    pub fn compute_round_excess_ms(&self, context: &Context, now_ms: u64) -> u64 {
+        let timing = &context.timing;
+        let round_trip_ms = self.find_quorum_round_trip_ms(context, now_ms).unwrap_or(0);
+        let write_ms = self.writes.find_percentile_ms(90).unwrap_or(0);
+        round_trip_ms.clamp(timing.round_trip_ms.start, timing.round_trip_ms.end)
+            - timing.round_trip_ms.start
+            + write_ms.saturating_sub(timing.write_ms)
+    }
+}
