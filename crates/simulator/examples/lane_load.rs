@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 use vidalia_crypto::{derive_test_account_key, sign_request};
 use vidalia_replica::AcknowledgmentLookup;
-use vidalia_simulator::{Cluster, DisturbanceKind, Scenario, Setup, Violation};
+use vidalia_simulator::{Cluster, DisturbanceKind, OperatorSet, Scenario, Setup, Violation};
 use vidalia_types::*;
 
 const OPERATOR_COUNT: u16 = 10;
@@ -20,6 +20,8 @@ struct Load {
     /// Operators to which a client sends each request at once.
     copy_count: usize,
     max_job_delay_ms: u64,
+    /// Whether only the leader is slow and all run. Otherwise all are slow and three are stopped.
+    is_only_leader_slow: bool,
 }
 
 struct Request {
@@ -51,14 +53,17 @@ fn create_request(cluster: &Cluster, rng: &mut ChaCha8Rng) -> Request {
 }
 
 /// Returns the sorted times from the creation of each request until its acknowledgment.
-fn run_load(cluster: &mut Cluster, load: Load, seed: u64) -> Result<Vec<u64>, Violation> {
+fn run_load(
+    cluster: &mut Cluster,
+    servers: &[OperatorId],
+    load: Load,
+    seed: u64,
+) -> Result<Vec<u64>, Violation> {
     let (mut rng, end_ms) = (
         ChaCha8Rng::seed_from_u64(seed),
         cluster.get_unix_ms() + LOAD_MS,
     );
-    let frontend = cluster
-        .get_frontend(OperatorId(0))
-        .expect("operator 0 runs");
+    let frontend = cluster.get_frontend(servers[0]).expect("a server runs");
     let (mut requests, mut latencies_ms) = (Vec::<Request>::new(), Vec::new());
     while cluster.get_unix_ms() < end_ms || !requests.is_empty() {
         let now_ms = cluster.get_unix_ms();
@@ -67,8 +72,8 @@ fn run_load(cluster: &mut Cluster, load: Load, seed: u64) -> Result<Vec<u64>, Vi
         for request in (requests.iter())
             .filter(|request| (now_ms - request.created_ms).is_multiple_of(RETRY_MS))
         {
-            for operator in index::sample(&mut rng, RUNNING_COUNT, load.copy_count) {
-                cluster.submit_request(operator, &request.bytes)?;
+            for index in index::sample(&mut rng, servers.len(), load.copy_count) {
+                cluster.submit_request(servers[index].0.into(), &request.bytes)?;
             }
         }
         cluster.run_for(STEP_MS)?;
@@ -92,25 +97,30 @@ fn measure_load(load: Load, seed: u64) -> Result<String, Violation> {
         load_ms: 0,
         ..Scenario::new(seed, Setup::new(OPERATOR_COUNT))
     };
+    let set_rate = |genesis: &mut Genesis| genesis.parameters.max_requests_per_second = 1_000;
+    let mut slow: OperatorSet = (0..OPERATOR_COUNT).map(OperatorId).collect();
+    if load.is_only_leader_slow {
+        let frontend = Cluster::open_with(&scenario, set_rate)?.get_frontend(OperatorId(0));
+        let status = frontend.and_then(|frontend| frontend.get_status().consensus.clone());
+        slow = [status.expect("operator 0 votes").leader].into();
+    }
     let kind = DisturbanceKind::SlowJobs {
         max_delay_ms: load.max_job_delay_ms,
     };
-    scenario.add_disturbance(
-        &(0..OPERATOR_COUNT).map(OperatorId).collect(),
-        0,
-        100_000,
-        kind,
-    );
-    let mut cluster = Cluster::open_with(&scenario, |genesis| {
-        genesis.parameters.max_requests_per_second = 1_000
-    })?;
-    (RUNNING_COUNT as u16..OPERATOR_COUNT).for_each(|id| cluster.stop_operator(OperatorId(id)));
+    scenario.add_disturbance(&slow, 0, 100_000, kind);
+    let mut cluster = Cluster::open_with(&scenario, set_rate)?;
+    let mut servers = Vec::from_iter((0..OPERATOR_COUNT).map(OperatorId));
+    if load.is_only_leader_slow {
+        servers.retain(|operator| !slow.contains(operator));
+    } else {
+        servers
+            .drain(RUNNING_COUNT..)
+            .for_each(|operator| cluster.stop_operator(operator));
+    }
     cluster.run_for(3_000)?;
-    let frontend = cluster
-        .get_frontend(OperatorId(0))
-        .expect("operator 0 runs");
+    let frontend = cluster.get_frontend(servers[0]).expect("a server runs");
     let first = frontend.get_status();
-    let latencies_ms = run_load(&mut cluster, load, seed)?;
+    let latencies_ms = run_load(&mut cluster, &servers, load, seed)?;
     let (last, log, count) = (
         frontend.get_status(),
         frontend.get_log(),
@@ -131,20 +141,24 @@ fn measure_load(load: Load, seed: u64) -> Result<String, Violation> {
 }
 
 fn main() -> Result<(), Violation> {
-    for (requests_per_second, copy_count, max_job_delay_ms) in [
-        (300, 1, 0),
-        (300, 3, 0),
-        (450, 3, 0),
-        (300, 1, 100),
-        (300, 3, 100),
-        (450, 3, 100),
-        (300, 1, 170),
-        (1_200, 1, 0),
+    for (requests_per_second, copy_count, max_job_delay_ms, is_only_leader_slow) in [
+        (300, 1, 0, false),
+        (300, 3, 0, false),
+        (450, 3, 0, false),
+        (300, 1, 100, false),
+        (300, 3, 100, false),
+        (450, 3, 100, false),
+        (300, 1, 170, false),
+        (1_200, 1, 0, false),
+        (300, 1, 400, true),
+        (300, 1, 800, true),
+        (300, 1, 1_200, true),
     ] {
         let load = Load {
             requests_per_second,
             copy_count,
             max_job_delay_ms,
+            is_only_leader_slow,
         };
         let results: Result<Vec<_>, _> = std::thread::scope(|scope| {
             let threads = [0, 1, 2].map(|seed| scope.spawn(move || measure_load(load, seed)));
