@@ -60,6 +60,19 @@ def test_run_documented_program(
     assert re.fullmatch(rf"{receipt} \d+ kg\n", application.run_source(source))
 
 
+@pytest.mark.parametrize(("language", "account"), [("javascript", 60), ("python", 61)])
+def test_transfer_several_pages_with_one_outcome_each(
+    devnet: Devnet, applications: dict[str, Application], language: str, account: int
+) -> None:
+    arguments = [devnet.registry_file, devnet.write_key_file(account), 62, *range(450, 700)]
+    report = applications[language].run_example("transfer_many", *arguments, 10**9)
+    assert report["committed_count"] == 3
+    assert report["errors"] == [
+        f"operation 0 was rejected: {outcome}"
+        for outcome in 247 * ["not_holder"] + ["unknown_receipt"]
+    ]
+
+
 def test_sign_again_after_version_conflict_in_javascript(
     devnet: Devnet, applications: dict[str, Application]
 ) -> None:

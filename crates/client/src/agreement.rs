@@ -1,18 +1,19 @@
 //! Unproved answers, which count only when more operators give them than can be faulty.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use vidalia_types::{RegistryId, api::InfoResponse, hash_parts, queries::AnswerDigest};
 
 use crate::{
     Client, ReadError,
-    failover::Verdict,
-    health::OperatorSet,
+    failover::driver::Verdict,
     reads::Read,
     transport::{Call, parse_json},
 };
 
 /// The operators that gave each answer.
-pub(crate) struct Tally<T>(Vec<(T, OperatorSet)>);
+pub(crate) struct Tally<T>(Vec<(T, BTreeSet<usize>)>);
 
 impl<T: PartialEq> Tally<T> {
     pub fn new() -> Self {
@@ -23,17 +24,17 @@ impl<T: PartialEq> Tally<T> {
     pub fn add_answer(&mut self, operator: usize, answer: T) -> usize {
         let index = self.0.iter().position(|(other, _)| *other == answer);
         let index = index.unwrap_or_else(|| {
-            self.0.push((answer, OperatorSet::default()));
+            self.0.push((answer, BTreeSet::new()));
             self.0.len() - 1
         });
         self.0[index].1.insert(operator);
-        self.0[index].1.get_count()
+        self.0[index].1.len()
     }
 
     pub fn contains_operator(&self, operator: usize) -> bool {
         self.0
             .iter()
-            .any(|(_, operators)| operators.contains(operator))
+            .any(|(_, operators)| operators.contains(&operator))
     }
 }
 
@@ -119,7 +120,7 @@ impl Client {
     ) -> Result<T, ReadError> {
         let operator = index % self.get_operator_count();
         let call = Call::build_get(path.to_owned());
-        let reply = self.shared.transport.send_call(operator, call).await;
+        let reply = self.shared.driver.transport.send_call(operator, call).await;
         let body = reply.and_then(|reply| reply.content.map_err(|error| error.to_string()));
         body.and_then(|body| parse_json(&body))
             .map_err(|last_error| ReadError::Unavailable { last_error })

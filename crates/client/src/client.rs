@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -11,7 +11,13 @@ use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit
 use vidalia_verify::{GroupKey, Verifier};
 
 use crate::{
-    ConfigurationError, Statistics, clock::OffsetCache, health::Health, transport::Transport,
+    ConfigurationError, Statistics,
+    clock::OffsetCache,
+    failover::{
+        Plan,
+        driver::{Driver, Exchange},
+    },
+    transport::Transport,
 };
 
 /// Returns the Unix time in milliseconds, or 0 if the clock is set before 1970.
@@ -45,8 +51,9 @@ impl Default for ClientOptions {
 }
 
 pub(crate) struct Shared {
-    pub transport: Transport,
-    pub health: Health,
+    pub driver: Driver,
+    /// The latest period whose checkpoint this client has verified.
+    pub signed_period: AtomicU64,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
     pub clock_offset: OffsetCache,
@@ -70,8 +77,8 @@ impl Client {
     ) -> Result<Self, ConfigurationError> {
         let transport = Transport::new(api_urls)?;
         let shared = Shared {
-            health: Health::new(transport.get_operator_count()),
-            transport,
+            driver: Driver::new(transport),
+            signed_period: AtomicU64::new(0),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
             clock_offset: OffsetCache::default(),
@@ -125,11 +132,11 @@ impl Client {
     /// use `https` only if one of the initial URLs does.
     pub fn set_operator_url(&self, index: usize, api_url: &str) -> Result<(), ConfigurationError> {
         let operator = index % self.get_operator_count();
-        self.shared.transport.set_url(operator, api_url)
+        self.shared.driver.transport.set_url(operator, api_url)
     }
 
     pub fn get_operator_count(&self) -> usize {
-        self.shared.transport.get_operator_count()
+        self.shared.driver.transport.get_operator_count()
     }
 
     /// Returns the verifier, which caches the group signatures that this client has checked.
@@ -138,7 +145,25 @@ impl Client {
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        self.shared.health.get_statistics()
+        self.shared.driver.get_statistics()
+    }
+
+    /// See [`Driver::run_exchange`].
+    pub(crate) async fn run_exchange(
+        &self,
+        exchange: &mut impl Exchange,
+        plan: Plan,
+        timeout: Duration,
+    ) -> String {
+        let record_date = |date_ms| {
+            self.shared
+                .clock_offset
+                .record_operator_time(date_ms, (self.options.get_time_ms)())
+        };
+        self.shared
+            .driver
+            .run_exchange(exchange, plan, timeout, record_date)
+            .await
     }
 
     /// Returns the least number of operators that includes an honest one.

@@ -19,6 +19,8 @@ pub enum ConfigurationError {
     GroupKey(#[from] vidalia_verify::VerifyError),
     #[error("cannot create the HTTP client: {0}")]
     Http(#[from] reqwest::Error),
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
 }
 
 /// A read that returned no trustworthy answer.

@@ -1,6 +1,8 @@
 //! The period that a read requires, and what a wrong clock does to it.
 
-use std::{collections::BTreeMap, future::pending, time::Duration};
+use std::{
+    collections::BTreeMap, future::pending, sync::atomic::Ordering::Relaxed, time::Duration,
+};
 
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
@@ -12,7 +14,7 @@ use vidalia_verify::MAX_CLOCK_SKEW_MS;
 use crate::{
     Client, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
-    failover::Verdict,
+    failover::driver::Verdict,
     reads::Read,
     transport::{WAIT_MS, parse_json},
 };
@@ -142,7 +144,7 @@ impl Client {
     fn resolve_target(&self, target: ProofTarget) -> PeriodSelector {
         let now_ms = self.get_device_ms();
         let now_ms = now_ms.max(self.get_clock_offset().correct_time(now_ms));
-        let known_period = self.shared.health.get_signed_period();
+        let known_period = Period(self.shared.signed_period.load(Relaxed));
         let period = match target {
             ProofTarget::Current => Period::bound_committed_blocks(now_ms).max(known_period),
             ProofTarget::Latest => {
@@ -186,7 +188,7 @@ impl Client {
                 return Err(ReadError::Unavailable { last_error });
             }
         }
-        self.shared.health.record_signed_period(period);
+        self.shared.signed_period.fetch_max(period.0, Relaxed);
         Ok(value)
     }
 

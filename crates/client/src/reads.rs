@@ -17,9 +17,11 @@ use vidalia_verify::{Expectation, Freshness};
 use crate::{
     Client, ProofTarget, ReadError,
     agreement::Tally,
-    failover::{Exchange, Schedule, Verdict},
+    failover::{
+        Plan, Traffic,
+        driver::{Exchange, Verdict},
+    },
     freshness::PeriodSelector,
-    health::{Health, Traffic},
     transport::{Call, Reply, WAIT_MS, parse_binary, parse_json},
 };
 
@@ -84,8 +86,15 @@ impl Read {
     }
 
     pub fn with_period(self, period: Period) -> Self {
-        let period = Some(period);
-        Self { period, ..self }
+        let traffic = match self.traffic {
+            Traffic::Read => Traffic::Proof,
+            traffic => traffic,
+        };
+        Self {
+            period: Some(period),
+            traffic,
+            ..self
+        }
     }
 }
 
@@ -143,12 +152,8 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
         }
     }
 
-    fn get_remaining_count(&self) -> usize {
-        usize::from(self.result.is_none())
-    }
-
-    fn is_overtaken(&self, health: &Health, _started_at: Instant) -> bool {
-        (self.read.period).is_some_and(|period| health.get_signed_period() >= period)
+    fn is_complete(&self) -> bool {
+        self.result.is_some()
     }
 }
 
@@ -163,15 +168,13 @@ impl Client {
         let end_ms = read.period.map_or(0, Period::get_end_ms);
         let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
         let wait = Duration::from_millis(end_ms.saturating_sub(now_ms));
-        let ready_at = Instant::now() + wait.min(MAX_PERIOD_WAIT);
-        let schedule = Schedule {
+        let wait = wait.min(MAX_PERIOD_WAIT);
+        let plan = Plan {
             traffic: read.traffic,
-            width: match read.needs_agreement {
-                true => self.get_agreement_count(),
-                false => 1,
-            },
-            ready_at,
-            deadline: ready_at + self.options.read_timeout,
+            needs_agreement: read.needs_agreement,
+            ready_at_ms: self.shared.driver.get_now_ms() + wait.as_millis() as u64,
+            period: read.period.map(|period| period.0),
+            first_operator: self.first_operator,
         };
         let mut exchange = ReadExchange {
             read,
@@ -182,7 +185,9 @@ impl Client {
             refusal: None,
             result: None,
         };
-        let last_error = self.run_exchange(&mut exchange, schedule).await;
+        let last_error = self
+            .run_exchange(&mut exchange, plan, wait + self.options.read_timeout)
+            .await;
         let result = exchange.result.or(exchange.refusal.map(Err));
         (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)
     }

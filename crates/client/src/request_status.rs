@@ -8,7 +8,7 @@ use vidalia_types::{
     queries::{PastResult, RequestHistory},
 };
 
-use crate::{Client, ReadError, failover::Verdict, reads::Read, transport::parse_json};
+use crate::{Client, ReadError, failover::driver::Verdict, reads::Read, transport::parse_json};
 
 /// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
 /// given by more operators than can be faulty.
@@ -50,7 +50,7 @@ impl Client {
     }
 
     async fn fetch_acknowledgment(&self, id: &RequestId) -> Result<Box<Acknowledgment>, ReadError> {
-        let read = Read::from_path(&format!("/v1/requests/{id}")).with_agreement();
+        let read = Read::from_path(&format!("/v1/requests/{id}")).with_optional_data();
         self.run_read(read, |_, body| {
             let RequestStatus::Acknowledged { acknowledgment } =
                 parse_json(body).map_err(Verdict::Invalid)?

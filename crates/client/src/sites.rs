@@ -11,7 +11,7 @@ use vidalia_verify::{Freshness, GroupKey, VerifyError, verify_account_proof, ver
 
 use crate::{
     Client, ProofTarget, ReadError,
-    failover::Verdict,
+    failover::driver::Verdict,
     freshness::PeriodSelector,
     reads::Read,
     transport::{Call, WAIT_MS, parse_binary, parse_json},

@@ -8,9 +8,8 @@ use std::{
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use vidalia_types::{
-    Acknowledgment, Height,
+    Acknowledgment,
     api::{
         BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, MAX_SUBMITTED_REQUESTS,
         RequestStatus,
@@ -21,8 +20,10 @@ use vidalia_types::{
 use crate::{
     Client, SignedRequest, SubmitError,
     agreement::Tally,
-    failover::{Exchange, Schedule, Verdict},
-    health::{Health, Traffic},
+    failover::{
+        Plan, Traffic,
+        driver::{Exchange, Verdict},
+    },
     transport::{Call, Reply, WAIT_MS, parse_binary},
 };
 
@@ -34,13 +35,6 @@ const MAX_CONCURRENT_PAGES: usize = 16;
 /// A verified acknowledgment, which may prove a rejection, or the reason for its absence.
 pub type SubmitResult = Result<Acknowledgment, SubmitError>;
 
-struct SentCall {
-    indexes: Vec<usize>,
-    started_at: Instant,
-    /// The highest block that the client knew at `started_at`.
-    known_height: Height,
-}
-
 /// The requests of one HTTP body.
 struct Submission<'a, F> {
     client: &'a Client,
@@ -48,8 +42,8 @@ struct Submission<'a, F> {
     report_result: F,
     is_resolved: Vec<bool>,
     remaining_count: usize,
-    /// By operator.
-    calls: HashMap<usize, SentCall>,
+    /// The request indexes of the open call to each operator.
+    calls: HashMap<usize, Vec<usize>>,
     /// By request index.
     refusals: HashMap<usize, Tally<ErrorCode>>,
     /// Requests that an operator refused for their signature, which the client found valid.
@@ -87,7 +81,7 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
         if let Some(refusals) = self.refusals.remove(&index) {
             (0..self.client.get_operator_count())
                 .filter(|operator| refusals.contains_operator(*operator))
-                .for_each(|operator| shared.health.record_failure(Instant::now(), operator));
+                .for_each(|operator| shared.driver.record_failure(operator));
         }
         self.resolve_request(index, Ok(acknowledgment));
         Verdict::Accepted
@@ -150,28 +144,21 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, F> {
         for index in &indexes {
             append_request(&mut payload, &self.requests[*index].bytes);
         }
-        let call = SentCall {
-            indexes,
-            started_at: Instant::now(),
-            known_height: self.client.shared.health.get_height(),
-        };
-        self.calls.insert(operator, call);
+        self.calls.insert(operator, indexes);
         Call::build_post(format!("/v1/requests/batch?wait_ms={WAIT_MS}"), payload)
     }
 
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
-        let call = self.calls.remove(&operator).expect("each reply has a call");
-        let statuses = match parse_statuses(reply, call.indexes.len()) {
+        let indexes = self.calls.remove(&operator).expect("each reply has a call");
+        let statuses = match parse_statuses(reply, indexes.len()) {
             Ok(statuses) => statuses,
             Err(description) => return Verdict::Invalid(description),
         };
         let mut verdict = Verdict::Accepted;
-        let mut height = Height(0);
-        for (index, status) in call.indexes.into_iter().zip(statuses) {
+        for (index, status) in indexes.into_iter().zip(statuses) {
             let next_verdict = match status {
                 _ if self.is_resolved[index] => continue,
                 RequestStatus::Acknowledged { acknowledgment } => {
-                    height = height.max(acknowledgment.block.record.height);
                     self.handle_acknowledgment(index, *acknowledgment)
                 }
                 RequestStatus::Pending { .. } => Verdict::Pending("still pending".to_owned()),
@@ -185,19 +172,11 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, F> {
                 _ => verdict = next_verdict,
             }
         }
-        // The acknowledgment of an earlier copy does not show that the registry is committing.
-        if height > call.known_height {
-            (self.client.shared.health).record_progress(Instant::now(), call.started_at, height);
-        }
         verdict
     }
 
-    fn get_remaining_count(&self) -> usize {
-        self.remaining_count
-    }
-
-    fn is_overtaken(&self, health: &Health, started_at: Instant) -> bool {
-        health.has_progress_after(started_at)
+    fn is_complete(&self) -> bool {
+        self.remaining_count == 0
     }
 }
 
@@ -262,13 +241,12 @@ impl Client {
         let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
         let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
         let duration = Duration::from_millis(lifetime_ms) + EXPIRY_GRACE;
-        let now = Instant::now();
-        self.shared.health.record_submission(now, requests.len());
-        let schedule = Schedule {
+        let plan = Plan {
             traffic: Traffic::Write,
-            width: 1,
-            ready_at: now,
-            deadline: now + duration.min(self.options.submit_timeout),
+            needs_agreement: false,
+            ready_at_ms: 0,
+            period: None,
+            first_operator: self.first_operator,
         };
         let mut submission = Submission {
             client: self,
@@ -281,7 +259,13 @@ impl Client {
             checked_signatures: HashSet::new(),
             expiry_refusals: Vec::new(),
         };
-        let last_error = self.run_exchange(&mut submission, schedule).await;
+        let last_error = self
+            .run_exchange(
+                &mut submission,
+                plan,
+                duration.min(self.options.submit_timeout),
+            )
+            .await;
         for index in 0..requests.len() {
             if !submission.is_resolved[index] {
                 submission.report_unknown(index, last_error.clone());

@@ -5,6 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use reqwest::{NoProxy, Proxy, Url, header, redirect};
+use rustls::crypto::aws_lc_rs;
+use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
 use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, ErrorResponse},
@@ -15,9 +17,12 @@ use crate::ConfigurationError;
 
 /// The `wait_ms` of every long poll.
 pub(crate) const WAIT_MS: u64 = 5_000;
-const CALL_TIMEOUT: Duration = Duration::from_millis(WAIT_MS + 2_000);
+/// Longest silence of a call.
+const READ_TIMEOUT: Duration = Duration::from_millis(WAIT_MS + 2_000);
 /// Holds the largest valid response: `MAX_PROOF_RECEIPTS` proofs with the longest terms.
 const MAX_RESPONSE_BYTES: usize = 8 * 1024 * 1024;
+/// A response above this size may fill a slow link.
+const LARGE_RESPONSE_BYTES: usize = 8 * 1024;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An HTTP request: a binary POST if it has a body, otherwise a GET.
@@ -36,6 +41,13 @@ impl Call {
         let body = Some(bytes.into());
         Self { path, body }
     }
+}
+
+/// A part of a response that has arrived.
+pub(crate) enum Progress {
+    Head,
+    /// A chunk after the first `LARGE_RESPONSE_BYTES` of the body.
+    LargeBody,
 }
 
 /// An operator's answer, before verification.
@@ -75,12 +87,15 @@ impl Transport {
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .timeout(CALL_TIMEOUT);
+            .read_timeout(READ_TIMEOUT);
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
             builder = builder.tls_certs_only([]);
-        } else if let Some(url) = find_https_proxy() {
-            builder = builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_env()));
+        } else {
+            builder = builder.tls_backend_preconfigured(build_tls_config()?);
+            if let Some(url) = find_https_proxy() {
+                builder = builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_env()));
+            }
         }
         let http = builder.build()?;
         let api_urls = RwLock::new(api_urls);
@@ -103,15 +118,15 @@ impl Transport {
 
     /// Sends `call` to `operator`. The error describes a failure that left no well-formed reply.
     pub async fn send_call(&self, operator: usize, call: Call) -> Result<Reply, String> {
-        self.send_observed_call(operator, call, || {}).await
+        self.send_observed_call(operator, call, |_| {}).await
     }
 
-    /// Like `send_call`, and calls `handle_head` when the response head arrives.
+    /// Like `send_call`, and calls `record_progress` as the response arrives.
     pub async fn send_observed_call(
         &self,
         operator: usize,
         call: Call,
-        handle_head: impl FnOnce(),
+        record_progress: impl Fn(Progress),
     ) -> Result<Reply, String> {
         let url = self.get_url(operator) + &call.path;
         let request = match call.body {
@@ -122,7 +137,7 @@ impl Transport {
             None => self.http.get(url),
         };
         let mut response = request.send().await.map_err(describe_error)?;
-        handle_head();
+        record_progress(Progress::Head);
         let retry_after = (response.headers().get(header::RETRY_AFTER))
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .map(Duration::from_secs);
@@ -133,6 +148,9 @@ impl Transport {
         while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
                 return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"));
+            }
+            if body.len() >= LARGE_RESPONSE_BYTES {
+                record_progress(Progress::LargeBody);
             }
             body.extend_from_slice(&chunk);
         }
@@ -148,6 +166,17 @@ impl Transport {
             date_ms,
         })
     }
+}
+
+/// By default rustls prefers P-384 to X25519, which costs a server without ML-KEM several times the
+/// CPU time of a handshake.
+fn build_tls_config() -> Result<rustls::ClientConfig, rustls::Error> {
+    let mut provider = aws_lc_rs::default_provider();
+    (provider.kx_groups).sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
+    Ok(rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
+        .with_platform_verifier()?
+        .with_no_client_auth())
 }
 
 /// Plain HTTP is for local networks, and never uses a proxy.

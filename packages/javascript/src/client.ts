@@ -3,7 +3,15 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { DeviceClock, describeOffset } from "./clock.js";
-import { type Codec, type JsonInput, U32, U64, checkFieldNames } from "./codec.js";
+import {
+  type Codec,
+  type JsonInput,
+  U32,
+  U64,
+  checkFieldNames,
+  defineList,
+  defineOption,
+} from "./codec.js";
 import {
   RefusedError,
   RejectedError,
@@ -20,7 +28,7 @@ import {
   parseExpectation,
   selectFreshness,
 } from "./expectation.js";
-import { OperatorPool, WAIT_MS } from "./failover.js";
+import { OperatorPool, PendingError } from "./failover/driver.js";
 import {
   ACCOUNT_PROOF,
   ACKNOWLEDGMENT,
@@ -48,6 +56,7 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
+import { mapPages, splitIntoPages, submitPage } from "./submission.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
@@ -55,6 +64,12 @@ const DEFAULT_TIMEOUT_MS = 20_000;
 const REQUEST_LIFETIME_MS = 20_000;
 /** Number of times that `writeReceipt` signs again after a proved version conflict. */
 const MAX_CONFLICT_RETRIES = 2;
+
+/** The records of this many receipts fit in `MAX_DOCUMENT_BYTES`. */
+const MAX_PAGE_RECEIPTS = 1_000;
+
+/** What `submitRequest` returns or throws. */
+export type SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError;
 
 export interface ClientOptions extends VerifierOptions {
   /** Longest duration of one read or submission. */
@@ -212,13 +227,53 @@ export class Client {
    * `RefusedError` if it can never apply, and `UnknownOutcomeError` if it may have.
    */
   async submitRequest(request: SignedRequest): Promise<Acknowledgment> {
-    await this.#recordRequest?.(request);
-    const [path, body] = [`/v1/requests?wait_ms=${WAIT_MS}`, { request: request.encoding }];
-    const acknowledgment = await this.#exchangeForAcknowledgment(request.id, path, body).catch(
-      (error: unknown) => this.#resolveFailure(request, error),
-    );
-    if (acknowledgment.result.outcome !== "committed") throw new RejectedError(acknowledgment);
-    return acknowledgment;
+    const [result] = (await this.submitRequests([request])) as [SubmitResult];
+    if (result instanceof Error) throw result;
+    return result;
+  }
+
+  /** Submits independent `requests`, which may execute in any order, and returns a result for each. */
+  submitRequests(requests: readonly SignedRequest[]): Promise<SubmitResult[]> {
+    return mapPages(splitIntoPages(requests), async (page) => {
+      for (const request of page) await this.#recordRequest?.(request);
+      const results: SubmitResult[] = [];
+      for (const [request, answer] of await submitPage(this.#pool, this.verifier, page)) {
+        const result =
+          answer instanceof Error ? await this.#resolveFailure(request, answer) : answer;
+        if (!(result instanceof Error))
+          this.#reader.recordPeriod(getPeriod(result.block.record.timestamp_ms));
+        const isRejected = !(result instanceof Error) && result.result.outcome !== "committed";
+        results.push(isRejected ? new RejectedError(result) : result);
+      }
+      return results;
+    });
+  }
+
+  /**
+   * Returns the version of each of `receipts` as one operator states it, and 0 if it knows none.
+   * The ledger rejects a request with a false version or an unknown receipt.
+   */
+  fetchVersions(receipts: readonly Integer[]): Promise<VersionedReceipt[]> {
+    const length = Math.ceil(receipts.length / MAX_PAGE_RECEIPTS);
+    const starts = Array.from({ length }, (_, index) => index * MAX_PAGE_RECEIPTS);
+    return mapPages(starts, (start) => {
+      const ids = receipts
+        .slice(start, start + MAX_PAGE_RECEIPTS)
+        .map((id) => U32.parseValue(id, "receipt"));
+      const acceptResponse = (response: unknown) => {
+        const records = defineList(defineOption(RECEIPT)).parseValue(
+          getField(response, "receipts"),
+          "receipts",
+        );
+        checkEqual("malformed", "receipt count", ids.length, records.length);
+        return ids.map((id, index) => ({ id: BigInt(id), version: records[index]?.version ?? 0 }));
+      };
+      return this.#pool.runExchange({
+        path: "/v1/receipts",
+        buildBody: () => ({ receipts: ids }),
+        acceptResponse,
+      });
+    });
   }
 
   /**
@@ -275,23 +330,22 @@ export class Client {
   }
 
   /** Looks up a request whose submission failed with `error`, if it may have executed earlier. */
-  async #resolveFailure(request: SignedRequest, error: unknown): Promise<Acknowledgment> {
-    if (!(error instanceof RefusedError)) throw new UnknownOutcomeError(request, error);
-    if (error.code !== "invalid_expiry") throw error;
+  async #resolveFailure(request: SignedRequest, error: Error): Promise<SubmitResult> {
+    if (!(error instanceof RefusedError)) return new UnknownOutcomeError(request, error);
+    if (error.code !== "invalid_expiry") return error;
     const lookup = await this.findRequest(request).catch(() => undefined);
     if (lookup?.acknowledgment) return lookup.acknowledgment;
     const offsetMs = await this.#clock.checkOffset();
     if (offsetMs !== 0) error.message += `; ${describeOffset(offsetMs)}`;
-    throw lookup?.outcome === "expired" ? error : new UnknownOutcomeError(request, error);
+    return lookup?.outcome === "expired" ? error : new UnknownOutcomeError(request, error);
   }
 
-  async #exchangeForAcknowledgment(requestId: string, path: string, body?: object) {
+  async #exchangeForAcknowledgment(requestId: string, path: string) {
     const acknowledgment = await this.#pool.runExchange({
       path,
-      body,
-      needsAgreement: body === undefined,
       acceptResponse: (response) => {
-        if (getField(response, "status") === "pending") throw new Error("the request is pending");
+        if (getField(response, "status") === "pending")
+          throw new PendingError("the request is pending");
         const field = getField(response, "acknowledgment");
         const candidate = ACKNOWLEDGMENT.parseValue(field, "acknowledgment");
         return this.verifier.verifyAcknowledgment(candidate, requestId);

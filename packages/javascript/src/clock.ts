@@ -4,7 +4,7 @@
  */
 
 import { U64 } from "./codec.js";
-import { type OperatorPool, UnconfirmedError } from "./failover.js";
+import { type OperatorPool, UnconfirmedError } from "./failover/driver.js";
 import { getField } from "./json.js";
 
 /** A reported time confirms a clock within these bounds. An HTTP date is rounded down to 1 s. */

@@ -11,7 +11,7 @@ import {
   getAgeMs,
   getPeriod,
 } from "./expectation.js";
-import { type Exchange, type OperatorPool, WAIT_MS } from "./failover.js";
+import { type Exchange, type OperatorPool, PendingError, WAIT_MS } from "./failover/driver.js";
 import type { Acknowledgment } from "./formats.js";
 
 /** A committed block's timestamp is at most this far ahead of a correct clock. */
@@ -31,7 +31,7 @@ export interface ProofOptions {
 /** Verifies a response under the period that `selectPeriod` returns for the one that it states. */
 export type VerifyResponse<T> = (response: unknown, selectPeriod: (stated: bigint) => bigint) => T;
 
-interface Read<T> extends Pick<Exchange<T>, "path"> {
+interface Read<T> extends Pick<Exchange<T>, "path" | "traffic"> {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly verifyResponse: VerifyResponse<T>;
@@ -65,7 +65,7 @@ export class FreshReader {
           this.#knownPeriod,
         );
     const path = `/v1/checkpoints/${isExact ? `${minPeriod}?wait_ms=${WAIT_MS}` : "latest"}`;
-    return this.#runRead({ path, minPeriod, isExact, verifyResponse });
+    return this.#runRead({ traffic: "checkpoint", path, minPeriod, isExact, verifyResponse });
   }
 
   async readProof<T>(
@@ -89,7 +89,7 @@ export class FreshReader {
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
     const path = isExact || after ? fixedPath : buildPath;
-    return this.#runRead({ path, minPeriod, isExact, verifyResponse });
+    return this.#runRead({ traffic: "proof", path, minPeriod, isExact, verifyResponse });
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */
@@ -99,16 +99,18 @@ export class FreshReader {
     return this.#clock.getTimeMs() + Math.max(offsetMs, 0);
   }
 
-  async #runRead<T>({ path, minPeriod, isExact, verifyResponse }: Read<T>): Promise<T> {
+  async #runRead<T>({ path, traffic, minPeriod, isExact, verifyResponse }: Read<T>): Promise<T> {
     const clock = this.#clock;
     const exchange = {
       path,
+      traffic,
+      period: Number(minPeriod),
       readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {
           if (stated < minPeriod)
-            throw new Error(`expected period ${minPeriod} or later, got ${stated}`);
+            throw new PendingError(`expected period ${minPeriod} or later, got ${stated}`);
           return (period = isExact ? minPeriod : stated);
         });
         return { value, period };

@@ -2,7 +2,7 @@
 
 import { U32, U64, type ValueOf, defineOption, defineStruct } from "./codec.js";
 import { RefusedError } from "./errors.js";
-import type { OperatorPool } from "./failover.js";
+import type { OperatorPool } from "./failover/driver.js";
 import { type Acknowledgment, OUTCOME } from "./formats.js";
 import { getField } from "./json.js";
 

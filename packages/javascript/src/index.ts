@@ -1,6 +1,6 @@
 /** Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover. */
 
-export { Client, type ClientOptions } from "./client.js";
+export { Client, type ClientOptions, type SubmitResult } from "./client.js";
 export type { JsonInput } from "./codec.js";
 export {
   formatAccountId,

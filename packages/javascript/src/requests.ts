@@ -24,6 +24,8 @@ import { hashParts } from "./merkle.js";
 
 const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
 const KEY_FILE_VERSION = 1;
+/** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */
+const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
 /** Bytes of the public key, signature, format version and signer, which precede the expiry. */
 const EXPIRY_OFFSET = 32 + 64 + 1 + 5;
 
@@ -63,6 +65,15 @@ const REQUEST_BODY = defineStruct({
   nonce: U32,
   operations: defineList(OPERATION),
 });
+
+interface NodeCrypto {
+  createPrivateKey(options: object): unknown;
+  sign(algorithm: null, message: Uint8Array, key: unknown): Uint8Array;
+}
+
+interface NodeGlobals {
+  process?: { getBuiltinModule?(name: "node:crypto"): NodeCrypto };
+}
 
 /** A receipt and the version at which an operation expects it. */
 export type VersionedReceipt = ValueOf<typeof VERSIONED_RECEIPT>;
@@ -113,9 +124,21 @@ export function prepareRequest(signer: AccountSigner, registryId: string, conten
   };
 }
 
+/** Node.js signs natively, which is many times faster. A browser has no synchronous equivalent. */
+function createSigningFunction(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
+  const crypto = (globalThis as NodeGlobals).process?.getBuiltinModule?.("node:crypto");
+  if (!crypto) return (message) => ed25519.sign(message, seed);
+  const key = crypto.createPrivateKey({
+    key: concatBytes(PKCS8_PREFIX, seed),
+    format: "der",
+    type: "pkcs8",
+  });
+  return (message) => crypto.sign(null, message, key);
+}
+
 /** An account and its Ed25519 key. */
 export class AccountKey implements AccountSigner {
-  readonly #seed: Uint8Array;
+  readonly #sign: (message: Uint8Array) => Uint8Array;
   readonly publicKey: string;
 
   /** `seed` is the 32-byte Ed25519 seed in hex. */
@@ -123,8 +146,9 @@ export class AccountKey implements AccountSigner {
     readonly account: number,
     seed: string,
   ) {
-    this.#seed = hexToBytes(SEED.parseValue(seed, "seed"));
-    this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
+    const seedBytes = hexToBytes(SEED.parseValue(seed, "seed"));
+    this.#sign = createSigningFunction(seedBytes);
+    this.publicKey = bytesToHex(ed25519.getPublicKey(seedBytes));
   }
 
   /** Parses a key file of the `vidalia` command. An error never quotes its content. */
@@ -140,7 +164,7 @@ export class AccountKey implements AccountSigner {
   }
 
   signMessage(message: Uint8Array): Uint8Array {
-    return ed25519.sign(message, this.#seed);
+    return this.#sign(message);
   }
 
   signRequest(registryId: string, content: RequestContent): SignedRequest {

@@ -4,6 +4,16 @@ import { concatBytes } from "@noble/hashes/utils.js";
 
 import { MAX_DOCUMENT_BYTES, getField, parseJson } from "./json.js";
 
+/** A response above this size may fill a slow link. */
+const LARGE_RESPONSE_BYTES = 8 * 1024;
+
+interface CallObserver {
+  /** `dateMs` is the `Date` header as a Unix time, or `NaN`. */
+  recordHead(dateMs: number): void;
+  /** Is called for each further part of a large response. */
+  recordTransfer(): void;
+}
+
 /** One operator's unproved error response. */
 export class OperatorError extends Error {
   override readonly name = "OperatorError";
@@ -16,19 +26,33 @@ export class OperatorError extends Error {
   }
 }
 
-async function readBody(response: Response): Promise<Uint8Array> {
+async function readBody(
+  response: Response,
+  signal: AbortSignal,
+  observer?: CallObserver,
+): Promise<Uint8Array> {
   const reader = response.body?.getReader();
+  // In Node.js an abort does not always reach the body, whose socket then keeps the process alive.
+  const cancelBody = () => void reader?.cancel().catch(() => undefined);
+  signal.addEventListener("abort", cancelBody);
   const chunks: Uint8Array[] = [];
   let byteCount = 0;
-  while (reader !== undefined) {
-    const { done, value } = await reader.read();
-    if (done) break;
-    byteCount += value.length;
-    if (byteCount > MAX_DOCUMENT_BYTES) {
-      await reader.cancel();
-      throw new RangeError(`expected a response of at most ${MAX_DOCUMENT_BYTES} bytes`);
+  try {
+    observer?.recordHead(Date.parse(response.headers.get("date") ?? ""));
+    while (reader !== undefined) {
+      const { done, value } = await reader.read();
+      signal.throwIfAborted();
+      if (done) break;
+      if (byteCount >= LARGE_RESPONSE_BYTES) observer?.recordTransfer();
+      byteCount += value.length;
+      if (byteCount > MAX_DOCUMENT_BYTES) {
+        throw new RangeError(`expected a response of at most ${MAX_DOCUMENT_BYTES} bytes`);
+      }
+      chunks.push(value);
     }
-    chunks.push(value);
+  } finally {
+    signal.removeEventListener("abort", cancelBody);
+    cancelBody();
   }
   return concatBytes(...chunks);
 }
@@ -38,7 +62,7 @@ export async function fetchJson(
   url: string,
   signal: AbortSignal,
   body?: object,
-  recordDate?: (unixMs: number) => void,
+  observer?: CallObserver,
 ): Promise<unknown> {
   const post = body && {
     method: "POST",
@@ -46,9 +70,7 @@ export async function fetchJson(
     body: JSON.stringify(body),
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
-  const dateMs = Date.parse(response.headers.get("date") ?? "");
-  if (!Number.isNaN(dateMs)) recordDate?.(dateMs);
-  const content = await readBody(response);
+  const content = await readBody(response, signal, observer);
   if (response.ok) return parseJson(content);
   throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
 }

@@ -34,7 +34,8 @@ function reportTime(unixMs: number): Record<string, Behavior> {
 }
 
 function acknowledgeWith(text: string): Behavior {
-  return respondWith(`{"status":"acknowledged","acknowledgment":${text}}`);
+  const status = `{"status":"acknowledged","acknowledgment":${text}}`;
+  return (url) => [200, url.includes("/batch") ? `{"results":[${status}]}` : status];
 }
 
 /** Fails the first call, so that the other operators answer first, whatever the order. */
@@ -138,11 +139,11 @@ test("resolve a request that has left the result window", async (context) => {
   const createWith = (result: string, lastTimestampMs: number) => {
     const history = `{"result":${result},"first_timestamp_ms":0,"last_timestamp_ms":${lastTimestampMs}}`;
     const operator = routeByPath({
-      "/v1/requests": refuseWith("invalid_expiry"),
+      "/v1/requests/batch": refuseWith("invalid_expiry"),
       [`/v1/requests/${REQUEST.id}/history`]: failOnce(respondWith(history)),
     });
     const pruned = routeByPath({
-      "/v1/requests": refuseWith("invalid_expiry"),
+      "/v1/requests/batch": refuseWith("invalid_expiry"),
       [`/v1/requests/${REQUEST.id}/history`]: respondWith(
         `{"result":null,"first_timestamp_ms":${2 * NOW_MS},"last_timestamp_ms":${2 * NOW_MS}}`,
       ),
@@ -161,7 +162,7 @@ test("resolve a request that has left the result window", async (context) => {
 
 test("return the acknowledgment when an expired request is submitted again", async (context) => {
   const operator = routeByPath({
-    "/v1/requests": refuseWith("invalid_expiry"),
+    "/v1/requests/batch": refuseWith("invalid_expiry"),
     [`/v1/requests/${REQUEST.id}`]: acknowledgeWith(getDocument("committed").text),
   });
   const client = await createClient(context, [operator]);
@@ -205,10 +206,27 @@ test("submit past a false rejection and a false refusal", async (context) => {
   const client = await createClient(context, [
     acknowledgeWith(committed.replace('"committed"', '"not_holder"')),
     refuseWith("invalid_signature"),
-    () => [202, `{"status":"pending","request_id":"${REQUEST.id}"}`],
+    respondWith(`{"results":[{"status":"pending","request_id":"${REQUEST.id}"}]}`),
     failOnce(acknowledgeWith(committed)),
   ]);
   assert.equal((await client.submitRequest(REQUEST)).result.outcome, "committed");
+});
+
+test("resolve each request of a batch by itself", async (context) => {
+  const committed = `{"status":"acknowledged","acknowledgment":${getDocument("committed").text}}`;
+  const refused = `{"status":"refused","error":{"code":"too_large","message":""}}`;
+  // The last status is an authentic acknowledgment of another request.
+  const client = await createClient(
+    context,
+    [respondWith(`{"results":[${committed},${refused},${committed}]}`)],
+    800,
+  );
+  const others = ["01", "02"].map((byte) => ({ id: byte.repeat(32), encoding: byte }));
+  const results = await client.submitRequests([REQUEST, ...others]);
+  assert.deepEqual(
+    results.map((result) => (result instanceof Error ? result.name : result.result.outcome)),
+    ["committed", "RefusedError", "UnknownOutcomeError"],
+  );
 });
 
 test("distinguish a rejection, a refusal and an unknown outcome", async (context) => {

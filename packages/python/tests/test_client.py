@@ -24,7 +24,7 @@ from vidalia import (
 )
 
 Reply = tuple[int, str] | None
-"""A status and a body, or None for no response."""
+"""A status and a body, or None for no response. A batch gets the body as its list of results."""
 Script = list[Reply]
 """An operator's replies in order; the last one repeats."""
 Routes = dict[str, Script]
@@ -79,7 +79,9 @@ def start_operator(stack: ExitStack, behavior: Script | Routes) -> str:
             with suppress(ConnectionError):
                 self.send_response_only(reply[0])
                 self.end_headers()
-                self.wfile.write(reply[1].encode())
+                is_batch = "/batch" in self.path and reply[0] < 400
+                body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
+                self.wfile.write(body.encode())
 
         do_POST = do_GET  # noqa: N815
 
@@ -208,7 +210,7 @@ def test_resolve_request_that_has_left_result_window(create_client: ClientFactor
     def build_routes(result: object, first_ms: int, last_ms: int, *delay: Reply) -> Routes:
         history = {"result": result, "first_timestamp_ms": first_ms, "last_timestamp_ms": last_ms}
         return {
-            "/v1/requests": [build_refusal("invalid_expiry")],
+            "/v1/requests/batch": [build_refusal("invalid_expiry")],
             f"/v1/requests/{REQUEST.id.hex()}/history": [*delay, (200, json.dumps(history))],
         }
 
@@ -236,7 +238,7 @@ def test_resolve_request_that_has_left_result_window(create_client: ClientFactor
 
 def test_acknowledge_expired_request_that_is_submitted_again(create_client: ClientFactory) -> None:
     routes = {
-        "/v1/requests": [build_refusal("invalid_expiry")],
+        "/v1/requests/batch": [build_refusal("invalid_expiry")],
         f"/v1/requests/{REQUEST.id.hex()}": [build_acknowledgment(TEXTS["committed"])],
     }
     assert create_client(routes).submit_request(REQUEST).result.outcome == "committed"
@@ -287,6 +289,16 @@ def test_take_registry_id_from_more_operators_than_can_be_faulty(
     honest, false = ((200, json.dumps({"registry_id": byte * 32})) for byte in ["01", "02"])
     client = create_client([false], *([NOT_READY, honest] for _ in range(3)))
     assert client.fetch_registry_id() == b"\1" * 32
+
+
+def test_resolve_each_request_of_batch_by_itself(create_client: ClientFactory) -> None:
+    committed = f'{{"status":"acknowledged","acknowledgment":{TEXTS["committed"]}}}'
+    refused = '{"status":"refused","error":{"code":"too_large","message":""}}'
+    # The last status is an authentic acknowledgment of another request.
+    client = create_client([(200, f"{committed},{refused},{committed}")], timeout_s=0.8)
+    others = [SignedRequest(byte * 32, byte) for byte in [b"\1", b"\2"]]
+    names = [type(result).__name__ for result in client.submit_requests([REQUEST, *others])]
+    assert names == ["Acknowledgment", "RefusedError", "UnknownOutcomeError"]
 
 
 def test_submit_past_false_rejection_and_false_refusal(create_client: ClientFactory) -> None:

@@ -1,6 +1,6 @@
 """Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover."""
 
-from vidalia.client import Client
+from vidalia.client import Client, SubmitResult
 from vidalia.conventions import (
     format_account_id,
     format_quantity,
@@ -73,6 +73,7 @@ __all__ = [
     "SignedRequest",
     "SiteProof",
     "Split",
+    "SubmitResult",
     "Terms",
     "Transfer",
     "UnavailableError",

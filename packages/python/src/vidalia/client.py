@@ -8,10 +8,18 @@ from functools import partial
 from typing import Self
 
 from vidalia.clock import DeviceClock, describe_offset
-from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, JsonInput, parse_struct, require_object
+from vidalia.codec import (
+    HASH_CODEC,
+    U32_CODEC,
+    U64_CODEC,
+    JsonInput,
+    parse_struct,
+    raise_malformed,
+    require_object,
+)
 from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
-from vidalia.failover import Exchange, OperatorPool
+from vidalia.failover.driver import Exchange, OperatorPool, PendingError
 from vidalia.formats import (
     AccountProof,
     Acknowledgment,
@@ -32,13 +40,18 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.transport import WAIT_MS, OperatorError
+from vidalia.submission import PageResult, Submission, map_pages, split_into_pages
 from vidalia.verifier import Verifier
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
 _MAX_CONFLICT_RETRIES = 2
 """Number of times that `write_receipt` signs again after a proved version conflict."""
+_MAX_PAGE_RECEIPTS = 1_000
+"""The records of this many receipts fit in `MAX_DOCUMENT_BYTES`."""
+
+SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError
+"""What `Client.submit_request` returns or raises."""
 
 
 class Client:
@@ -190,21 +203,32 @@ class Client:
         Raises `RejectedError` or `RefusedError` if it can never apply, and `UnknownOutcomeError`
         if it may have.
         """
-        self._record_request(request)
-        path, body = f"/v1/requests?wait_ms={WAIT_MS}", {"request": request.encoding.hex()}
         try:
-            acknowledgment = self._exchange_for_acknowledgment(request.id, path, body)
-        except (RefusedError, UnavailableError) as error:
-            acknowledgment = self._resolve_failure(request, error)
+            [result] = self._submit_page([request])
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(
                 f"the outcome of request {request.id.hex()}, which expires at Unix time "
                 f"{request.expires_at_ms} ms, is unknown"
             )
             raise
-        if acknowledgment.result.outcome != "committed":
-            raise RejectedError(acknowledgment)
-        return acknowledgment
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    def submit_requests(self, requests: Sequence[SignedRequest]) -> list[SubmitResult]:
+        """Submits independent `requests`, which may execute in any order. Returns their results."""
+        return map_pages(split_into_pages(requests), self._submit_page)
+
+    def fetch_versions(self, receipts: Sequence[int]) -> list[VersionedReceipt]:
+        """Returns the version of each receipt as one operator states it, and 0 if it knows none.
+
+        The ledger rejects a request with a false version or an unknown receipt.
+        """
+        ids = [U32_CODEC.parse_value(receipt, "receipt") for receipt in receipts]
+        starts = range(0, len(ids), _MAX_PAGE_RECEIPTS)
+        return map_pages(
+            [ids[start : start + _MAX_PAGE_RECEIPTS] for start in starts], self._fetch_version_page
+        )
 
     def write_receipt(
         self,
@@ -242,14 +266,42 @@ class Client:
     def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
 
+    def _fetch_version_page(self, ids: list[int]) -> list[VersionedReceipt]:
+        def accept_response(response: object, _: str) -> list[VersionedReceipt]:
+            records = get_field(response, "receipts")
+            if not isinstance(records, list) or len(records) != len(ids):
+                raise_malformed("receipts", f"{len(ids)} records")
+            versions = (
+                U32_CODEC.parse_value(get_field(record, "version") or 0, "version")
+                for record in records
+            )
+            return list(map(VersionedReceipt, ids, versions))
+
+        return self._pool.run_exchange(
+            Exchange("/v1/receipts", accept_response, lambda _: {"receipts": ids})
+        )
+
+    def _submit_page(self, requests: list[SignedRequest]) -> list[SubmitResult]:
+        for request in requests:
+            self._record_request(request)
+        answers = Submission(self._pool, self.verifier, requests).submit_page()
+        return list(map(self._build_result, requests, answers))
+
+    def _build_result(self, request: SignedRequest, answer: PageResult) -> SubmitResult:
+        result = self._resolve_failure(request, answer) if isinstance(answer, Exception) else answer
+        if isinstance(result, Exception):
+            return result
+        self._reader.record_period(get_period(result.block.record.timestamp_ms))
+        return result if result.result.outcome == "committed" else RejectedError(result)
+
     def _resolve_failure(
         self, request: SignedRequest, error: RefusedError | UnavailableError
-    ) -> Acknowledgment:
+    ) -> SubmitResult:
         """Looks up a request whose submission failed with `error`, if it may have executed."""
         if isinstance(error, UnavailableError):
-            raise UnknownOutcomeError(request, error) from error
+            return UnknownOutcomeError(request, error)
         if error.code != "invalid_expiry":
-            raise error
+            return error
         lookup = RequestLookup("unknown")
         with suppress(UnavailableError):
             lookup = self.find_request(request)
@@ -257,18 +309,16 @@ class Client:
             return lookup.acknowledgment
         if offset_ms := self._clock.check_offset():
             error.args = (f"{error}; {describe_offset(offset_ms)}",)
-        raise error if lookup.outcome == "expired" else UnknownOutcomeError(request, error)
+        return error if lookup.outcome == "expired" else UnknownOutcomeError(request, error)
 
-    def _exchange_for_acknowledgment(
-        self, request_id: bytes, path: str, body: object = None
-    ) -> Acknowledgment:
+    def _exchange_for_acknowledgment(self, request_id: bytes, path: str) -> Acknowledgment:
         def accept_response(response: object, _: str) -> Acknowledgment:
             if get_field(response, "status") == "pending":
-                raise OperatorError(None, "the request is pending")
+                raise PendingError("the request is pending")
             document = require_object(get_field(response, "acknowledgment"))
             return self.verifier.verify_acknowledgment(document, request_id)
 
-        exchange = Exchange(path, accept_response, body, needs_agreement=body is None)
+        exchange = Exchange(path, accept_response)
         acknowledgment = self._pool.run_exchange(exchange)
         self._reader.record_period(get_period(acknowledgment.block.record.timestamp_ms))
         return acknowledgment

@@ -10,7 +10,7 @@ from threading import Lock
 
 from vidalia.codec import U64_CODEC
 from vidalia.errors import RefusedError, UnavailableError
-from vidalia.failover import Exchange, OperatorPool, UnconfirmedError
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
 from vidalia.json_text import get_field
 
 _CONFIRMING_LEAD_MS = range(-2_000, 501)

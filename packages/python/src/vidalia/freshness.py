@@ -10,10 +10,11 @@ from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import U64_CODEC, require_object
 from vidalia.errors import UnavailableError
 from vidalia.expectation import MAX_CLOCK_SKEW_MS, check_period, get_age_ms, get_period
-from vidalia.failover import Exchange, OperatorPool
+from vidalia.failover.driver import Exchange, OperatorPool, PendingError
+from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field
-from vidalia.transport import WAIT_MS, OperatorError
+from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
 
@@ -43,10 +44,10 @@ class FreshReader:
     def read_checkpoint(self, verify_document: Callable[..., T], period: int | None) -> T:
         if period is not None:
             path = f"/v1/checkpoints/{period}?wait_ms={WAIT_MS}"
-            return self._read_exact(path, verify_document, period)
+            return self._read_exact("checkpoint", path, verify_document, period)
         on_time_period = get_period(self._get_later_time_ms()) - _MAX_LATEST_AGE_PERIODS
         min_period = max(on_time_period, self._known_period)
-        return self._read_live("/v1/checkpoints/latest", verify_document, min_period)
+        return self._read_live("checkpoint", "/v1/checkpoints/latest", verify_document, min_period)
 
     def read_proof(
         self,
@@ -58,7 +59,7 @@ class FreshReader:
     ) -> T:
         if period is not None:
             path = f"{route}?period={period}&wait_ms={WAIT_MS}"
-            return self._read_exact(path, verify_document, period)
+            return self._read_exact("proof", path, verify_document, period)
         started_at = time.monotonic()
         if after is None:
             timestamp_ms = self._get_later_time_ms() + _MAX_CLOCK_LEAD_MS
@@ -71,7 +72,9 @@ class FreshReader:
         def build_path() -> str:
             return f"{path}&max_age_ms={int(1_000 * (time.monotonic() - started_at))}"
 
-        return self._read_live(build_path if after is None else path, verify_document, min_period)
+        return self._read_live(
+            "proof", build_path if after is None else path, verify_document, min_period
+        )
 
     def _get_later_time_ms(self) -> int:
         """Returns the device's time, or the operators' if it is known to be later."""
@@ -85,10 +88,14 @@ class FreshReader:
     def _get_remaining_s(self, period: int) -> float:
         return -get_age_ms(period, self._clock.get_time_ms() + self._clock.offset_ms) / 1_000
 
-    def _read_exact(self, path: str, verify_document: Callable[..., T], period: int) -> T:
+    def _read_exact(
+        self, traffic: Traffic, path: str, verify_document: Callable[..., T], period: int
+    ) -> T:
         exchange = Exchange(
             path,
             lambda response, _: verify_document(require_object(response), period=period),
+            traffic=traffic,
+            period=period,
             ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
         )
         value = self._pool.run_exchange(exchange)
@@ -97,16 +104,26 @@ class FreshReader:
         return value
 
     def _read_live(
-        self, path: str | Callable[[], str], verify_document: Callable[..., T], min_period: int
+        self,
+        traffic: Traffic,
+        path: str | Callable[[], str],
+        verify_document: Callable[..., T],
+        min_period: int,
     ) -> T:
         def accept_response(response: object, _: str) -> tuple[T, int]:
             checkpoint = get_field(response, "checkpoint") or response
             period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
             if period < min_period:
-                raise OperatorError(None, f"expected period {min_period} or later, got {period}")
+                raise PendingError(f"expected period {min_period} or later, got {period}")
             return verify_document(require_object(response), period=period), period
 
-        exchange = Exchange(path, accept_response, ready_in_s=self._get_remaining_s(min_period))
+        exchange = Exchange(
+            path,
+            accept_response,
+            traffic=traffic,
+            period=min_period,
+            ready_in_s=self._get_remaining_s(min_period),
+        )
         value, period = self._run_live_exchange(exchange)
         offset_ms = max(self._clock.check_offset(), 0) if self._is_future(period) else 0
         check_period(period, None, self._clock.get_time_ms() + offset_ms)

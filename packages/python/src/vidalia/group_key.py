@@ -1,5 +1,6 @@
 """The group key and its BLS12-381 signatures."""
 
+from functools import lru_cache
 from typing import TypeVar
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
@@ -7,6 +8,9 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 from vidalia.errors import VerifyError
 
 Point = TypeVar("Point", G1Point, G2Point)
+
+_MAX_CACHED_SIGNATURES = 1_024
+"""Valid signatures that a `GroupKey` remembers, so that one block or period costs one pairing."""
 
 
 def _decode_point(group: type[Point], encoding: str) -> Point | None:
@@ -31,8 +35,9 @@ class GroupKey:
                 "expected a compressed G2 subgroup point other than the identity, in lowercase hex",
             )
         self._point = point
+        self.check_signature = lru_cache(_MAX_CACHED_SIGNATURES)(self._check_signature)
 
-    def check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
+    def _check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
         """Raises unless `signature` is the group's on `message` under the tag `dst`."""
         point = _decode_point(G1Point, signature.hex())
         if point is None or not GT.pairing_check(

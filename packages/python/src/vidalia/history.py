@@ -5,7 +5,7 @@ from typing import Literal
 
 from vidalia.codec import U32, U64, U64_CODEC, parse_struct, require_object
 from vidalia.errors import RefusedError
-from vidalia.failover import OperatorPool
+from vidalia.failover.driver import OperatorPool
 from vidalia.formats import Acknowledgment, Outcome
 from vidalia.json_text import get_field
 

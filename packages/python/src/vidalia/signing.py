@@ -122,4 +122,4 @@ class UnknownOutcomeError(VidaliaError):
 
     def __init__(self, request: SignedRequest, cause: Exception) -> None:
         super().__init__(f"the outcome of request {request.id.hex()} is unknown: {cause}")
-        self.request = request
+        self.request, self.__cause__ = request, cause

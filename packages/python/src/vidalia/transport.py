@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
-from threading import Event
+from threading import Lock
 
 import httpx
 
@@ -13,6 +13,8 @@ from vidalia.json_text import MAX_DOCUMENT_BYTES, get_field, parse_json
 WAIT_MS = 5_000
 """Longest time for which an operator holds a call until it can answer."""
 _SOCKET_TIMEOUT_S = WAIT_MS / 1_000 + 3
+_LARGE_RESPONSE_BYTES = 8 * 1024
+"""A response above this size may fill a slow link."""
 
 
 class OperatorError(VidaliaError):
@@ -23,33 +25,59 @@ class OperatorError(VidaliaError):
         self.code = code
 
 
-def create_http_client() -> httpx.Client:
-    """Returns a client that follows no redirect and accepts no compression."""
-    return httpx.Client(
-        headers={"accept-encoding": "identity"},
-        timeout=_SOCKET_TIMEOUT_S,
-        # Calls to stalled operators must not make calls to other operators wait for a connection.
-        limits=httpx.Limits(max_connections=None, max_keepalive_connections=8),
-    )
+class Transport:
+    """One connection pool for each operator, because `httpx` scans its whole pool at each call."""
+
+    def __init__(self, record_date: Callable[[int], None]) -> None:
+        self._record_date = record_date
+        self._ssl_context = httpx.create_ssl_context()
+        self._clients: dict[str, httpx.Client] = {}
+        self._clients_lock = Lock()
+
+    def close_connections(self) -> None:
+        with self._clients_lock:
+            for client in self._clients.values():
+                client.close()
+
+    def _get_client(self, api_url: str) -> httpx.Client:
+        """Returns a client that follows no redirect and accepts no compression."""
+        with self._clients_lock:
+            if api_url not in self._clients:
+                self._clients[api_url] = httpx.Client(
+                    headers={"accept-encoding": "identity"},
+                    verify=self._ssl_context,
+                    timeout=_SOCKET_TIMEOUT_S,
+                    limits=httpx.Limits(
+                        max_connections=None, max_keepalive_connections=None, keepalive_expiry=10
+                    ),
+                )
+            return self._clients[api_url]
+
+    def fetch_json(
+        self,
+        api_url: str,
+        path: str,
+        body: object,
+        record_head: Callable[[], None],
+        record_transfer: Callable[[], None],
+    ) -> object:
+        """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`."""
+        content, method = bytearray(), "GET" if body is None else "POST"
+        with self._get_client(api_url).stream(method, api_url + path, json=body) as response:
+            record_head()
+            with suppress(ValueError, OverflowError):
+                date = parsedate_to_datetime(response.headers.get("date", ""))
+                self._record_date(int(1_000 * date.timestamp()))
+            for chunk in response.iter_raw():
+                if len(content) >= _LARGE_RESPONSE_BYTES:
+                    record_transfer()
+                content += chunk
+                if len(content) > MAX_DOCUMENT_BYTES:
+                    raise OperatorError(None, f"abandoned a response after {len(content)} bytes")
+        return _parse_response(response, content)
 
 
-def fetch_json(
-    http: httpx.Client,
-    url: str,
-    body: object,
-    cancellation: Event,
-    record_date: Callable[[int], None],
-) -> object:
-    """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`."""
-    content = bytearray()
-    with http.stream("GET" if body is None else "POST", url, json=body) as response:
-        with suppress(ValueError, OverflowError):
-            date = parsedate_to_datetime(response.headers.get("date", ""))
-            record_date(int(1_000 * date.timestamp()))
-        for chunk in response.iter_raw():
-            content += chunk
-            if len(content) > MAX_DOCUMENT_BYTES or cancellation.is_set():
-                raise OperatorError(None, f"abandoned a response after {len(content)} bytes")
+def _parse_response(response: httpx.Response, content: bytearray) -> object:
     if response.is_success:
         return parse_json(bytes(content))
     with suppress(VerifyError):  # The error page of a proxy is not JSON.

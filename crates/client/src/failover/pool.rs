@@ -1,0 +1,219 @@
+//! What all exchanges of a client know about the operators.
+
+use serde::Serialize;
+use vidalia_types::get_fault_limit;
+
+/// A failed operator is avoided for this long; each further failure doubles it, up to 64 s.
+const FIRST_AVOIDANCE_MS: u64 = 2_000;
+const MAX_FAILURE_COUNT: u32 = 6;
+/// An operator that sent a response head within this time probably has an open connection.
+const CONNECTION_LIFETIME_MS: u64 = 10_000;
+/// A hedge prefers operators that responded within this time, because others may have failed too.
+const ALIVE_DURATION_MS: u64 = 100;
+/// The least timeout of each `Phase`, and its timeout before any latency is known.
+const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
+const INITIAL_TIMEOUTS_MS: [u64; 2] = [300, 800];
+const MAX_TIMEOUT_MS: u64 = 3_000;
+
+/// Calls whose latencies are comparable, and which operators limit together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Traffic {
+    Checkpoint,
+    Proof,
+    Read,
+    Write,
+}
+
+/// What a call waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Head,
+    Answer,
+}
+
+/// The calls of one kind of traffic that have passed one phase at one operator.
+#[derive(Clone, Copy)]
+struct Estimate {
+    latency_ms: u64,
+    passed_at_ms: u64,
+    highest_rank: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Operator {
+    failure_count: u32,
+    avoided_until_ms: u64,
+    pub connected_until_ms: u64,
+    pub open_count: usize,
+    /// Indexed by `Traffic`.
+    pub retry_at_ms: [u64; 4],
+    /// Indexed by `Traffic` and `Phase`.
+    estimates: [[Option<Estimate>; 2]; 4],
+}
+
+impl Operator {
+    /// After a failure, an operator gets one call at a time.
+    fn is_trusted(&self, now_ms: u64) -> bool {
+        self.avoided_until_ms <= now_ms && (self.failure_count == 0 || self.open_count == 0)
+    }
+
+    pub fn is_connected(&self, now_ms: u64) -> bool {
+        now_ms < self.connected_until_ms
+    }
+}
+
+/// A circuit breaker and latency estimates for each operator, and the count of open hedges.
+pub struct Pool {
+    pub(super) operators: Vec<Operator>,
+    pub(super) open_count: usize,
+    pub(super) hedge_count: usize,
+    /// Until this time, a large response counts as occupying the client's link.
+    pub(super) busy_until_ms: u64,
+    max_open_count: usize,
+    random_state: u32,
+}
+
+impl Pool {
+    pub fn new(operator_count: usize, max_open_count: usize, seed: u32) -> Self {
+        Self {
+            operators: vec![Operator::default(); operator_count],
+            open_count: 0,
+            hedge_count: 0,
+            busy_until_ms: 0,
+            max_open_count,
+            random_state: seed,
+        }
+    }
+
+    /// Returns a number below `bound`, from a generator that every language can reproduce.
+    pub(super) fn draw_number(&mut self, bound: u64) -> u64 {
+        self.random_state = (self.random_state.wrapping_mul(1_664_525)).wrapping_add(1_013_904_223);
+        (u64::from(self.random_state) * bound) >> 32
+    }
+
+    pub(super) fn get_agreement_count(&self) -> usize {
+        get_fault_limit(self.operators.len()) + 1
+    }
+
+    pub(super) fn is_cold(&self, now_ms: u64) -> bool {
+        self.open_count == 0
+            && !self
+                .operators
+                .iter()
+                .any(|entry| entry.is_connected(now_ms))
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.open_count - self.hedge_count >= self.max_open_count
+    }
+
+    /// Opens the circuit breaker of `operator`. Calls that fail together count once.
+    pub fn record_failure(&mut self, now_ms: u64, operator: usize) {
+        let entry = &mut self.operators[operator];
+        entry.connected_until_ms = 0;
+        if entry.avoided_until_ms <= now_ms {
+            entry.failure_count = MAX_FAILURE_COUNT.min(entry.failure_count + 1);
+            entry.avoided_until_ms = now_ms + (FIRST_AVOIDANCE_MS << (entry.failure_count - 1));
+        }
+    }
+
+    /// A success does not end an avoidance, because an operator may lie selectively.
+    pub(super) fn record_success(&mut self, now_ms: u64, operator: usize) {
+        let entry = &mut self.operators[operator];
+        if entry.avoided_until_ms <= now_ms {
+            entry.failure_count = entry.failure_count.saturating_sub(1);
+        }
+    }
+
+    pub(super) fn record_latency(
+        &mut self,
+        now_ms: u64,
+        operator: usize,
+        (traffic, phase): (Traffic, Phase),
+        latency_ms: u64,
+        rank: u64,
+    ) {
+        let entry = &mut self.operators[operator];
+        entry.connected_until_ms = now_ms + CONNECTION_LIFETIME_MS;
+        let estimate = &mut entry.estimates[traffic as usize][phase as usize];
+        *estimate = Some(Estimate {
+            latency_ms: estimate.map_or(latency_ms, |old| (3 * old.latency_ms + latency_ms) / 4),
+            passed_at_ms: now_ms,
+            highest_rank: estimate.map_or(rank, |old| old.highest_rank.max(rank)),
+        });
+    }
+
+    fn iterate_estimates(
+        &self,
+        (traffic, phase): (Traffic, Phase),
+    ) -> impl Iterator<Item = Estimate> {
+        (self.operators.iter())
+            .filter_map(move |entry| entry.estimates[traffic as usize][phase as usize])
+    }
+
+    /// Returns twice the median operator's latency, within bounds.
+    pub(super) fn get_timeout_ms(&self, stage: (Traffic, Phase)) -> u64 {
+        let mut latencies_ms = Vec::from_iter(
+            self.iterate_estimates(stage)
+                .map(|estimate| estimate.latency_ms),
+        );
+        let Some(last) = latencies_ms.len().checked_sub(1) else {
+            return INITIAL_TIMEOUTS_MS[stage.1 as usize];
+        };
+        let median_ms = *latencies_ms.select_nth_unstable(last / 2).1;
+        (2 * median_ms).clamp(MIN_TIMEOUTS_MS[stage.1 as usize], MAX_TIMEOUT_MS)
+    }
+
+    /// Returns whether most operators that have passed `stage` since `since_ms` did so for a call of
+    /// at least `rank`. Then neither the registry nor the client is what delays such a call.
+    pub(super) fn is_overtaken(&self, stage: (Traffic, Phase), since_ms: u64, rank: u64) -> bool {
+        let recent = self
+            .iterate_estimates(stage)
+            .filter(|estimate| estimate.passed_at_ms >= since_ms);
+        recent
+            .map(|estimate| if estimate.highest_rank >= rank { 1 } else { -1 })
+            .sum::<i32>()
+            > 0
+    }
+
+    /// Chooses one of `candidates`, which is not empty.
+    pub(super) fn select_operator(
+        &mut self,
+        now_ms: u64,
+        mut candidates: Vec<usize>,
+        preferred: Option<usize>,
+        is_hedge: bool,
+    ) -> usize {
+        let operators = &self.operators;
+        let is_trusted = |index: &usize| operators[*index].is_trusted(now_ms);
+        if let Some(index) =
+            preferred.filter(|index| candidates.contains(index) && is_trusted(index))
+        {
+            return index;
+        }
+        // False suspicions must not concentrate the load on a few operators.
+        if (0..operators.len()).filter(is_trusted).count() >= self.get_agreement_count() {
+            retain_if_any(&mut candidates, is_trusted);
+        } else {
+            candidates.sort_by_key(|index| operators[*index].avoided_until_ms);
+            candidates.truncate(self.get_agreement_count());
+        }
+        // Concurrent calls spread over all operators, because each has a limited lane.
+        retain_if_any(&mut candidates, |index| {
+            operators[*index].is_connected(now_ms)
+                && (is_hedge || operators[*index].open_count == 0)
+        });
+        let alive_until_ms = now_ms + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
+        retain_if_any(&mut candidates, |index| {
+            is_hedge && operators[*index].is_connected(alive_until_ms)
+        });
+        candidates[self.draw_number(candidates.len() as u64) as usize]
+    }
+}
+
+pub(super) fn retain_if_any(candidates: &mut Vec<usize>, predicate: impl Fn(&usize) -> bool) {
+    if candidates.iter().any(&predicate) {
+        candidates.retain(predicate);
+    }
+}

@@ -1,0 +1,200 @@
+/** Runs the failover policy with HTTP calls and timers. */
+
+import { RefusedError, UnavailableError } from "../errors.js";
+import { formatJson } from "../json.js";
+import { OperatorError, fetchJson } from "../transport.js";
+import { Attempts, type CallResult } from "./policy.js";
+import { Pool, type Traffic } from "./pool.js";
+
+/** Longest time for which an operator holds a call until it can answer. */
+export const WAIT_MS = 5_000;
+/** Longest silence of a call. */
+const READ_TIMEOUT_MS = WAIT_MS + 3_000;
+const MAX_OPEN_CALLS = 512;
+/** The API's `Retry-After`. */
+const RETRY_AFTER_MS = 1_000;
+export const TRANSIENT_CODES = ["overloaded", "rate_limited", "not_ready"];
+const PENDING_CODES = ["not_signed", "internal"];
+/** Refusals of history or an index that other operators may still keep. */
+const LOCAL_CODES = ["period_expired", "disabled"];
+
+export interface Exchange<T> {
+  readonly path: string | (() => string);
+  readonly traffic?: Traffic;
+  /** The period that the answer waits for. */
+  readonly period?: number;
+  /** Whether more operators than can be faulty must answer. */
+  readonly needsAgreement?: boolean;
+  /** Time until an answer can exist. The timeout starts then. */
+  readonly readyInMs?: number;
+  readonly timeoutMs?: number;
+  /** Ends the exchange like its timeout. */
+  readonly signal?: AbortSignal;
+  /** Makes the call a POST. */
+  readonly buildBody?: (apiUrl: string) => object;
+  /** Returns the result that `response` establishes, or throws. */
+  acceptResponse(response: unknown, apiUrl: string): T;
+}
+
+/** An unproved answer that too few operators have given so far. */
+export class UnconfirmedError extends Error {}
+
+/** The operator has no answer yet. */
+export class PendingError extends Error {}
+
+/** Counts distinct operators per unproved answer. */
+export class Tally {
+  readonly #answers = new Map<string, string>();
+
+  /** Records `answer`. Returns the number of operators that gave it. */
+  addAnswer(apiUrl: string, answer: string): number {
+    this.#answers.set(apiUrl, answer);
+    return [...this.#answers.values()].filter((other) => other === answer).length;
+  }
+}
+
+function getMonotonicMs(): number {
+  return Math.floor(performance.now());
+}
+
+/** The operators of a registry. */
+export class OperatorPool {
+  readonly #pool: Pool;
+  /** The least number of operators that includes an honest one. */
+  readonly agreementCount: number;
+  readonly quorum: number;
+
+  constructor(
+    readonly apiUrls: readonly string[],
+    readonly timeoutMs: number,
+    readonly recordDate: (unixMs: number) => void,
+  ) {
+    this.#pool = new Pool(apiUrls.length, MAX_OPEN_CALLS, Math.floor(Math.random() * 2 ** 32));
+    this.agreementCount = this.#pool.agreementCount;
+    this.quorum = apiUrls.length + 1 - this.agreementCount;
+  }
+
+  /** Returns `select` of the response to `path` once enough operators agree on it. */
+  fetchAgreedValue<T>(
+    path: string,
+    select: (response: unknown) => T,
+    getRequiredCount: (value: T) => number = () => this.agreementCount,
+  ): Promise<T> {
+    const tally = new Tally();
+    const acceptResponse = (response: unknown, apiUrl: string) => {
+      const value = select(response);
+      const [actual, expected] = [
+        tally.addAnswer(apiUrl, formatJson(value)),
+        getRequiredCount(value),
+      ];
+      if (actual < expected)
+        throw new UnconfirmedError(`${actual} operators agree, expected ${expected}`);
+      return value;
+    };
+    return this.runExchange({ path, needsAgreement: true, acceptResponse });
+  }
+
+  /** Returns the first accepted result. Throws `RefusedError` or `UnavailableError`. */
+  async runExchange<T>(exchange: Exchange<T>): Promise<T> {
+    const {
+      traffic = "read",
+      needsAgreement = false,
+      period,
+      timeoutMs = this.timeoutMs,
+    } = exchange;
+    const readyAtMs = getMonotonicMs() + Math.min(Math.max(exchange.readyInMs ?? 0, 0), WAIT_MS);
+    const attempts = new Attempts(this.#pool, { traffic, needsAgreement, readyAtMs, period });
+    const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
+    const replies: [operator: number, apiUrl: string, response: Promise<unknown>][] = [];
+    let [lastError, wakeUp] = ["no response", () => {}];
+    try {
+      while (getMonotonicMs() < readyAtMs + timeoutMs && !exchange.signal?.aborted) {
+        const [operators, wakeAtMs] = attempts.pollCalls(getMonotonicMs());
+        for (const operator of operators) {
+          const apiUrl = this.apiUrls[operator] as string;
+          const response = this.#sendCall(exchange, attempts, operator, apiUrl, controllers);
+          void Promise.allSettled([response]).then(() => {
+            replies.push([operator, apiUrl, response]);
+            wakeUp();
+          });
+        }
+        if (replies.length === 0) {
+          const timer = setTimeout(
+            () => wakeUp(),
+            Math.min(wakeAtMs, readyAtMs + timeoutMs) - getMonotonicMs(),
+          );
+          await new Promise<void>((resolve) => (wakeUp = resolve));
+          clearTimeout(timer);
+        }
+        for (const [operator, apiUrl, response] of replies.splice(0)) {
+          try {
+            const value = exchange.acceptResponse(await response, apiUrl);
+            attempts.finishCall(getMonotonicMs(), operator, "accepted");
+            return value;
+          } catch (error) {
+            const result = classifyError(error);
+            attempts.finishCall(getMonotonicMs(), operator, result);
+            lastError = `${apiUrl}: ${(error as Error).message}`;
+            if (!(error instanceof OperatorError) || result !== "unconfirmed") continue;
+            const isLocal = needsAgreement && LOCAL_CODES.includes(error.code);
+            if (
+              refusals.addAnswer(apiUrl, error.code) >=
+              (isLocal ? this.quorum : this.agreementCount)
+            ) {
+              throw new RefusedError(error.code, error.message);
+            }
+          }
+        }
+      }
+    } finally {
+      for (const controller of controllers) controller.abort();
+      attempts.closeCalls();
+    }
+    throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
+  }
+
+  /** The call's controller is in `controllers` while the call is open. */
+  async #sendCall(
+    { path, buildBody }: Exchange<unknown>,
+    attempts: Attempts,
+    operator: number,
+    apiUrl: string,
+    controllers: Set<AbortController>,
+  ): Promise<unknown> {
+    const controller = new AbortController();
+    const startTimer = () => setTimeout(() => controller.abort(), READ_TIMEOUT_MS);
+    let timer = startTimer();
+    const restartTimer = () => {
+      controller.signal.throwIfAborted();
+      clearTimeout(timer);
+      timer = startTimer();
+    };
+    controllers.add(controller);
+    try {
+      const url = apiUrl + (typeof path === "string" ? path : path());
+      return await fetchJson(url, controller.signal, buildBody?.(apiUrl), {
+        recordHead: (dateMs) => {
+          restartTimer();
+          attempts.recordHead(getMonotonicMs(), operator);
+          if (!Number.isNaN(dateMs)) this.recordDate(dateMs);
+        },
+        recordTransfer: () => {
+          restartTimer();
+          attempts.recordTransfer(getMonotonicMs(), operator);
+        },
+      });
+    } finally {
+      clearTimeout(timer);
+      controllers.delete(controller);
+    }
+  }
+}
+
+function classifyError(error: unknown): CallResult {
+  if (error instanceof OperatorError) {
+    if (TRANSIENT_CODES.includes(error.code)) return RETRY_AFTER_MS;
+    return PENDING_CODES.includes(error.code) ? "pending" : "unconfirmed";
+  }
+  if (error instanceof UnconfirmedError) return "unconfirmed";
+  return error instanceof PendingError ? "pending" : "failed";
+}

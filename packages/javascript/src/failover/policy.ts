@@ -1,0 +1,201 @@
+/** When one exchange calls which operator, without I/O; see `docs/protocol/clients.md`. */
+
+import { type Operator, type Phase, type Pool, type Traffic, filterIfAny } from "./pool.js";
+
+const COLD_CALL_COUNT = 3;
+const MAX_SPECULATIVE_HEDGES = 8;
+const MAX_TRANSFER_MS = 5_000;
+const BUSY_DURATION_MS = 1_000;
+const CHECK_INTERVAL_MS = 50;
+const IMMEDIATE_RETRY_COUNT = 5;
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1_000;
+const MAX_RETRY_AFTER_MS = 5_000;
+
+export interface Plan {
+  readonly traffic: Traffic;
+  readonly needsAgreement: boolean;
+  readonly readyAtMs: number;
+  readonly period?: number;
+  readonly firstOperator?: number;
+}
+
+/** A number is the `Retry-After` of a transient refusal, in milliseconds. */
+export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | number;
+
+interface OpenCall {
+  readonly operator: Operator;
+  readonly startedAtMs: number;
+  readonly isHedge: boolean;
+  phase: Phase;
+  timeoutMs: number;
+  lateAtMs: number;
+  graceEndMs: number;
+  isReplaced: boolean;
+}
+
+/** The calls of one exchange. Times are monotonic, in whole milliseconds. */
+export class Attempts {
+  #calls: OpenCall[] = [];
+  readonly #tried = new Set<Operator>();
+  readonly #unconfirmed = new Set<Operator>();
+  #failureCount = 0;
+  #retryAtMs = 0;
+
+  constructor(
+    readonly pool: Pool,
+    readonly plan: Plan,
+  ) {}
+
+  /** Returns the operators to call now, and the time of the next poll unless a call ends before. */
+  pollCalls(nowMs: number): [operators: number[], wakeAtMs: number] {
+    const { pool, plan } = this;
+    const previous = [...this.#calls];
+    const isCold =
+      this.#tried.size === 0 &&
+      plan.traffic !== "write" &&
+      plan.firstOperator === undefined &&
+      pool.isCold(nowMs);
+    const missingCount = Math.max(this.#countMissingCalls(), isCold ? COLD_CALL_COUNT : 0);
+    for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
+      if (this.#tryStartCall(nowMs, false)) continue;
+      if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();
+      this.#delayRetry(nowMs, pool.isFull() ? MIN_BACKOFF_MS : MAX_BACKOFF_MS);
+    }
+    for (const call of previous) this.#tryHedgeCall(nowMs, call);
+    const wakeAtMs = Math.min(
+      nowMs + MAX_BACKOFF_MS,
+      this.#countMissingCalls() > 0 ? this.#retryAtMs : Infinity,
+      ...this.#listActiveCalls().map(({ lateAtMs }) =>
+        lateAtMs > nowMs ? lateAtMs : nowMs + CHECK_INTERVAL_MS,
+      ),
+    );
+    return [this.#calls.slice(previous.length).map(({ operator }) => operator.index), wakeAtMs];
+  }
+
+  recordHead(nowMs: number, operator: number): void {
+    const call = this.#findCall(operator);
+    this.#recordLatency(nowMs, call);
+    call.phase = "answer";
+    call.timeoutMs = this.pool.getTimeoutMs(this.plan.traffic, "answer");
+    call.lateAtMs = nowMs + call.timeoutMs;
+  }
+
+  recordTransfer(nowMs: number, operator: number): void {
+    const call = this.#findCall(operator);
+    call.lateAtMs = Math.min(nowMs + call.timeoutMs, call.startedAtMs + MAX_TRANSFER_MS);
+    this.pool.busyUntilMs = nowMs + BUSY_DURATION_MS;
+  }
+
+  finishCall(nowMs: number, operator: number, result: CallResult): void {
+    const call = this.#findCall(operator);
+    this.#releaseCall(call);
+    if (result === "accepted" || result === "unconfirmed") {
+      this.#recordLatency(nowMs, call);
+      if (result === "unconfirmed") this.#unconfirmed.add(call.operator);
+      else if (!call.isReplaced) call.operator.recordSuccess(nowMs);
+      return;
+    }
+    if (result === "failed") call.operator.recordFailure(nowMs);
+    if (typeof result === "number") {
+      call.operator.retryAtMs[this.plan.traffic] = nowMs + Math.min(result, MAX_RETRY_AFTER_MS);
+    }
+    const answerCount = this.plan.needsAgreement ? this.pool.agreementCount : 1;
+    const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT * answerCount;
+    if (exponent >= 0)
+      this.#delayRetry(nowMs, Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** exponent));
+  }
+
+  /** Ends the exchange. The driver cancels the open calls, which closes their connections. */
+  closeCalls(): void {
+    for (const call of this.#calls) {
+      this.#releaseCall(call);
+      call.operator.connectedUntilMs = 0;
+    }
+  }
+
+  #listActiveCalls(): OpenCall[] {
+    return this.#calls.filter(({ isReplaced }) => !isReplaced);
+  }
+
+  #countMissingCalls(): number {
+    const remainingCount = this.pool.agreementCount - this.#unconfirmed.size;
+    const width = this.plan.needsAgreement ? Infinity : Math.max(this.#unconfirmed.size, 1);
+    const neededCount =
+      remainingCount > 0
+        ? Math.min(width, remainingCount)
+        : Math.min(this.pool.agreementCount, 1 - remainingCount);
+    return neededCount - this.#listActiveCalls().length;
+  }
+
+  #delayRetry(nowMs: number, meanMs: number): void {
+    this.#retryAtMs = nowMs + meanMs / 2 + this.pool.drawNumber(meanMs);
+  }
+
+  #tryStartCall(nowMs: number, isHedge: boolean): Operator | undefined {
+    const { pool, plan } = this;
+    if (pool.isFull() && !isHedge) return undefined;
+    const available = pool.operators.filter(
+      (operator) =>
+        operator.retryAtMs[plan.traffic] <= nowMs &&
+        !this.#unconfirmed.has(operator) &&
+        this.#calls.every((call) => call.operator !== operator),
+    );
+    if (available.length === 0) return undefined;
+    const candidates = filterIfAny(available, (operator) => !this.#tried.has(operator));
+    const preferred = this.#tried.size === 0 ? plan.firstOperator : undefined;
+    const operator = pool.selectOperator(nowMs, candidates, preferred, isHedge);
+    if (!operator) return undefined;
+    const startedAtMs = Math.max(nowMs, plan.readyAtMs);
+    const timeoutMs = pool.getTimeoutMs(plan.traffic, "head");
+    const times = { startedAtMs, timeoutMs, lateAtMs: startedAtMs + timeoutMs, graceEndMs: 0 };
+    this.#calls.push({ operator, isHedge, phase: "head", isReplaced: false, ...times });
+    this.#tried.add(operator);
+    operator.openCount++;
+    pool.openCount++;
+    pool.hedgeCount += Number(isHedge);
+    return operator;
+  }
+
+  #tryHedgeCall(nowMs: number, call: OpenCall): void {
+    const { pool, plan } = this;
+    if (call.isReplaced || nowMs < call.lateAtMs) return;
+    const marginMs = plan.traffic === "write" ? call.timeoutMs / 2 : 0;
+    const sinceMs = call.startedAtMs + marginMs;
+    let budget = nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
+    if (!pool.isOvertaken(plan.traffic, call.phase, sinceMs, plan.period ?? sinceMs)) {
+      if (call.phase === "answer") call.graceEndMs = nowMs + marginMs;
+    } else if (nowMs >= call.graceEndMs) {
+      budget =
+        call.phase === "head" ? Infinity : MAX_SPECULATIVE_HEDGES + Math.floor(pool.openCount / 3);
+      call.operator.recordFailure(nowMs);
+    }
+    for (let count = 0; count < 2 && pool.hedgeCount < budget; count++) {
+      const operator = this.#tryStartCall(nowMs, true);
+      if (!operator) return;
+      call.isReplaced = true;
+      if (operator.isConnected(nowMs)) return;
+    }
+  }
+
+  #findCall(index: number): OpenCall {
+    const call = this.#calls.find(({ operator }) => operator.index === index);
+    if (!call) throw new RangeError(`operator ${index} has no open call`);
+    return call;
+  }
+
+  #recordLatency(nowMs: number, { operator, phase, startedAtMs }: OpenCall): void {
+    this.pool.recordLatency(operator, this.plan.traffic, phase, {
+      latencyMs: Math.max(nowMs - startedAtMs, 0),
+      passedAtMs: nowMs,
+      highestRank: this.plan.period ?? startedAtMs,
+    });
+  }
+
+  #releaseCall(call: OpenCall): void {
+    this.#calls = this.#calls.filter((other) => other !== call);
+    call.operator.openCount--;
+    this.pool.openCount--;
+    this.pool.hedgeCount -= Number(call.isHedge);
+  }
+}

@@ -1,0 +1,144 @@
+/** What all exchanges of a client know about the operators; see `docs/protocol/clients.md`. */
+
+const FIRST_AVOIDANCE_MS = 2_000;
+const MAX_FAILURE_COUNT = 6;
+const CONNECTION_LIFETIME_MS = 10_000;
+const ALIVE_DURATION_MS = 100;
+const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
+const INITIAL_TIMEOUTS_MS = { head: 300, answer: 800 };
+const MAX_TIMEOUT_MS = 3_000;
+
+export type Traffic = "checkpoint" | "proof" | "read" | "write";
+export type Phase = "head" | "answer";
+
+interface Estimate {
+  readonly latencyMs: number;
+  readonly passedAtMs: number;
+  readonly highestRank: number;
+}
+
+/** The circuit breaker of one operator. */
+export class Operator {
+  #failureCount = 0;
+  avoidedUntilMs = 0;
+  connectedUntilMs = 0;
+  openCount = 0;
+  readonly retryAtMs = { checkpoint: 0, proof: 0, read: 0, write: 0 };
+
+  constructor(readonly index: number) {}
+
+  isTrusted(nowMs: number): boolean {
+    return this.avoidedUntilMs <= nowMs && (this.#failureCount === 0 || this.openCount === 0);
+  }
+
+  isConnected(nowMs: number): boolean {
+    return nowMs < this.connectedUntilMs;
+  }
+
+  recordFailure(nowMs: number): void {
+    this.connectedUntilMs = 0;
+    if (this.avoidedUntilMs > nowMs) return;
+    this.#failureCount = Math.min(MAX_FAILURE_COUNT, this.#failureCount + 1);
+    this.avoidedUntilMs = nowMs + (FIRST_AVOIDANCE_MS << (this.#failureCount - 1));
+  }
+
+  recordSuccess(nowMs: number): void {
+    if (this.avoidedUntilMs <= nowMs) this.#failureCount = Math.max(0, this.#failureCount - 1);
+  }
+}
+
+export function filterIfAny<T>(items: T[], predicate: (item: T) => boolean): T[] {
+  return items.some(predicate) ? items.filter(predicate) : items;
+}
+
+export class Pool {
+  readonly operators: Operator[];
+  readonly agreementCount: number;
+  openCount = 0;
+  hedgeCount = 0;
+  busyUntilMs = 0;
+  #randomState: number;
+  readonly #estimates: Partial<Record<`${Traffic} ${Phase}`, Map<Operator, Estimate>>> = {};
+
+  constructor(
+    operatorCount: number,
+    readonly maxOpenCount: number,
+    seed: number,
+  ) {
+    this.operators = Array.from({ length: operatorCount }, (_, index) => new Operator(index));
+    this.agreementCount = Math.floor((operatorCount - 1) / 3) + 1;
+    this.#randomState = seed;
+  }
+
+  drawNumber(bound: number): number {
+    this.#randomState = (Math.imul(this.#randomState, 1_664_525) + 1_013_904_223) >>> 0;
+    return Math.floor((this.#randomState * bound) / 2 ** 32);
+  }
+
+  isCold(nowMs: number): boolean {
+    return this.openCount === 0 && !this.operators.some((operator) => operator.isConnected(nowMs));
+  }
+
+  isFull(): boolean {
+    return this.openCount - this.hedgeCount >= this.maxOpenCount;
+  }
+
+  #getEstimates(traffic: Traffic, phase: Phase): Map<Operator, Estimate> {
+    return (this.#estimates[`${traffic} ${phase}`] ??= new Map<Operator, Estimate>());
+  }
+
+  recordLatency(operator: Operator, traffic: Traffic, phase: Phase, sample: Estimate): void {
+    const estimates = this.#getEstimates(traffic, phase);
+    const previous = estimates.get(operator) ?? sample;
+    operator.connectedUntilMs = sample.passedAtMs + CONNECTION_LIFETIME_MS;
+    estimates.set(operator, {
+      latencyMs: Math.floor((3 * previous.latencyMs + sample.latencyMs) / 4),
+      passedAtMs: sample.passedAtMs,
+      highestRank: Math.max(previous.highestRank, sample.highestRank),
+    });
+  }
+
+  getTimeoutMs(traffic: Traffic, phase: Phase): number {
+    const latenciesMs = Array.from(
+      this.#getEstimates(traffic, phase).values(),
+      ({ latencyMs }) => latencyMs,
+    );
+    const medianMs = latenciesMs.sort((left, right) => left - right)[(latenciesMs.length - 1) >> 1];
+    if (medianMs === undefined) return INITIAL_TIMEOUTS_MS[phase];
+    return Math.min(Math.max(2 * medianMs, MIN_TIMEOUTS_MS[phase]), MAX_TIMEOUT_MS);
+  }
+
+  isOvertaken(traffic: Traffic, phase: Phase, sinceMs: number, rank: number): boolean {
+    const recent = [...this.#getEstimates(traffic, phase).values()].filter(
+      ({ passedAtMs }) => passedAtMs >= sinceMs,
+    );
+    return 2 * recent.filter(({ highestRank }) => highestRank >= rank).length > recent.length;
+  }
+
+  selectOperator(
+    nowMs: number,
+    available: Operator[],
+    preferred: number | undefined,
+    isHedge: boolean,
+  ): Operator | undefined {
+    const isTrusted = (operator: Operator) => operator.isTrusted(nowMs);
+    const first = available.find((operator) => operator.index === preferred && isTrusted(operator));
+    if (first) return first;
+    const trusted =
+      this.operators.filter(isTrusted).length >= this.agreementCount
+        ? filterIfAny(available, isTrusted)
+        : available
+            .sort((left, right) => left.avoidedUntilMs - right.avoidedUntilMs)
+            .slice(0, this.agreementCount);
+    const connected = filterIfAny(
+      trusted,
+      (operator) => operator.isConnected(nowMs) && (isHedge || operator.openCount === 0),
+    );
+    const aliveUntilMs = nowMs + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
+    const candidates = filterIfAny(
+      connected,
+      (operator) => isHedge && operator.isConnected(aliveUntilMs),
+    );
+    return candidates[this.drawNumber(candidates.length)];
+  }
+}

@@ -1,0 +1,112 @@
+/** The submission of the requests of one HTTP body. */
+
+import { RefusedError, UnavailableError } from "./errors.js";
+import {
+  type OperatorPool,
+  PendingError,
+  TRANSIENT_CODES,
+  Tally,
+  UnconfirmedError,
+  WAIT_MS,
+} from "./failover/driver.js";
+import type { Acknowledgment } from "./formats.js";
+import { getField, isObject } from "./json.js";
+import type { SignedRequest } from "./requests.js";
+import { OperatorError } from "./transport.js";
+import type { Verifier } from "./verifier.js";
+
+/** The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`. */
+const MAX_PAGE_REQUESTS = 100;
+const MAX_PAGE_CHARACTERS = 1_000_000;
+const MAX_CONCURRENT_PAGES = 32;
+const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
+
+type PageResult = Acknowledgment | RefusedError | UnavailableError;
+
+export function splitIntoPages(requests: readonly SignedRequest[]): SignedRequest[][] {
+  const pages: SignedRequest[][] = [];
+  let characterCount = 0;
+  for (const request of requests) {
+    const page = pages.at(-1);
+    characterCount += request.encoding.length;
+    if (page && page.length < MAX_PAGE_REQUESTS && characterCount <= MAX_PAGE_CHARACTERS) {
+      page.push(request);
+    } else {
+      pages.push([request]);
+      characterCount = request.encoding.length;
+    }
+  }
+  return pages;
+}
+
+/** Returns the concatenated results of `runPage`, of which a bounded number run together. */
+export async function mapPages<T, U>(pages: T[], runPage: (page: T) => Promise<U[]>): Promise<U[]> {
+  const [entries, results] = [pages.entries(), new Array<U[]>(pages.length)];
+  const runPages = async () => {
+    for (const [index, page] of entries) results[index] = await runPage(page);
+  };
+  await Promise.all(pages.slice(0, MAX_CONCURRENT_PAGES).map(runPages));
+  return results.flat();
+}
+
+/** Returns each request with its verified acknowledgment, or with the reason for its absence. */
+export async function submitPage(
+  pool: OperatorPool,
+  verifier: Verifier,
+  requests: readonly SignedRequest[],
+): Promise<[SignedRequest, PageResult][]> {
+  const results = new Map<SignedRequest, PageResult>();
+  const refusals = new Map<SignedRequest, Tally>();
+  const sentRequests = new Map<string, SignedRequest[]>();
+  const buildBody = (apiUrl: string) => {
+    const open = requests.filter((request) => !results.has(request));
+    sentRequests.set(apiUrl, open);
+    return { requests: open.map(({ encoding }) => encoding) };
+  };
+  /** Returns why `request` stays open. Throws at a forgery, since each could cost a pairing. */
+  const acceptStatus = (
+    request: SignedRequest,
+    status: unknown,
+    apiUrl: string,
+  ): Error | undefined => {
+    const [acknowledgment, error] = [getField(status, "acknowledgment"), getField(status, "error")];
+    if (isObject(acknowledgment)) {
+      results.set(request, verifier.verifyAcknowledgment(acknowledgment, request.id));
+      return undefined;
+    }
+    if (getField(status, "status") === "pending") return new PendingError("the request is pending");
+    const [code, message] = [String(getField(error, "code")), String(getField(error, "message"))];
+    if (TRANSIENT_CODES.includes(code)) return new OperatorError(code, message);
+    if (!REFUSAL_CODES.includes(code)) throw new Error("expected the status of each request");
+    const tally = refusals.get(request) ?? new Tally();
+    refusals.set(request, tally);
+    if (tally.addAnswer(apiUrl, code) < pool.agreementCount)
+      return new UnconfirmedError(`${code}: ${message}`);
+    results.set(request, new RefusedError(code, message));
+    return undefined;
+  };
+  const acceptResponse = (response: unknown, apiUrl: string) => {
+    const statuses = getField(response, "results");
+    if (!Array.isArray(statuses)) throw new Error("expected a list of results");
+    const reasons = (sentRequests.get(apiUrl) ?? []).flatMap((request, index) =>
+      results.has(request) ? [] : (acceptStatus(request, statuses[index], apiUrl) ?? []),
+    );
+    const reason = reasons.find((error) => error instanceof OperatorError) ?? reasons[0];
+    if (reason) throw reason;
+  };
+  let failure: PageResult = new UnavailableError("no answer");
+  try {
+    await pool.runExchange({
+      path: `/v1/requests/batch?wait_ms=${WAIT_MS}`,
+      traffic: "write",
+      buildBody,
+      acceptResponse,
+    });
+  } catch (error) {
+    if (!(error instanceof RefusedError || error instanceof UnavailableError)) throw error;
+    // A refusal of the whole body does not say which of several requests can never apply.
+    const isFinal = error instanceof RefusedError && REFUSAL_CODES.includes(error.code);
+    failure = isFinal && requests.length === 1 ? error : new UnavailableError(error.message);
+  }
+  return requests.map((request) => [request, results.get(request) ?? failure]);
+}

@@ -1,0 +1,1 @@
+"""Failover between operators, as specified in `docs/protocol/clients.md`."""

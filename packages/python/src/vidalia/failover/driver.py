@@ -1,0 +1,198 @@
+"""Runs the failover policy with HTTP calls, each on a daemon thread."""
+
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from queue import Empty, SimpleQueue
+from threading import Lock, Semaphore, Thread
+from typing import Generic, TypeVar, get_args
+
+from vidalia.errors import RefusedError, UnavailableError, VidaliaError
+from vidalia.failover.policy import Attempts, CallResult, Plan
+from vidalia.failover.pool import Pool, Traffic
+from vidalia.transport import WAIT_MS, OperatorError, Transport
+
+T = TypeVar("T")
+
+_MAX_EXCHANGES = 64
+"""Exchanges of one kind of traffic that run together. More would only compete for the CPU."""
+_MAX_OPEN_CALLS = 512
+_RETRY_AFTER_MS = 1_000
+"""The API's `Retry-After`."""
+TRANSIENT_CODES = ("overloaded", "rate_limited", "not_ready")
+_PENDING_CODES = ("not_signed", "internal")
+_LOCAL_CODES = ("period_expired", "disabled")
+"""Refusals of history or an index that other operators may still keep."""
+
+
+class PendingError(VidaliaError):
+    """The operator has no answer yet."""
+
+
+class UnconfirmedError(VidaliaError):
+    """An unproved answer that too few operators have given so far."""
+
+
+class Tally:
+    """Counts distinct operators per unproved answer."""
+
+    def __init__(self) -> None:
+        self._answers: dict[str, object] = {}
+
+    def add_answer(self, api_url: str, answer: object) -> int:
+        """Records `answer`. Returns the number of operators that gave it."""
+        self._answers[api_url] = answer
+        return list(self._answers.values()).count(answer)
+
+
+@dataclass(frozen=True)
+class Exchange(Generic[T]):
+    path: str | Callable[[], str]
+    accept_response: Callable[[object, str], T]
+    """Returns the result that a response from an API URL establishes, or raises."""
+    build_body: Callable[[str], object] | None = None
+    """Makes the call a POST."""
+    traffic: Traffic = "read"
+    period: int | None = None
+    """The period that the answer waits for."""
+    needs_agreement: bool = False
+    """Whether more operators than can be faulty must answer."""
+    ready_in_s: float = 0
+    """Time until an answer can exist. The timeout starts then."""
+    timeout_s: float | None = None
+
+
+def _get_monotonic_ms() -> int:
+    return time.monotonic_ns() // 1_000_000
+
+
+def _classify_error(error: VidaliaError) -> CallResult:
+    if isinstance(error, OperatorError) and error.code is not None:
+        if error.code in TRANSIENT_CODES:
+            return _RETRY_AFTER_MS
+        return "pending" if error.code in _PENDING_CODES else "unconfirmed"
+    if isinstance(error, UnconfirmedError):
+        return "unconfirmed"
+    return "pending" if isinstance(error, PendingError) else "failed"
+
+
+class _Calls:
+    """The calls of one exchange. `lock` guards the pool of `attempts`."""
+
+    def __init__(self, attempts: Attempts, lock: Lock, transport: Transport) -> None:
+        self._attempts, self._lock, self._transport = attempts, lock, transport
+        self._is_closed = False
+        self.responses: SimpleQueue[tuple[int, object]] = SimpleQueue()
+
+    def update_policy(self, method: Callable[..., T], *arguments: object) -> T:
+        with self._lock:
+            if self._is_closed:
+                raise OperatorError(None, "the exchange has ended")
+            return method(self._attempts, _get_monotonic_ms(), *arguments)
+
+    def close_calls(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            self._attempts.close_calls()
+
+    def send_call(self, operator: int, api_url: str, path: str, body: object) -> None:
+        try:
+            response = self._transport.fetch_json(
+                api_url,
+                path,
+                body,
+                lambda: self.update_policy(Attempts.record_head, operator),
+                lambda: self.update_policy(Attempts.record_transfer, operator),
+            )
+        except OperatorError as error:
+            response = error
+        except Exception as error:  # Any failure is this operator's, and is reported as such.
+            response = OperatorError(None, repr(error))
+        self.responses.put((operator, response))
+
+
+class OperatorPool:
+    """The operators of a registry."""
+
+    def __init__(
+        self, api_urls: Sequence[str], timeout_s: float, record_date: Callable[[int], None]
+    ) -> None:
+        self._api_urls, self.timeout_s = api_urls, timeout_s
+        self._pool = Pool(len(api_urls), _MAX_OPEN_CALLS, secrets.randbits(32))
+        self._pool_lock = Lock()
+        self._permits = {traffic: Semaphore(_MAX_EXCHANGES) for traffic in get_args(Traffic)}
+        self._transport = Transport(record_date)
+        self.agreement_count = self._pool.agreement_count
+        """The least number of operators that includes an honest one."""
+        self.quorum = len(api_urls) + 1 - self.agreement_count
+
+    def close_connections(self) -> None:
+        self._transport.close_connections()
+
+    def fetch_agreed_value(
+        self,
+        path: str,
+        select: Callable[[object], T],
+        get_required_count: Callable[[T], int] | None = None,
+    ) -> T:
+        """Returns `select` of the response to `path` once enough operators agree on it."""
+        tally = Tally()
+
+        def accept_response(response: object, api_url: str) -> T:
+            value = select(response)
+            expected = get_required_count(value) if get_required_count else self.agreement_count
+            if (actual := tally.add_answer(api_url, value)) < expected:
+                raise UnconfirmedError(f"{actual} operators agree, expected {expected}")
+            return value
+
+        return self.run_exchange(Exchange(path, accept_response, needs_agreement=True))
+
+    def run_exchange(self, exchange: Exchange[T]) -> T:
+        """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
+        ready_at_ms = _get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
+        timeout_s = exchange.timeout_s or self.timeout_s
+        plan = Plan(exchange.traffic, exchange.needs_agreement, ready_at_ms, exchange.period)
+        calls = _Calls(Attempts(self._pool, plan), self._pool_lock, self._transport)
+        permits = self._permits[exchange.traffic]
+        if not permits.acquire(timeout=timeout_s):
+            raise UnavailableError(f"{_MAX_EXCHANGES} other calls were open for {timeout_s} s")
+        try:
+            return self._wait_for_result(calls, exchange, ready_at_ms + int(1_000 * timeout_s))
+        finally:
+            calls.close_calls()
+            permits.release()
+
+    def _wait_for_result(self, calls: _Calls, exchange: Exchange[T], deadline_ms: int) -> T:
+        refusals, last_error = Tally(), "no response"
+        while (now_ms := _get_monotonic_ms()) < deadline_ms:
+            operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
+            for operator in operators:
+                api_url = self._api_urls[operator]
+                path = exchange.path if isinstance(exchange.path, str) else exchange.path()
+                body = exchange.build_body(api_url) if exchange.build_body else None
+                arguments = (operator, api_url, path, body)
+                Thread(target=calls.send_call, args=arguments, daemon=True).start()
+            try:
+                operator, response = calls.responses.get(
+                    timeout=(min(wake_at_ms, deadline_ms) - now_ms) / 1_000
+                )
+            except Empty:
+                continue
+            api_url = self._api_urls[operator]
+            try:
+                if isinstance(response, OperatorError):
+                    raise response
+                value = exchange.accept_response(response, api_url)
+            except VidaliaError as error:
+                result, last_error = _classify_error(error), f"{api_url}: {error}"
+                calls.update_policy(Attempts.finish_call, operator, result)
+                if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
+                    is_local = exchange.needs_agreement and error.code in _LOCAL_CODES
+                    required_count = self.quorum if is_local else self.agreement_count
+                    if refusals.add_answer(api_url, error.code) >= required_count:
+                        raise RefusedError(error.code, str(error)) from None
+            else:
+                calls.update_policy(Attempts.finish_call, operator, "accepted")
+                return value
+        raise UnavailableError(f"no valid answer before the timeout; last error: {last_error}")

@@ -1,0 +1,187 @@
+"""When one exchange calls which operator, without I/O. Times are monotonic milliseconds."""
+
+import sys
+from dataclasses import dataclass
+from typing import Literal
+
+from vidalia.failover.pool import Estimate, Operator, Phase, Pool, Traffic, filter_if_any
+
+_COLD_CALL_COUNT = 3
+_MAX_SPECULATIVE_HEDGES = 8
+_MAX_TRANSFER_MS = 5_000
+_BUSY_DURATION_MS = 1_000
+_CHECK_INTERVAL_MS = 50
+_IMMEDIATE_RETRY_COUNT = 5
+_MIN_BACKOFF_MS = 50
+_MAX_BACKOFF_MS = 1_000
+_MAX_RETRY_AFTER_MS = 5_000
+
+CallResult = Literal["accepted", "unconfirmed", "pending", "failed"] | int
+"""An integer is the `Retry-After` of a transient refusal, in milliseconds."""
+
+
+@dataclass(frozen=True)
+class Plan:
+    traffic: Traffic
+    needs_agreement: bool
+    ready_at_ms: int
+    period: int | None = None
+    first_operator: int | None = None
+
+
+@dataclass
+class _OpenCall:
+    operator: Operator
+    started_at_ms: int
+    timeout_ms: int
+    late_at_ms: int
+    is_hedge: bool
+    phase: Phase = "head"
+    grace_end_ms: int = 0
+    is_replaced: bool = False
+
+
+class Attempts:
+    """The calls of one exchange."""
+
+    def __init__(self, pool: Pool, plan: Plan) -> None:
+        self._pool, self._plan = pool, plan
+        self._calls: dict[int, _OpenCall] = {}
+        self._tried: set[Operator] = set()
+        self._unconfirmed: set[Operator] = set()
+        self._failure_count = self._retry_at_ms = 0
+
+    def poll_calls(self, now_ms: int) -> tuple[list[int], int]:
+        """Returns the operators to call now, and the time of the next poll unless a call ends."""
+        pool, plan, previous = self._pool, self._plan, list(self._calls.values())
+        missing_count = self._count_missing_calls()
+        is_first_read = not self._tried and plan.traffic != "write" and plan.first_operator is None
+        if is_first_read and pool.is_cold(now_ms):
+            missing_count = max(missing_count, _COLD_CALL_COUNT)
+        starts = (self._try_start_call(now_ms, is_hedge=False) for _ in range(missing_count))
+        if now_ms >= self._retry_at_ms and not all(starts):
+            if all(call.late_at_ms <= now_ms for call in self._calls.values()):
+                self._unconfirmed.clear()
+            self._delay_retry(now_ms, _MIN_BACKOFF_MS if pool.is_full() else _MAX_BACKOFF_MS)
+        for call in previous:
+            self._try_hedge_call(now_ms, call)
+        times_ms = [
+            call.late_at_ms if call.late_at_ms > now_ms else now_ms + _CHECK_INTERVAL_MS
+            for call in self._calls.values()
+            if not call.is_replaced
+        ]
+        if self._count_missing_calls() > 0:
+            times_ms.append(self._retry_at_ms)
+        return list(self._calls)[len(previous) :], min([now_ms + _MAX_BACKOFF_MS, *times_ms])
+
+    def record_head(self, now_ms: int, operator: int) -> None:
+        call = self._calls[operator]
+        self._record_latency(now_ms, call)
+        call.phase = "answer"
+        call.timeout_ms = self._pool.get_timeout_ms(self._plan.traffic, "answer")
+        call.late_at_ms = now_ms + call.timeout_ms
+
+    def record_transfer(self, now_ms: int, operator: int) -> None:
+        call = self._calls[operator]
+        call.late_at_ms = min(now_ms + call.timeout_ms, call.started_at_ms + _MAX_TRANSFER_MS)
+        self._pool.busy_until_ms = now_ms + _BUSY_DURATION_MS
+
+    def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
+        call = self._release_call(operator)
+        if result in ("accepted", "unconfirmed"):
+            self._record_latency(now_ms, call)
+            if result == "unconfirmed":
+                self._unconfirmed.add(call.operator)
+            elif not call.is_replaced:
+                call.operator.record_success(now_ms)
+            return
+        if result == "failed":
+            call.operator.record_failure(now_ms)
+        if isinstance(result, int):
+            delay_ms = min(result, _MAX_RETRY_AFTER_MS)
+            call.operator.retry_at_ms[self._plan.traffic] = now_ms + delay_ms
+        answer_count = self._pool.agreement_count if self._plan.needs_agreement else 1
+        exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT * answer_count
+        self._failure_count += 1
+        if exponent >= 0:
+            self._delay_retry(now_ms, min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent))
+
+    def close_calls(self) -> None:
+        """Ends the exchange. The driver abandons the open calls, with their connections."""
+        for operator in list(self._calls):
+            self._release_call(operator).operator.connected_until_ms = 0
+
+    def _count_missing_calls(self) -> int:
+        remaining_count = self._pool.agreement_count - len(self._unconfirmed)
+        if remaining_count <= 0:
+            needed_count = min(self._pool.agreement_count, 1 - remaining_count)
+        elif self._plan.needs_agreement:
+            needed_count = remaining_count
+        else:
+            needed_count = min(max(len(self._unconfirmed), 1), remaining_count)
+        return needed_count - sum(not call.is_replaced for call in self._calls.values())
+
+    def _delay_retry(self, now_ms: int, mean_ms: int) -> None:
+        self._retry_at_ms = now_ms + mean_ms // 2 + self._pool.draw_number(mean_ms)
+
+    def _try_start_call(self, now_ms: int, *, is_hedge: bool) -> Operator | None:
+        pool, plan = self._pool, self._plan
+        available = [
+            operator
+            for operator in pool.operators
+            if operator.retry_at_ms.get(plan.traffic, 0) <= now_ms
+            and operator not in self._unconfirmed
+            and operator.index not in self._calls
+        ]
+        if not available or (pool.is_full() and not is_hedge):
+            return None
+        candidates = filter_if_any(available, lambda operator: operator not in self._tried)
+        preferred = None if self._tried else plan.first_operator
+        operator = pool.select_operator(now_ms, candidates, preferred, is_hedge)
+        started_at_ms = max(now_ms, plan.ready_at_ms)
+        timeout_ms = pool.get_timeout_ms(plan.traffic, "head")
+        self._calls[operator.index] = _OpenCall(
+            operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms, is_hedge
+        )
+        self._tried.add(operator)
+        operator.open_count += 1
+        pool.open_count += 1
+        pool.hedge_count += is_hedge
+        return operator
+
+    def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
+        pool, plan = self._pool, self._plan
+        if call.is_replaced or now_ms < call.late_at_ms:
+            return
+        margin_ms = call.timeout_ms // 2 if plan.traffic == "write" else 0
+        since_ms = call.started_at_ms + margin_ms
+        budget = 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
+        if not pool.is_overtaken(plan.traffic, call.phase, since_ms, self._get_rank(since_ms)):
+            if call.phase == "answer":
+                call.grace_end_ms = now_ms + margin_ms
+        elif now_ms >= call.grace_end_ms:
+            answer_budget = _MAX_SPECULATIVE_HEDGES + pool.open_count // 3
+            budget = sys.maxsize if call.phase == "head" else answer_budget
+            call.operator.record_failure(now_ms)
+        for _ in range(2):
+            operator = pool.hedge_count < budget and self._try_start_call(now_ms, is_hedge=True)
+            if not operator:
+                return
+            call.is_replaced = True
+            if operator.is_connected(now_ms):
+                return
+
+    def _get_rank(self, time_ms: int) -> int:
+        return time_ms if self._plan.period is None else self._plan.period
+
+    def _record_latency(self, now_ms: int, call: _OpenCall) -> None:
+        latency_ms = max(now_ms - call.started_at_ms, 0)
+        sample = Estimate(latency_ms, now_ms, self._get_rank(call.started_at_ms))
+        self._pool.record_latency(call.operator, self._plan.traffic, call.phase, sample)
+
+    def _release_call(self, operator: int) -> _OpenCall:
+        call = self._calls.pop(operator)
+        call.operator.open_count -= 1
+        self._pool.open_count -= 1
+        self._pool.hedge_count -= call.is_hedge
+        return call

@@ -1,0 +1,119 @@
+"""What all exchanges of a client know about the operators."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from statistics import median_low
+from typing import Literal, NamedTuple
+
+Traffic = Literal["checkpoint", "proof", "read", "write"]
+Phase = Literal["head", "answer"]
+
+_FIRST_AVOIDANCE_MS = 2_000
+_MAX_FAILURE_COUNT = 6
+_CONNECTION_LIFETIME_MS = 10_000
+_ALIVE_DURATION_MS = 100
+_MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
+_INITIAL_TIMEOUTS_MS = {"head": 300, "answer": 800}
+_MAX_TIMEOUT_MS = 3_000
+
+
+class Estimate(NamedTuple):
+    latency_ms: int
+    passed_at_ms: int
+    highest_rank: int
+
+
+@dataclass(eq=False)
+class Operator:
+    """The circuit breaker of one operator."""
+
+    index: int
+    failure_count: int = 0
+    avoided_until_ms: int = 0
+    connected_until_ms: int = 0
+    open_count: int = 0
+    retry_at_ms: dict[Traffic, int] = field(default_factory=dict)
+
+    def is_trusted(self, now_ms: int) -> bool:
+        return self.avoided_until_ms <= now_ms and not (self.failure_count and self.open_count)
+
+    def is_connected(self, now_ms: int) -> bool:
+        return now_ms < self.connected_until_ms
+
+    def record_failure(self, now_ms: int) -> None:
+        self.connected_until_ms = 0
+        if self.avoided_until_ms <= now_ms:
+            self.failure_count = min(_MAX_FAILURE_COUNT, self.failure_count + 1)
+            self.avoided_until_ms = now_ms + (_FIRST_AVOIDANCE_MS << (self.failure_count - 1))
+
+    def record_success(self, now_ms: int) -> None:
+        if self.avoided_until_ms <= now_ms:
+            self.failure_count = max(0, self.failure_count - 1)
+
+
+def filter_if_any(
+    operators: list[Operator], predicate: Callable[[Operator], bool]
+) -> list[Operator]:
+    return list(filter(predicate, operators)) or operators
+
+
+class Pool:
+    def __init__(self, operator_count: int, max_open_count: int, seed: int) -> None:
+        self.operators = [Operator(index) for index in range(operator_count)]
+        self.agreement_count = (operator_count - 1) // 3 + 1
+        self.open_count = self.hedge_count = self.busy_until_ms = 0
+        self._max_open_count, self._random_state = max_open_count, seed
+        self._estimates: dict[tuple[Traffic, Phase], dict[Operator, Estimate]] = defaultdict(dict)
+
+    def draw_number(self, bound: int) -> int:
+        self._random_state = (self._random_state * 1_664_525 + 1_013_904_223) % 2**32
+        return self._random_state * bound >> 32
+
+    def is_cold(self, now_ms: int) -> bool:
+        return not self.open_count and not any(item.is_connected(now_ms) for item in self.operators)
+
+    def is_full(self) -> bool:
+        return self.open_count - self.hedge_count >= self._max_open_count
+
+    def record_latency(
+        self, operator: Operator, traffic: Traffic, phase: Phase, sample: Estimate
+    ) -> None:
+        estimates = self._estimates[traffic, phase]
+        previous = estimates.get(operator, sample)
+        operator.connected_until_ms = sample.passed_at_ms + _CONNECTION_LIFETIME_MS
+        estimates[operator] = Estimate(
+            (3 * previous.latency_ms + sample.latency_ms) // 4,
+            sample.passed_at_ms,
+            max(previous.highest_rank, sample.highest_rank),
+        )
+
+    def get_timeout_ms(self, traffic: Traffic, phase: Phase) -> int:
+        if not (estimates := self._estimates[traffic, phase].values()):
+            return _INITIAL_TIMEOUTS_MS[phase]
+        median_ms = median_low(estimate.latency_ms for estimate in estimates)
+        return min(max(2 * median_ms, _MIN_TIMEOUTS_MS[phase]), _MAX_TIMEOUT_MS)
+
+    def is_overtaken(self, traffic: Traffic, phase: Phase, since_ms: int, rank: int) -> bool:
+        estimates = self._estimates[traffic, phase].values()
+        votes = [item.highest_rank >= rank for item in estimates if item.passed_at_ms >= since_ms]
+        return 2 * sum(votes) > len(votes)
+
+    def select_operator(
+        self, now_ms: int, candidates: list[Operator], preferred: int | None, is_hedge: bool
+    ) -> Operator:
+        for operator in candidates:
+            if operator.index == preferred and operator.is_trusted(now_ms):
+                return operator
+        if sum(operator.is_trusted(now_ms) for operator in self.operators) >= self.agreement_count:
+            candidates = filter_if_any(candidates, lambda operator: operator.is_trusted(now_ms))
+        else:
+            candidates = sorted(candidates, key=lambda operator: operator.avoided_until_ms)
+            del candidates[self.agreement_count :]
+        candidates = filter_if_any(
+            candidates, lambda item: item.is_connected(now_ms) and (is_hedge or not item.open_count)
+        )
+        if is_hedge:
+            alive_until_ms = now_ms + _CONNECTION_LIFETIME_MS - _ALIVE_DURATION_MS
+            candidates = filter_if_any(candidates, lambda item: item.is_connected(alive_until_ms))
+        return candidates[self.draw_number(len(candidates))]

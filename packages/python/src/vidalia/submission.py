@@ -1,0 +1,117 @@
+"""The submission of the requests of one HTTP body."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from vidalia.codec import raise_malformed
+from vidalia.errors import RefusedError, UnavailableError, VidaliaError
+from vidalia.failover.driver import (
+    TRANSIENT_CODES,
+    Exchange,
+    OperatorPool,
+    PendingError,
+    Tally,
+    UnconfirmedError,
+)
+from vidalia.formats import Acknowledgment
+from vidalia.json_text import get_field
+from vidalia.signing import SignedRequest
+from vidalia.transport import WAIT_MS, OperatorError
+from vidalia.verifier import Verifier
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+_MAX_PAGE_REQUESTS = 100
+"""The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`."""
+_MAX_PAGE_BYTES = 500_000
+_MAX_CONCURRENT_PAGES = 32
+_REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
+
+PageResult = Acknowledgment | RefusedError | UnavailableError
+
+
+def split_into_pages(requests: Sequence[SignedRequest]) -> list[list[SignedRequest]]:
+    pages: list[list[SignedRequest]] = []
+    byte_count = 0
+    for request in requests:
+        byte_count += len(request.encoding)
+        if not pages or len(pages[-1]) == _MAX_PAGE_REQUESTS or byte_count > _MAX_PAGE_BYTES:
+            pages.append([])
+            byte_count = len(request.encoding)
+        pages[-1].append(request)
+    return pages
+
+
+def map_pages(pages: Sequence[T], run_page: Callable[[T], list[U]]) -> list[U]:
+    """Returns the concatenated results of `run_page`, of which a bounded number run together."""
+    if len(pages) == 1:
+        return run_page(pages[0])
+    with ThreadPoolExecutor(_MAX_CONCURRENT_PAGES) as executor:
+        return [result for results in executor.map(run_page, pages) for result in results]
+
+
+class Submission:
+    def __init__(
+        self, pool: OperatorPool, verifier: Verifier, requests: Sequence[SignedRequest]
+    ) -> None:
+        self._pool, self._verifier, self._requests = pool, verifier, requests
+        self._results: dict[SignedRequest, PageResult] = {}
+        self._refusals: dict[SignedRequest, Tally] = {}
+        self._sent_requests: dict[str, list[SignedRequest]] = {}
+
+    def submit_page(self) -> list[PageResult]:
+        """Returns the verified acknowledgment of each request, or the reason for its absence."""
+        path = f"/v1/requests/batch?wait_ms={WAIT_MS}"
+        try:
+            self._pool.run_exchange(
+                Exchange(path, self._accept_response, self._build_body, traffic="write")
+            )
+        except (RefusedError, UnavailableError) as error:
+            # A refusal of the whole body does not say which of several requests can never apply.
+            is_final = isinstance(error, RefusedError) and error.code in _REFUSAL_CODES
+            failure = (
+                error if is_final and len(self._requests) == 1 else UnavailableError(str(error))
+            )
+            return [self._results.get(request, failure) for request in self._requests]
+        return [self._results[request] for request in self._requests]
+
+    def _build_body(self, api_url: str) -> object:
+        requests = [request for request in self._requests if request not in self._results]
+        self._sent_requests[api_url] = requests
+        return {"requests": [request.encoding.hex() for request in requests]}
+
+    def _accept_response(self, response: object, api_url: str) -> None:
+        requests, statuses = self._sent_requests[api_url], get_field(response, "results")
+        if not isinstance(statuses, list) or len(statuses) != len(requests):
+            raise_malformed("results", f"{len(requests)} statuses")
+        reasons = [
+            reason
+            for request, status in zip(requests, statuses, strict=True)
+            if request not in self._results
+            and (reason := self._accept_status(request, status, api_url))
+        ]
+        if reasons:
+            raise max(reasons, key=lambda reason: isinstance(reason, OperatorError))
+
+    def _accept_status(
+        self, request: SignedRequest, status: object, api_url: str
+    ) -> VidaliaError | None:
+        """Returns why `request` stays open. Raises at a forgery: each could cost a pairing."""
+        if isinstance(document := get_field(status, "acknowledgment"), dict):
+            self._results[request] = self._verifier.verify_acknowledgment(document, request.id)
+            return None
+        if get_field(status, "status") == "pending":
+            return PendingError("the request is pending")
+        error = get_field(status, "error")
+        code, message = str(get_field(error, "code")), repr(get_field(error, "message"))
+        if code in TRANSIENT_CODES:
+            return OperatorError(code, message)
+        if code not in _REFUSAL_CODES:
+            raise_malformed("results", "the status of each request")
+        tally = self._refusals.setdefault(request, Tally())
+        if tally.add_answer(api_url, code) < self._pool.agreement_count:
+            return UnconfirmedError(f"{code}: {message}")
+        self._results[request] = RefusedError(code, message)
+        return None
