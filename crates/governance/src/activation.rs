@@ -38,7 +38,7 @@ impl Governance {
         let version = self.scheduled_rules.version;
         if version != self.rules.version {
             version.check_support()?;
-            self.lapse_open_proposals();
+            self.lapse_open_proposals(|_| true);
             self.rules.version = version;
         }
         Ok(())

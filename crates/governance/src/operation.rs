@@ -67,6 +67,20 @@ impl Change {
         }
     }
 
+    /// Returns whether approvals of this change are void after `applied`. Otherwise faulty members
+    /// could withhold theirs, and later use them to revert `applied`.
+    pub(crate) fn is_superseded_by(&self, applied: &Self) -> bool {
+        match (self, applied) {
+            (_, Self::Membership { .. }) => true,
+            (Self::Address { operator: left, .. }, Self::Address { operator, .. }) => {
+                left == operator
+            }
+            (Self::SiteLimits { site: left, .. }, Self::SiteLimits { site, .. }) => left == site,
+            (Self::Parameter(left), Self::Parameter(right)) => left.name == right.name,
+            _ => self == applied,
+        }
+    }
+
     /// Returns the protocol version that introduced the change.
     pub fn get_first_version(&self) -> ProtocolVersion {
         match self {

@@ -37,7 +37,7 @@ pub enum ProposalStatus {
     Applied,
     /// The change was invalid when the quorum was reached.
     Failed(Outcome),
-    /// The roster or the protocol version changed while the proposal was open.
+    /// The roster, the protocol version or the value that it sets changed while it was open.
     Lapsed,
 }
 
@@ -267,10 +267,11 @@ impl Governance {
             .ok_or(GovernanceError::UnknownProposal(id))
     }
 
-    /// Closes every open proposal, because its approvals assumed another roster or other rules.
-    pub(crate) fn lapse_open_proposals(&mut self) {
+    /// Closes each open proposal for whose id `is_stale` holds: its approvals assumed another state.
+    pub(crate) fn lapse_open_proposals(&mut self, is_stale: impl Fn(&Hash) -> bool) {
         let proposals = &mut self.edit_state().proposals;
-        for state in Vec::from_iter(proposals.extract_if(.., |state| state.is_open())) {
+        let stale = proposals.extract_if(.., |state| state.is_open() && is_stale(&state.id));
+        for state in Vec::from_iter(stale) {
             append_closed(proposals, state, ProposalStatus::Lapsed);
         }
     }
@@ -280,16 +281,19 @@ impl Governance {
         proposal: &Proposal,
         sites: &mut dyn SiteTable,
     ) -> Result<(), Outcome> {
-        let roster_id = self.compute_roster_id();
-        if self.rules.has_version(ProtocolVersion::V2) {
-            proposal
-                .verify_identity_signatures()
-                .map_err(|error| GovernanceError::from(error).get_outcome())?;
+        if !self.rules.has_version(ProtocolVersion::V2) {
+            return self.apply_change(&proposal.change, sites);
         }
+        proposal
+            .verify_identity_signatures()
+            .map_err(|error| GovernanceError::from(error).get_outcome())?;
         self.apply_change(&proposal.change, sites)?;
-        if self.compute_roster_id() != roster_id {
-            self.lapse_open_proposals();
-        }
+        let stale_ids: BTreeSet<_> = (self.state.proposals.iter().map(|state| state.id))
+            .filter(|id| {
+                (self.decode_blob::<Proposal>(id).change).is_superseded_by(&proposal.change)
+            })
+            .collect();
+        self.lapse_open_proposals(|id| stale_ids.contains(id));
         Ok(())
     }
 

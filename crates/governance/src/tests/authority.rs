@@ -1,6 +1,6 @@
 //! Which identities, approvals and members count, under each protocol version.
 
-use vidalia_types::{OperatorIdentity, Outcome};
+use vidalia_types::{OperatorIdentity, Outcome, SiteDefinition, SiteId, SiteLimits};
 
 use super::*;
 use crate::testing::derive_vote_key;
@@ -92,6 +92,70 @@ fn close_open_proposals_when_roster_changes() {
         list_statuses(&chain),
         [ProposalStatus::Lapsed, ProposalStatus::Applied]
     );
+}
+
+#[test]
+fn close_open_proposals_for_a_value_that_a_quorum_has_set() {
+    let build_address = |(operator, host)| Change::Address {
+        operator: OperatorId(operator),
+        peer_address: format!("{host}:7000"),
+        api_url: format!("https://{host}"),
+    };
+    let limits = SiteLimits {
+        receipt_quota: 1,
+        account_quota: 1,
+        capacity_tonnes: 1,
+        is_active: true,
+    };
+    let site = SiteDefinition {
+        name: "north".to_owned(),
+        warehouse_key: derive_identity(OperatorId(99)).identity_key,
+        limits,
+    };
+    let build_limits = |(site, is_active)| Change::SiteLimits {
+        site: SiteId(site),
+        limits: SiteLimits {
+            is_active,
+            ..limits
+        },
+    };
+    let parameters = [
+        "leader_timeout_ms=300",
+        "leader_timeout_ms=900",
+        "leader_term_periods=9",
+    ];
+    for [stale, applied, unrelated] in [
+        [(2, "old"), (2, "new"), (1, "other")].map(build_address),
+        parameters.map(|text| Change::Parameter(text.parse().unwrap())),
+        [(0, true), (0, false), (1, true)].map(build_limits),
+        [
+            Change::Refresh,
+            Change::Refresh,
+            Change::AddSite(site.clone()),
+        ],
+    ] {
+        for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+            if version < stale.get_first_version() {
+                continue;
+            }
+            let mut chain = create_versioned_chain(4, version);
+            chain.sites = vec![site.clone(); 2];
+            let proposals = [&stale, &unrelated].map(|change| chain.build_proposal(change.clone()));
+            for proposal in &proposals {
+                submit_proposal(&mut chain, 0, proposal).unwrap();
+                submit_approval(&mut chain, 1, proposal).unwrap();
+                chain.advance_block(1_000);
+            }
+            chain.approve_change(applied.clone()).unwrap();
+            assert!(
+                list_statuses(&chain).contains(&ProposalStatus::Applied),
+                "{applied:?}"
+            );
+            let actual =
+                proposals.map(|proposal| submit_approval(&mut chain, 3, &proposal).is_ok());
+            assert_eq!(actual, [version == ProtocolVersion::V1, true], "{stale:?}");
+        }
+    }
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub fn format_proposal(listed: &ProposalSummary, quorum: usize) -> String {
             )
         }
         ProposalStatus::Lapsed => {
-            "lapsed, because the roster or the protocol version changed".to_owned()
+            "lapsed, because the roster, the protocol version or the same value changed".to_owned()
         }
         ProposalStatus::Applied => "applied".to_owned(),
         ProposalStatus::Failed(outcome) => format!("failed ({})", get_variant_name(&outcome)),
