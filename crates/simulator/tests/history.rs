@@ -1,11 +1,14 @@
 //! History survives outages, wiped and damaged disks, and the replacement of every operator.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use vidalia_replica::Message;
-use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_simulator::{Cluster, Delivery, Envelope, OperatorSet, Scenario, Setup, Violation};
 use vidalia_storage::{FileSystem, LogReader};
-use vidalia_sync::Item;
+use vidalia_sync::{
+    Item,
+    Message::{Request, Response},
+};
 use vidalia_types::{Batch, Checkpoint, ExecutionRecord, Height, OperatorId, Period};
 
 /// What one operator's log held at some time.
@@ -102,11 +105,7 @@ fn replace_every_operator_only_after_newcomers_have_the_history() -> Result<(), 
     let is_backfill_slow = Rc::new(Cell::new(true));
     let is_dropping = is_backfill_slow.clone();
     cluster.set_filter(move |envelope| match envelope.message {
-        Message::Sync(vidalia_sync::Message::Request(Item::History { .. }))
-            if is_dropping.get() =>
-        {
-            Delivery::Drop
-        }
+        Message::Sync(Request(Item::History { .. })) if is_dropping.get() => Delivery::Drop,
         _ => Delivery::Deliver,
     });
     let newcomers = OperatorSet::from([(); 4].map(|()| cluster.create_newcomer()));
@@ -161,16 +160,15 @@ fn keep_signing_and_repair_different_damage_in_every_active_log() -> Result<(), 
 
 fn drop_history_requests(cluster: &mut Cluster) {
     cluster.set_filter(|envelope| match envelope.message {
-        Message::Sync(vidalia_sync::Message::Request(Item::History { .. })) => Delivery::Drop,
+        Message::Sync(Request(Item::History { .. })) => Delivery::Drop,
         _ => Delivery::Deliver,
     });
 }
 
-/// Makes `holder` the only source of history, and lets it send each peer one new page in 20 s.
-fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
-    use vidalia_sync::Message::Response;
-    let mut last_pages = std::collections::BTreeMap::new();
-    cluster.set_filter(move |envelope| {
+/// Makes `holder` the only source of history, with one new page for each peer in `interval_ms`.
+fn throttle_sole_holder(holder: OperatorId, interval_ms: u64) -> impl FnMut(&Envelope) -> Delivery {
+    let mut last_pages = BTreeMap::new();
+    move |envelope| {
         let Message::Sync(Response { item, .. }) = *envelope.message else {
             return Delivery::Deliver;
         };
@@ -180,7 +178,7 @@ fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
                 let (last_end, sent_ms) = last_pages
                     .entry(envelope.to)
                     .or_insert((end, envelope.unix_ms));
-                if end != *last_end && envelope.unix_ms >= *sent_ms + 20_000 {
+                if end != *last_end && envelope.unix_ms >= *sent_ms + interval_ms {
                     (*last_end, *sent_ms) = (end, envelope.unix_ms);
                 }
                 end != *last_end
@@ -192,7 +190,45 @@ fn throttle_sole_holder(cluster: &mut Cluster, holder: OperatorId) {
         } else {
             Delivery::Deliver
         }
-    });
+    }
+}
+
+/// Like `throttle_sole_holder` for one peer, but every second page has one block.
+fn alternate_page_lengths(holder: OperatorId) -> impl FnMut(&Envelope) -> Delivery {
+    let mut throttle_message = throttle_sole_holder(holder, 12_000);
+    // The index and the requested item of each page, by its end.
+    let mut pages = BTreeMap::new();
+    move |envelope| {
+        let message = match (throttle_message(envelope), envelope.message) {
+            (_, &Message::Sync(Request(item @ Item::History { end, .. })))
+                if envelope.to == holder =>
+            {
+                let page_count = pages.len();
+                let (index, _) = *pages.entry(end).or_insert((page_count, item));
+                let start = Height(end.0 - 1);
+                Request([item, Item::History { start, end }][index % 2])
+            }
+            (
+                delivery,
+                Message::Sync(Response {
+                    item: Item::History { end, .. },
+                    bytes,
+                }),
+            ) if envelope.from == holder => {
+                let is_sent = matches!(delivery, Delivery::Deliver);
+                Response {
+                    item: pages[end].1,
+                    bytes: bytes.clone().filter(|_| is_sent),
+                }
+            }
+            // The claim of `holder` must arrive before a quorum's denials end the survey.
+            (_, Message::Sync(Request(Item::ExecutionHashes { .. }))) if envelope.to != holder => {
+                return Delivery::Delay { delay_ms: 200 };
+            }
+            (delivery, _) => return delivery,
+        };
+        Delivery::Replace(Box::new(Message::Sync(message)))
+    }
 }
 
 fn wipe_operator(cluster: &mut Cluster, operator: OperatorId) -> Result<(), Violation> {
@@ -212,14 +248,16 @@ fn remove_member_that_alone_holds_old_history_and_sends_it_slowly() -> Result<()
     for operator in build_set(0..4) {
         wipe_operator(&mut cluster, operator)?;
     }
-    throttle_sole_holder(&mut cluster, faulty);
+    cluster.set_filter(throttle_sole_holder(faulty, 20_000));
     cluster.run_for(30_000)?;
     cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
     cluster.run_until(90_000, |cluster| cluster.has_switched(OperatorId(0)))
 }
 
-#[test]
-fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violation> {
+/// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.
+fn check_removal_with_two_gaps(
+    filter: impl FnMut(&Envelope) -> Delivery + 'static,
+) -> Result<(), Violation> {
     let scenario = Scenario::new(0, Setup::new(5));
     // With these rules, the switch waits for every report.
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
@@ -242,7 +280,17 @@ fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violat
     cluster.run_for(10_000)?;
     cluster.stop_operator(operator);
     cluster.start_operator(operator)?;
-    throttle_sole_holder(&mut cluster, faulty);
+    cluster.set_filter(filter);
     cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
     cluster.run_until(150_000, |cluster| cluster.has_switched(operator))
+}
+
+#[test]
+fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violation> {
+    check_removal_with_two_gaps(throttle_sole_holder(OperatorId(4), 20_000))
+}
+
+#[test]
+fn remove_member_that_alternates_full_and_short_pages_of_the_higher_gap() -> Result<(), Violation> {
+    check_removal_with_two_gaps(alternate_page_lengths(OperatorId(4)))
 }

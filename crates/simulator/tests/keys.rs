@@ -3,10 +3,10 @@
 use std::cell::Cell;
 
 use vidalia_consensus::Body;
-use vidalia_governance::GovernanceOperation;
+use vidalia_governance::{Change, GovernanceOperation, Proposal};
 use vidalia_replica::Message;
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::{OperatorId, ProtocolVersion};
+use vidalia_types::{OperatorId, ParameterOverride, ProtocolVersion};
 
 /// Longer than a request's lifetime, and than any age up to which a block counts as current.
 const HALT_MS: u64 = 90_000;
@@ -165,4 +165,69 @@ fn switch_when_only_the_removed_member_knows_the_final_commit() -> Result<(), Vi
 #[test]
 fn switch_when_only_the_newcomer_knows_the_final_commit() -> Result<(), Violation> {
     check_final_commit_with_one_witness(|_, newcomer| newcomer)
+}
+
+/// Has operators 0 to 2 approve the parameter change `text`, and runs until it is in effect.
+fn change_parameter(cluster: &mut Cluster, text: &str) -> Result<(), Violation> {
+    let get_governance = |cluster: &Cluster| {
+        let frontend = cluster.get_frontend(OperatorId(0)).unwrap();
+        frontend.get_governance().unwrap()
+    };
+    let (change, governance): (ParameterOverride, _) =
+        (text.parse().unwrap(), get_governance(cluster));
+    let expected = governance
+        .get_rules()
+        .parameters
+        .apply_overrides([&change])
+        .unwrap();
+    let operation = GovernanceOperation::Propose(Proposal::new(
+        Change::Parameter(change),
+        cluster.get_unix_ms() + HALT_MS,
+        governance.compute_roster_id(),
+        Vec::new(),
+    ));
+    for operator in build_set(0..3) {
+        assert!(
+            cluster.submit_governance(operator, operator, &operation)?,
+            "{text}"
+        );
+    }
+    cluster.run_until(120_000, |cluster| {
+        get_governance(cluster).get_rules().parameters == expected
+    })?;
+    cluster.run_until_checkpoint(&build_set(0..3), 30_000)?;
+    cluster.run_for(2_000)
+}
+
+#[test]
+fn correct_each_extreme_parameter_with_exactly_a_quorum() -> Result<(), Violation> {
+    for texts in [
+        &[
+            "max_requests_per_second=4294967295",
+            "max_requests_per_second=2147483647",
+        ][..],
+        &["leader_term_periods=1", "leader_term_periods=4294967295"],
+        &[
+            "snapshot_interval_periods=1",
+            "snapshot_interval_periods=4294967295",
+        ],
+        &[
+            "switch_deadline_ms=18446744073709551615",
+            "switch_deadline_ms=1",
+            "refresh_interval_ms=1",
+            "refresh_interval_ms=18446744073709551615",
+        ],
+        &["receipt_capacity=4294967295", "account_capacity=4294967294"],
+        &["leader_timeout_ms=600000", "round_interval_ms=2000"],
+    ] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.stop_operator(OperatorId(3));
+        cluster.run_for(5_000)?;
+        for text in texts.iter().chain(&["round_interval_ms=101"]) {
+            change_parameter(&mut cluster, text).unwrap_or_else(|error| panic!("{text}: {error}"));
+        }
+        cluster.check_history()?;
+    }
+    Ok(())
 }
