@@ -4,6 +4,9 @@
 //! wall clock has stepped by over `MAX_STEP_MS` in total since it was adopted, the operator keeps to
 //! its monotonic clock. It adopts the wall clock at its start, on `Input::AdoptWallClock`, and when
 //! that matches the protocol time of an honest member.
+//!
+//! A member that restarts after the step has the bad time too. So a time that a current block or an
+//! administrator has *confirmed* is replaced only by a time that is confirmed as well.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally};
@@ -22,6 +25,8 @@ pub enum TimeMessage {
     /// `sent_ms` is the sender's monotonic time, which the report repeats.
     Request {
         sent_ms: u64,
+        /// Whether the sender's time is confirmed. If so, it requests only confirmed times.
+        is_confirmed: bool,
     },
     Report {
         sent_ms: u64,
@@ -60,6 +65,7 @@ impl ClockOrigin {
 /// Each `reading` parameter has the driver's uncorrected clocks.
 pub(crate) struct ProtocolClock {
     origin: ClockOrigin,
+    is_confirmed: bool,
     /// The lead of the wall clock over the protocol time at the last poll, if it has stepped.
     step_ms: Option<i64>,
     /// What the members have reported since the last request.
@@ -71,6 +77,7 @@ impl ProtocolClock {
     pub fn new(reading: Now) -> Self {
         Self {
             origin: ClockOrigin::from_reading(reading),
+            is_confirmed: false,
             step_ms: None,
             member_origins: None,
             next_request_ms: 0,
@@ -85,8 +92,15 @@ impl ProtocolClock {
         self.step_ms
     }
 
+    /// Adopts the wall clock on the administrator's command.
     pub fn adopt_wall_clock(&mut self, reading: Now) {
-        self.origin = ClockOrigin::from_reading(reading);
+        (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reading), true);
+    }
+
+    /// Confirms the protocol time if it matches `timestamp_ms`, that of the newest committed block.
+    pub fn record_block_time(&mut self, reading: Now, timestamp_ms: u64) {
+        let unix_ms = self.origin.correct_reading(reading).unix_ms;
+        self.is_confirmed |= unix_ms.abs_diff(timestamp_ms) <= MAX_MISMATCH_MS;
     }
 
     /// Returns the request to send to all peers, if one is due.
@@ -105,7 +119,10 @@ impl ProtocolClock {
             return None;
         }
         (self.next_request_ms, self.member_origins) = (sent_ms + REQUEST_INTERVAL_MS, None);
-        Some(TimeMessage::Request { sent_ms })
+        Some(TimeMessage::Request {
+            sent_ms,
+            is_confirmed: self.is_confirmed,
+        })
     }
 
     /// Returns the reply to `message`. Only reports from members of `committee` count.
@@ -117,9 +134,13 @@ impl ProtocolClock {
         message: TimeMessage,
     ) -> Option<TimeMessage> {
         let (sent_ms, unix_ms) = match message {
-            TimeMessage::Request { sent_ms } => {
+            TimeMessage::Request {
+                sent_ms,
+                is_confirmed,
+            } => {
                 let unix_ms = self.origin.correct_reading(reading).unix_ms;
-                return Some(TimeMessage::Report { sent_ms, unix_ms });
+                return (self.is_confirmed || !is_confirmed)
+                    .then_some(TimeMessage::Report { sent_ms, unix_ms });
             }
             TimeMessage::Report { sent_ms, unix_ms } => (sent_ms, unix_ms),
         };
@@ -138,7 +159,7 @@ impl ProtocolClock {
         let is_match =
             |origin: &ClockOrigin| origin.get_lead_ms(reading).unsigned_abs() <= MAX_MISMATCH_MS;
         if origins.count_matching(is_match).has_honest_member() {
-            self.adopt_wall_clock(reading);
+            self.origin = ClockOrigin::from_reading(reading);
         }
         None
     }

@@ -422,6 +422,9 @@ impl Core for Replica {
                 .poll_components(&mut self.host, now)
                 .unwrap_or(u64::MAX)
                 .min(self.deadline_ms);
+            if let Some(timestamp_ms) = running.find_current_block_ms() {
+                self.clock.record_block_time(reading, timestamp_ms);
+            }
         }
         for job in self.host.server.start_jobs(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::Served);

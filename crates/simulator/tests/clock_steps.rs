@@ -20,6 +20,19 @@ fn get_clock_step(cluster: &Cluster, operator: OperatorId) -> Option<i64> {
     cluster.get_frontend(operator)?.get_status().clock_step_ms
 }
 
+/// Adds `error_ms` to the time that operator 3 reports.
+fn falsify_time_reports(cluster: &mut Cluster, error_ms: i64) {
+    cluster.set_filter(move |envelope| match *envelope.message {
+        Message::Time(TimeMessage::Report { sent_ms, unix_ms })
+            if envelope.from == OperatorId(3) =>
+        {
+            let unix_ms = unix_ms.saturating_add_signed(error_ms);
+            Delivery::Replace(Message::Time(TimeMessage::Report { sent_ms, unix_ms }).into())
+        }
+        _ => Delivery::Deliver,
+    });
+}
+
 /// Checks that the current period is signed on time, and no later one.
 fn check_true_time(cluster: &mut Cluster) -> Result<(), Violation> {
     cluster.run_until_checkpoint(&list_operators(), 5_000)?;
@@ -53,15 +66,7 @@ fn sign_true_periods_while_clocks_stay_wrong_and_one_peer_confirms_them() -> Res
     for error_ms in [DAY_MS, -DAY_MS, 2_100] {
         let scenario = Scenario::new(0, Setup::new(4));
         let mut cluster = Cluster::open(&scenario)?;
-        cluster.set_filter(move |envelope| match *envelope.message {
-            Message::Time(TimeMessage::Report { sent_ms, unix_ms })
-                if envelope.from == OperatorId(3) =>
-            {
-                let unix_ms = unix_ms.saturating_add_signed(error_ms);
-                Delivery::Replace(Message::Time(TimeMessage::Report { sent_ms, unix_ms }).into())
-            }
-            _ => Delivery::Deliver,
-        });
+        falsify_time_reports(&mut cluster, error_ms);
         set_all_clocks(&mut cluster, error_ms);
         cluster.run_for(5_000)?;
         check_true_time(&mut cluster)?;
@@ -97,4 +102,48 @@ fn adopt_corrected_clock_that_matches_peers() -> Result<(), Violation> {
     assert_eq!(get_clock_step(&cluster, operator), None);
     cluster.stop_operator(OperatorId(2));
     cluster.run_until_checkpoint(&[operator].into(), 5_000)
+}
+
+#[test]
+fn sign_true_periods_when_faulty_peer_confirms_the_wrong_clock_of_a_restarted_one()
+-> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, restarted) = (Cluster::open(&scenario)?, OperatorId(1));
+    cluster.run_for(2_000)?;
+    falsify_time_reports(&mut cluster, DAY_MS);
+    set_all_clocks(&mut cluster, DAY_MS);
+    cluster.restart_with_clock_error(restarted)?;
+    cluster.run_for(15_000)?;
+    set_all_clocks(&mut cluster, 0);
+    cluster.run_for(2_000)?;
+    check_true_time(&mut cluster)
+}
+
+#[test]
+fn adopt_corrected_clocks_after_a_restart_of_all_operators() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    for operator in list_operators() {
+        cluster.set_clock_error(operator, -DAY_MS * i64::from(operator.0 % 2));
+        cluster.restart_with_clock_error(operator)?;
+    }
+    cluster.run_for(10_000)?;
+    set_all_clocks(&mut cluster, 0);
+    cluster.run_for(2_000)?;
+    check_true_time(&mut cluster)
+}
+
+#[test]
+fn adopt_clock_that_over_a_third_of_the_administrators_confirm() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(2_000)?;
+    set_all_clocks(&mut cluster, -DAY_MS);
+    cluster.restart_with_clock_error(OperatorId(1))?;
+    for (index, expected) in [(0, Some(-DAY_MS)), (1, None)] {
+        cluster.deliver_input(index, Input::AdoptWallClock)?;
+        cluster.run_for(2_000)?;
+        assert_eq!(get_clock_step(&cluster, OperatorId(2)), expected);
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use vidalia_types::{Now, Period};
 
 use super::Running;
 use crate::{
-    Restriction,
+    Capability, Restriction,
     host::Host,
     serving_state::{ServingConditions, is_block_recent},
 };
@@ -23,6 +23,12 @@ impl Running {
         let conditions = self.observe_conditions(host, now);
         host.frontend.publish_conditions(conditions);
         self.serving_state = host.frontend.get_serving_state(now);
+    }
+
+    /// Returns the timestamp of the last executed block, if the state is current.
+    pub fn find_current_block_ms(&self) -> Option<u64> {
+        (self.serving_state.has_capability(Capability::Maintain))
+            .then_some(self.summary.timestamp_ms)
     }
 
     fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {

@@ -71,9 +71,10 @@ impl Cluster<'_> {
             },
             entropy: vidalia_crypto::EntropySource::Seeded(self.rng.random()),
         };
+        let clock_error_ms = std::mem::take(&mut machine.start_clock_error_ms);
         let now = vidalia_types::Now {
             monotonic_ms: 0,
-            unix_ms: self.queue.now_ms,
+            unix_ms: self.queue.now_ms.saturating_add_signed(clock_error_ms),
         };
         match ByzantineCore::open(
             environment,
@@ -85,8 +86,8 @@ impl Cluster<'_> {
                 machine.boot_count += 1;
                 machine.process = Some(Process {
                     core: Box::new(core),
-                    boot_unix_ms: now.unix_ms,
-                    clock_error_ms: 0,
+                    boot_unix_ms: self.queue.now_ms,
+                    clock_error_ms,
                     peers: OperatorSet::new(),
                     former_peers: OperatorSet::new(),
                     next_poll_ms: u64::MAX,
@@ -95,7 +96,7 @@ impl Cluster<'_> {
                     backlog: Vec::new(),
                 });
                 self.checker.record_start(machine.operator);
-                self.schedule_poll(index, now.unix_ms);
+                self.schedule_poll(index, self.queue.now_ms);
                 Ok(())
             }
             Err(error) => self.handle_fatal_error(index, &error),

@@ -85,6 +85,8 @@ pub(super) struct Machine {
     pub settings: Settings,
     pub process: Option<Process>,
     pub boot_count: u64,
+    /// The initial `clock_error_ms` of the next process.
+    pub start_clock_error_ms: i64,
     /// Number of faults that keep the process from running.
     pub stop_count: u32,
     pub pause_count: u32,
@@ -102,6 +104,7 @@ impl Machine {
             settings: Settings::default(),
             process: None,
             boot_count: 0,
+            start_clock_error_ms: 0,
             stop_count: 0,
             pause_count: 0,
             trigger: None,
