@@ -303,6 +303,11 @@ impl Consensus {
         self.get_backlog_blocks() <= MAX_VOTER_BACKLOG_BLOCKS && self.is_near_commit()
     }
 
+    /// Returns whether this operator would order batches if it led.
+    fn has_execution_capacity(&self) -> bool {
+        self.get_backlog_blocks() <= MAX_LEADER_BACKLOG_BLOCKS
+    }
+
     fn get_backlog_blocks(&self) -> u64 {
         self.chain
             .committed
@@ -440,6 +445,9 @@ impl Consensus {
             &self.peers,
             self.chain.committed.height,
         );
+        if !self.has_execution_capacity() {
+            self.omissions.reset_deadlines(now_ms);
+        }
         (self.omissions).scan_reports(&self.context, now_ms, &self.lanes, &self.peers);
         self.send_new_view(now_ms);
         self.monitor_leader(now);
@@ -467,8 +475,7 @@ impl Consensus {
             peers: &self.peers,
             view_certificate: self.safety.view_certificate,
             is_switch_ready: self.switch_ready_ms.is_some(),
-            has_capacity: self.get_backlog_blocks() <= MAX_LEADER_BACKLOG_BLOCKS
-                && !self.is_closing_urgent(now),
+            has_capacity: self.has_execution_capacity() && !self.is_closing_urgent(now),
         };
         if let Some(proposal) = self
             .leader

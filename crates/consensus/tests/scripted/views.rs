@@ -257,3 +257,20 @@ fn ignore_overtaken_progress_but_accept_that_of_a_restarted_leader() {
         );
     }
 }
+
+#[test]
+fn count_no_omission_while_own_execution_would_stop_a_leader_too() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_reports(&[1, 2], [0, 1, 0, 0]);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+    let (mut block, schedule) = (None, Harness::build_schedule());
+    for _ in 0..40 {
+        block = Some(harness.extend_chain(block, 1, 0));
+        (harness.consensus).set_executed_state(harness.now, Height(0), &schedule, false);
+        harness.advance_time(100);
+    }
+    let block = harness.extend_chain(block, 17, 100);
+    assert!(!harness.has_complained());
+    harness.extend_chain(Some(block), 3, 100);
+    assert!(harness.has_complained());
+}
