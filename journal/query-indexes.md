@@ -4,7 +4,7 @@
 
 ## Holdings
 
-Each account has a sorted array of 4-byte receipt ids, which becomes a B-tree above 4,096. Rejected by estimate: linked lists through the receipts (8 bytes each, and no stable cursor), and one B-tree of account and receipt pairs (over 0.8 GB).
+In release 0.1.0 each account had a sorted array of 4-byte receipt ids, which became a B-tree above 4,096. Rejected by estimate: linked lists through the receipts (8 bytes each, and no stable cursor), and one B-tree of account and receipt pairs (over 0.8 GB).
 
 | Mean time of a uniform transfer | 1 million receipts | 80 million |
 |---|---|---|
@@ -15,6 +15,20 @@ Each account has a sorted array of 4-byte receipt ids, which becomes a B-tree ab
 That is 20 to 50% of execution, too much to charge an operator that nobody asks. The index is therefore built on the first query, or by `prepare_holdings`, while execution continues: 0.02 s at 1 million receipts and 3.6 to 5.9 s at 80 million. That first query is the exception to the time bound.
 
 With the index the ledger first reached 5.3 GB. Building it now frees the receipts tree's lowest level, which gives 4.69 GB and costs the difference between levels 2 and 3 in [state-tree.md](state-tree.md).
+
+### Batched changes
+
+Each change missed the cache for the set's header and its array. Now 256 accounts share one array and one queue, which is merged when it has a sixteenth of the array's length. A listing also reads the queue.
+
+The ledger benchmark ran both at the same time, at 80 million receipts, 2 million accounts and blocks of 5,000, on 32 cores with a load average of about 80. The first three pairs had huge pages and no link-time optimization.
+
+| | Sorted arrays | Batched |
+|---|---|---|
+| Uniform transfer with the index, us | 5.96, 6.70, 5.35, 4.83, 3.66, 4.37 | 4.08, 6.85, 5.13, 4.02, 4.87, 3.84 |
+| 20 holdings, us | 2.5 to 3.4 | 3.5 to 8.8 |
+| Building the index, s | 5.3 to 7.3 | 5.9 to 8.2 |
+
+It won four of six pairs, with a median gain of 8%, which is within this machine's noise. It was kept because an earlier prototype had measured 18%, and it uses 25 MB less.
 
 ## Receipts of a site
 

@@ -4,19 +4,16 @@
 //! `journal/query-indexes.md`.
 
 use parking_lot::RwLock;
-use prefetch_index::prefetch_index;
 use vidalia_merkle::RecordTree;
 use vidalia_types::{AccountId, ReceiptId, ReceiptStatus};
 
-use super::sorted_ids::SortedIds;
+use super::shard::{SHARD_ACCOUNTS, Shard};
 use crate::{records::ReceiptRecord, tables::Tables};
 
 /// Number of receipts that the build copies under one lock.
 const SCAN_LENGTH: usize = 1 << 15;
 /// Most queued changes that the build applies while it blocks execution.
 const MAX_LOCKED_CHANGES: usize = 1 << 10;
-/// Number of changes between a prefetch and its use.
-const PREFETCH_DISTANCE: usize = 8;
 
 /// Receipt `id` enters or leaves the set of `account`.
 pub(crate) struct Change {
@@ -31,8 +28,8 @@ pub(crate) enum Holdings {
     Absent,
     /// Holds the changes that the running build has not applied.
     Building(Vec<Change>),
-    /// Holds a set for each account id.
-    Ready(Vec<SortedIds>),
+    /// Holds a shard for every `SHARD_ACCOUNTS` account ids.
+    Ready(Vec<Shard>),
 }
 
 /// Iterates over the distinct accounts whose sets contain `record`.
@@ -46,31 +43,15 @@ pub(super) fn iterate_accounts(record: &ReceiptRecord) -> impl Iterator<Item = A
         .filter(move |_| is_active)
 }
 
-/// Returns `items[index]`, after growing `items` with copies of `filler` if necessary.
-fn get_or_extend<T: Clone>(items: &mut Vec<T>, index: AccountId, filler: T) -> &mut T {
-    let index = index.0 as usize;
-    if index >= items.len() {
-        items.resize(index + 1, filler);
-    }
-    &mut items[index]
-}
-
-fn apply_changes(sets: &mut Vec<SortedIds>, changes: &[Change]) {
-    for (position, change) in changes.iter().enumerate() {
-        // A change reads the set's header and then its array, so each is prefetched in turn.
-        let get_later_account =
-            |distance: usize| Some(changes.get(position + distance)?.account.0 as usize);
-        if let Some(account) = get_later_account(2 * PREFETCH_DISTANCE) {
-            prefetch_index(&*sets, account);
+#[inline]
+fn apply_changes(shards: &mut Vec<Shard>, changes: impl IntoIterator<Item = Change>) {
+    changes.into_iter().for_each(|change| {
+        let shard_index = change.account.0 as usize / SHARD_ACCOUNTS;
+        if shard_index >= shards.len() {
+            shards.resize_with(shard_index + 1, Shard::default);
         }
-        if let Some(set) =
-            get_later_account(PREFETCH_DISTANCE).and_then(|account| sets.get(account))
-        {
-            set.prefetch_ids();
-        }
-        get_or_extend(sets, change.account, SortedIds::new(Vec::new()))
-            .set_membership(change.id, change.is_member);
-    }
+        shards[shard_index].set_membership(change.account.0 as u8, change.id, change.is_member);
+    });
 }
 
 fn iterate_changes(receipts: &RecordTree<ReceiptRecord>) -> impl Iterator<Item = Change> {
@@ -95,15 +76,17 @@ impl Holdings {
         match self {
             Self::Absent => {}
             Self::Building(changes) => changes.extend(iterate_changes(receipts)),
-            Self::Ready(sets) => apply_changes(sets, &Vec::from_iter(iterate_changes(receipts))),
+            Self::Ready(shards) => apply_changes(shards, iterate_changes(receipts)),
         }
     }
 
     pub(super) fn list_ids(&self, account: AccountId, first: ReceiptId, limit: usize) -> Vec<u32> {
-        let (Self::Ready(sets), Ok(first)) = (self, u32::try_from(first.0)) else {
+        let (Self::Ready(shards), Ok(first)) = (self, u32::try_from(first.0)) else {
             return Vec::new();
         };
-        (sets.get(account.0 as usize)).map_or_else(Vec::new, |set| set.copy_range(first, limit))
+        (shards.get(account.0 as usize / SHARD_ACCOUNTS)).map_or_else(Vec::new, |shard| {
+            shard.copy_range(account.0 as u8, first, limit)
+        })
     }
 }
 
@@ -130,20 +113,18 @@ fn scan_receipts(tables: &RwLock<Tables>, mut visit: impl FnMut(AccountId, u32))
 pub(super) fn build_index(tables: &RwLock<Tables>) {
     // At 80 million receipts this frees 0.64 GB, which is about the size of the index.
     tables.write().receipts.halve_level_limit();
-    // Counting first lets each array be allocated once, without spare capacity.
-    let mut counts = Vec::new();
-    scan_receipts(tables, |account, _| {
-        *get_or_extend(&mut counts, account, 0u32) += 1
-    });
-    let mut arrays: Vec<_> = counts
-        .into_iter()
-        .map(|count| Vec::with_capacity(count as usize))
-        .collect();
     tables.write().holdings = Holdings::Building(Vec::new());
+    let mut shards = Vec::new();
     scan_receipts(tables, |account, id| {
-        get_or_extend(&mut arrays, account, Vec::new()).push(id)
+        apply_changes(
+            &mut shards,
+            [Change {
+                account,
+                id,
+                is_member: true,
+            }],
+        )
     });
-    let mut sets: Vec<_> = arrays.into_iter().map(SortedIds::new).collect();
     loop {
         let mut tables = tables.write();
         let Holdings::Building(queue) = &mut tables.holdings else {
@@ -151,11 +132,11 @@ pub(super) fn build_index(tables: &RwLock<Tables>) {
         };
         let changes = std::mem::take(queue);
         if changes.len() <= MAX_LOCKED_CHANGES {
-            apply_changes(&mut sets, &changes);
-            tables.holdings = Holdings::Ready(sets);
+            apply_changes(&mut shards, changes);
+            tables.holdings = Holdings::Ready(shards);
             return;
         }
         drop(tables);
-        apply_changes(&mut sets, &changes);
+        apply_changes(&mut shards, changes);
     }
 }

@@ -3,8 +3,8 @@
 
 mod checkpoints;
 mod holdings;
+mod shard;
 mod site_index;
-mod sorted_ids;
 
 pub(crate) use holdings::Holdings;
 pub(crate) use site_index::SiteIndex;
