@@ -68,3 +68,19 @@ Resident figures after execution include the benchmark's own tables, about 0.1 G
 ## Determinism
 
 The tests compare every root with a recursive implementation on another library's single-message SHA-256. The pinned test-state hash, the restart test and the mutation test also pass under `valgrind --tool=none`, whose processor reports neither AVX-512 nor SHA-NI.
+
+## Huge pages in the operator
+
+The benchmarks above had huge pages, but operators of 0.1.0 had none: the allocator's `no_thp` feature turns them off for the whole process (`THP_enabled: 0` in `/proc/PID/status`). The node now turns them on again. Under the system policy `madvise` only the ledger's arrays get them; under `always` the heap does too.
+
+Three simultaneous pairs of the ledger benchmark on one thread, at 80 million receipts and blocks of 5,000, on 32 cores with a load average of about 85:
+
+| | Without | With |
+|---|---|---|
+| Uniform transfer, us | 3.14, 2.58, 3.00 | 2.74, 2.10, 2.24 |
+| The same with the holdings index | 4.02, 4.87, 3.84 | 3.22, 2.72, 3.47 |
+| Loading the snapshot, s | 13.9, 13.9, 13.8 | 28.0, 17.5, 19.8 |
+
+Execution takes about a fifth less, and loading 4 to 14 s more, probably because this virtual machine first touches host memory for each huge page. Execution is the main job, so they are on. Loading with small pages and collapsing them afterwards was not tried.
+
+`hash_strided` was tried again for inner nodes, without link-time optimization: 3.61, 3.92 and 3.73 us became 2.87, 5.52 and 3.58. The newer commonware crates add about 100 packages to `Cargo.lock`, so it was not adopted on that evidence.

@@ -148,6 +148,12 @@ async fn serve_until_shutdown(
 /// Applies the process-wide settings and returns the runtime for HTTP and handshakes.
 fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
     raise_descriptor_limit();
+    // The allocator's `no_thp` feature turns huge pages off for the whole process, but the ledger
+    // requests them for its arrays (`journal/state-tree.md`).
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(false) {
+        tracing::debug!(%error, "cannot enable transparent huge pages");
+    }
     // A job that panics never completes, and the core would wait for it for ever.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
