@@ -12,6 +12,8 @@ const MIN_MEMBERS: usize = 4;
 const MAX_MEMBERS: usize = 7;
 /// Longer than operators keep results and block digests in memory.
 const SIGNING_OUTAGE_MS: u64 = 100_000;
+/// Long enough for restored operators to commit blocks and sign a period.
+const RESTORE_PHASE_MS: u64 = 5_000;
 /// Errors of a wall clock, all of which exceed the step that an operator follows.
 const CLOCK_ERRORS_MS: [i64; 4] = [-86_400_000, -2_500, 2_500, 86_400_000];
 
@@ -48,6 +50,29 @@ impl Schedule<'_> {
             self.backups
                 .insert(operator, self.cluster.get_disks(operator).copy_files());
         }
+    }
+
+    /// In one run of eight, restores the backups of most members and starts those first. That exceeds
+    /// the fault limit, so the registry may halt; the safety checks still apply.
+    pub(super) fn try_restore_many_backups(&mut self) -> Result<(), Violation> {
+        if !self.rng.random_ratio(1, 8) {
+            return Ok(());
+        }
+        let members = self.list_honest_members();
+        members
+            .iter()
+            .for_each(|member| self.stop_operator(*member));
+        for (operator, backup) in std::mem::take(&mut self.backups) {
+            if members.contains(&operator) && self.rng.random_ratio(5, 6) {
+                tracing::warn!(%operator, "operator starts from its backup");
+                self.cluster.restore_data(operator, backup);
+                self.stopped.remove(&operator);
+                self.cluster.start_operator(operator)?;
+            }
+        }
+        self.cluster.run_for(RESTORE_PHASE_MS)?;
+        self.end_outages()?;
+        self.cluster.run_for(RESTORE_PHASE_MS)
     }
 
     /// Stops `operator`, and wipes its data or restores its backup. The secrets stay.

@@ -56,6 +56,7 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
     match schedule
         .run_steps()
         .and_then(|()| schedule.check_recovery())
+        .and_then(|()| schedule.try_restore_many_backups())
     {
         Ok(()) => Ok(schedule.cluster.into_report()),
         Err(violation) => Err(build_error(schedule.cluster.get_elapsed_ms(), violation)),
