@@ -47,8 +47,9 @@ that was still behind.
 - **Pruning after a signing outage** (10 in 4,000, such as 616 and 902). Results are signed at a client's
   request. Operators kept the blocks until the missed periods were signed, and then pruned them within
   seconds, so executed requests were never acknowledged. They now keep them for another 60 s.
+  That first fix was incomplete, because a restart forgot it (4763). An unusually long log now restores it.
 - **Not fixed** (1208 and 2056, among those 10). If all operators prune, those that start from a snapshot
-  never fetch earlier blocks. When they are needed for a quorum, a block that is still unsigned stays so.
+  fetch no blocks below their oldest one. When they are needed for a quorum, a block that is still unsigned stays so.
   Its requests have executed and proofs show their effect, but they get no acknowledgment. The check
   exempts this case. A fix would have operators sign a digest that the `blocks` tree proves.
 - **Errors of the simulator.** It passed the stepped wall clock to admission, where the node passes the

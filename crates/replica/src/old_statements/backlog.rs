@@ -8,7 +8,7 @@ use std::ops::Range;
 use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_types::{
-    Height, Job, Now, Period, Queue,
+    Height, Job, Now, Parameters, Period, Queue,
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
 };
 
@@ -22,6 +22,8 @@ const PAGE_INTERVAL_MS: u64 = 100;
 const PAGE_TIMEOUT_MS: u64 = REQUEST_RETENTION_MS * 2 / 3;
 /// Time after which skipped periods, and those below a gap of the log, are scanned again.
 const RETRY_INTERVAL_MS: u64 = 120_000;
+/// Most snapshot intervals of blocks in a pruned log, unless an outage has delayed a snapshot.
+const PRUNED_LOG_INTERVALS: u64 = 4;
 
 /// The result of reading the end of a range of periods.
 pub(crate) struct BacklogPage {
@@ -85,6 +87,26 @@ pub(crate) struct BacklogScan {
 }
 
 impl BacklogScan {
+    /// A log that is longer than pruning leaves it may hold the results of a recent outage.
+    pub fn new(now: Now, log: &LogReader, parameters: &Parameters) -> Self {
+        let pruned = log
+            .list_gaps()
+            .into_iter()
+            .find(|gap| gap.start == Height(1));
+        let block_count = log
+            .get_last_height()
+            .0
+            .saturating_sub(pruned.map_or(0, |gap| gap.end.0));
+        let usual_count = parameters
+            .get_snapshot_interval_blocks()
+            .saturating_mul(PRUNED_LOG_INTERVALS);
+        let mut scan = Self::default();
+        if block_count > usual_count.min(MAX_EXPIRY_MS / parameters.round_interval_ms) {
+            scan.retain_results(now.monotonic_ms);
+        }
+        scan
+    }
+
     /// Returns the height below which no unsigned period or result waits for its blocks.
     pub fn get_scanned_height(&self) -> Height {
         self.scanned_height

@@ -255,7 +255,7 @@ impl Cluster<'_> {
         operators: &OperatorSet,
         quorum: usize,
     ) -> Option<String> {
-        // An operator that prunes never fetches the blocks that it has skipped, so it cannot sign them.
+        // An operator that prunes need not fetch the blocks that it has skipped, and then cannot sign them.
         let has_signers = |height: Height| {
             let has_executed =
                 |id: &&OperatorId| self.checker.skipped_heights.get(id) < Some(&height);

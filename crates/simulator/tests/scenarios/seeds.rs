@@ -20,7 +20,8 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
 
 #[test]
 fn acknowledge_the_requests_of_a_signing_outage_despite_pruning() {
-    for seed in [616, 902] {
+    // In seed 4763, the operators restart soon after the outage.
+    for seed in [616, 902, 4_763] {
         let report = run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
         assert!(
             report.duration_ms > 100_000,
