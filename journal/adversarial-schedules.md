@@ -20,6 +20,8 @@ it compared a proof's period with itself.
   committee switch. It needs one message for one recipient, and silence afterwards. Stopping the faulty
   operators inside a broadcast of a random kind, while one honest operator loses another random kind,
   gives 3 in 1,000.
+- **Responses of valid parts.** A review by a model found that a surplus valid batch in a response
+  crashed its recipient. Flipped bits had never passed the parser, so policies now substitute parts.
 - **Real dealings.** Field arithmetic of BLS12-381 takes over 60% of a schedule's CPU time. A fake
   dealing would hide the code where two key defects were, so one seed in eight is a schedule instead.
 

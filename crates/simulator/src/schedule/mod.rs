@@ -5,6 +5,7 @@ mod events;
 mod interruption;
 mod policy;
 mod recovery;
+mod substitution;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 

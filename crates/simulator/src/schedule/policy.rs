@@ -11,6 +11,7 @@ use vidalia_consensus::Body;
 use vidalia_replica::Message;
 use vidalia_types::{OperatorId, encode};
 
+use super::substitution::Substitution;
 use crate::{Delivery, Envelope, OperatorSet, generator::choose_item};
 
 /// The variant of a message, and for the steps of a round also its role.
@@ -81,6 +82,8 @@ pub(super) struct Policy {
     start_ms: Option<u64>,
     /// The delay of each kind and link; `None` withholds the message.
     delays_ms: BTreeMap<(MessageKind, bool, Option<OperatorId>), Option<u64>>,
+    /// Set if the faulty operators falsify their responses.
+    substitution: Option<Substitution>,
     rng: ChaCha8Rng,
 }
 
@@ -108,12 +111,14 @@ impl Policy {
             is_uniform: rng.random_ratio(1, 3),
             victim: rng.random_ratio(1, 3).then_some(victim),
         };
+        let mut rng = ChaCha8Rng::from_seed(rng.random());
         Self {
             parameters,
             faulty,
             start_ms: None,
             delays_ms: BTreeMap::new(),
-            rng: ChaCha8Rng::from_seed(rng.random()),
+            substitution: rng.random_ratio(1, 3).then(Substitution::default),
+            rng,
         }
     }
 
@@ -141,6 +146,12 @@ impl Policy {
             } else {
                 Delivery::Deliver
             };
+        }
+        if is_faulty
+            && let Some(substitution) = &mut self.substitution
+            && let Some(message) = substitution.alter_response(rng, envelope.message)
+        {
+            return Delivery::Replace(Box::new(message));
         }
         let key = (
             kind,
