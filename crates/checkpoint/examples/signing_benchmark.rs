@@ -22,20 +22,29 @@ const BLOCK_COUNT: u64 = 60;
 /// Blocks after which a waiting client causes a request.
 const CLIENT_TIMEOUT_BLOCKS: u64 = 3;
 
-/// `filter` gets the distance of the sender after the first combiner.
-fn run_scenario(name: &str, filter: fn(usize, &mut Message) -> bool) {
+/// `filter` gets the distance of the sender after the first combiner. The operator before that
+/// combiner executes `lag_blocks` late.
+fn run_scenario(name: &str, lag_blocks: u64, filter: fn(usize, &mut Message) -> bool) {
     let mut network = Network::new(OPERATOR_COUNT, 0);
     let combiner = network.get_combiner(0);
     let get_distance = move |index| (index + OPERATOR_COUNT - combiner) % OPERATOR_COUNT;
     network.set_filter(move |from, _, message| filter(get_distance(from), message));
+    let slow = (combiner + OPERATOR_COUNT - 1) % OPERATOR_COUNT;
     let start = Instant::now();
-    for height in 0..BLOCK_COUNT + 10 {
+    for height in 0..BLOCK_COUNT + lag_blocks + 20 {
         if height < BLOCK_COUNT {
             if height % BLOCKS_PER_PERIOD == 0 {
                 let period = height / BLOCKS_PER_PERIOD;
                 network.seal_periods(0..OPERATOR_COUNT, period..period + 1);
             }
-            network.execute_block(0..OPERATOR_COUNT, height, 1);
+            network.execute_block(0..slow, height, 1);
+            network.execute_block(slow + 1..OPERATOR_COUNT, height, 1);
+        }
+        if let Some(height) = height
+            .checked_sub(lag_blocks)
+            .filter(|height| *height < BLOCK_COUNT)
+        {
+            network.execute_block(slow..slow + 1, height, 1);
         }
         if let Some(late) = height
             .checked_sub(CLIENT_TIMEOUT_BLOCKS)
@@ -67,14 +76,17 @@ fn main() {
         "{:<36}{:>16}{:>12}{:>10}",
         "per operator", "max latency ms", "messages/s", "CPU ms/s"
     );
-    run_scenario("healthy", |_, _| true);
-    run_scenario("33 send invalid shares first", |distance, message| {
+    run_scenario("healthy", 0, |_, _| true);
+    run_scenario("33 send invalid shares first", 0, |distance, message| {
         if (1..=FAULTY_COUNT).contains(&distance) {
             corrupt_shares(message);
         }
         true
     });
-    run_scenario("the combiner and 32 others are silent", |distance, _| {
+    run_scenario("the combiner and 32 others are silent", 0, |distance, _| {
         distance >= FAULTY_COUNT
+    });
+    run_scenario("33 are silent and one is 1 s late", 10, |distance, _| {
+        !(1..=FAULTY_COUNT).contains(&distance)
     });
 }

@@ -9,12 +9,14 @@ use crate::{
 
 /// Time without a checkpoint after which its first request is sent.
 pub(crate) const PERIOD_RETRY_MS: u64 = 400;
-/// Time without a block signature after which the leader, or a requester, sends a request.
+/// Time without a block signature after which the combiner, or a requester, sends a request.
 pub(crate) const HEIGHT_RETRY_MS: u64 = 300;
 /// Least time between two ticks. A tick broadcasts at most one message of each kind.
 const TICK_INTERVAL_MS: u64 = 150;
 const MAX_PERIODS_PER_TICK: usize = 3;
-const MAX_HEIGHTS_PER_TICK: usize = 12;
+/// Heights are requested at most once per `HEIGHT_RETRY_MS`, because one slow member makes every
+/// block late, and each request costs every peer a reply.
+const MAX_HEIGHTS_PER_TICK: usize = 24;
 /// The retry interval doubles this many times, so that a full backlog of periods that cannot be
 /// signed leaves ticks for older ones.
 const MAX_BACKOFF_EXPONENT: u32 = 6;
@@ -31,6 +33,7 @@ pub(crate) struct Schedule {
     /// A lower bound of every `due_ms`.
     earliest_due_ms: u64,
     next_tick_ms: u64,
+    next_height_tick_ms: u64,
 }
 
 impl Schedule {
@@ -68,9 +71,14 @@ impl Schedule {
         }
         self.timers.retain(|subject, _| store.is_pending(*subject));
         let newest_period = store.find_newest_period();
+        let height_limit = if now_ms < self.next_height_tick_ms {
+            0
+        } else {
+            MAX_HEIGHTS_PER_TICK
+        };
         for (subjects, limit, retry_ms) in [
             (ALL_PERIODS, MAX_PERIODS_PER_TICK, PERIOD_RETRY_MS),
-            (ALL_HEIGHTS, MAX_HEIGHTS_PER_TICK, HEIGHT_RETRY_MS),
+            (ALL_HEIGHTS, height_limit, HEIGHT_RETRY_MS),
         ] {
             let timers = self.timers.range_mut(subjects).rev();
             for (subject, timer) in timers
@@ -90,6 +98,9 @@ impl Schedule {
             .map(|timer| timer.due_ms)
             .min()
             .unwrap_or(u64::MAX);
+        if let Some(Subject::Height(_)) = due.last() {
+            self.next_height_tick_ms = now_ms + HEIGHT_RETRY_MS;
+        }
         if !due.is_empty() {
             self.next_tick_ms = now_ms + TICK_INTERVAL_MS;
         }
