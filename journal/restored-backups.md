@@ -24,3 +24,11 @@ the conflict again through catch-up, unless the peers have pruned those blocks a
 
 With the file, the restored five commit nothing, and resume by themselves once an intact operator supplies the
 blocks (`crates/simulator/tests/serving/backups.rs`). Without it, that test fails on a conflicting vote.
+
+## What failed
+
+- A replayed block that differed from the signed one first counted as a fork, and halted an operator whose own log
+  was merely wrong. A conflicting commit never reaches the log, so that case now rebuilds from peers.
+- The first version broke promise 5 with six stalling leaders in a row, in 6 of 12 simulated runs. One commit ended
+  two periods, the older one's timer fired before the sync, and its backoff added 400 ms. Its timer now starts when
+  the sync ends, and the 12 lags equal those without the file. 1,000 random seeds had not found it.

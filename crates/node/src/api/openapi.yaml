@@ -312,7 +312,7 @@ paths:
       operationId: checkProposal
       summary: The reason, in `refusal`, for which the ledger would not open a proposal; null if it would
       requestBody:
-        content: {application/json: {schema: {type: object, required: [change, expires_at_ms], properties: {change: {}, expires_at_ms: *integer}}}}
+        content: {application/json: {schema: {type: object, required: [change, expires_at_ms], properties: {change: {}, binding: {}, expires_at_ms: *integer}}}}
       responses: *object_responses
   /v1/governance/activation:
     post:

@@ -1,0 +1,44 @@
+# The path of an acknowledgment
+
+All figures are from unoptimized development builds (level 1, cryptography at level 3) on a shared 32-core
+machine with a load average of 35 to 85. Nothing here was measured end to end or on several machines.
+
+## Who combines block signatures
+
+In 0.1.0 the leader or its delegate combined, and three signatures over 600 ms late replaced the leader. On
+saturated machines that replaced honest leaders every 1 to 2 s, and each view change added backlog.
+
+`signing_benchmark` runs 100 signers for 6 s of virtual time with a round trip of 40 ms. Latency and message
+counts are deterministic. Each cell has the longest latency, the messages a second of one operator, and its CPU
+time from one run; the second to fourth variants ran at the same time.
+
+| Variant | Healthy | Combiner and 32 silent | 33 silent, one 1 s late |
+|---|---|---|---|
+| The leader combines and is not replaced | 40 ms, 69 | 480 ms, 1,148 | not run |
+| Shares go to all peers | 20 ms, 1,040, 57 ms/s | 20 ms, 1,040, 64 ms/s | 1,020 ms, 1,634, 67 ms/s |
+| A rotating combiner | 40 ms, 69, 16 ms/s | 400 ms, 184, 24 ms/s | 1,040 ms, 1,366, 25 ms/s |
+| The same; repeated requests go only to members that owe a share | 40 ms, 69, 16 ms/s | 400 ms, 184, 25 ms/s | 1,040 ms, 1,347, 22 ms/s |
+| **A rotating combiner; requests for blocks every 300 ms, not 150** | 40 ms, 69 | 460 ms, 136 | 1,040 ms, 885 |
+
+- Shares to all peers saves one message delay, for 15 times the messages and 4% of a core before sockets. Headroom
+  decides most collapses, so it lost. It was a four-line experiment and was not committed.
+- Narrowing repeated requests was a wrong guess: every message also names a new block, which all members owe.
+- A term starts on a quorum of requests, and `f + 1` only make a member repeat one. If `f + 1` sufficed, faulty
+  members could lead one honest member many terms ahead of the others.
+- Lateness is measured by the combiner's delivery, not by holding the signature. Otherwise the fallback, which
+  starts at 300 ms, would hide a dead combiner for ever.
+- The cost: the delegate was the sender of the median share and so near the center, and the combiner is random.
+  Between distant regions that can add an estimated 30 ms. A combiner that delivers just under 400 ms keeps its term.
+
+## Waiting clients
+
+Each block signature woke every waiting handler, and each had a 150 ms timer. One task now looks up all awaited
+requests and wakes a handler only with its acknowledgment. With 4,000 long polls at an idle operator of four, the
+HTTP threads used 130, 122 and 124 ms of CPU time a second before, and 6.2, 7.7 and 7.1 after, in alternating runs.
+That task and admission still take the read lock of the result window, which execution holds for part of each block.
+
+## Bytes
+
+The acknowledgments of a batch repeat the block, its signature and most of the path. A shared-path format would
+need a parser in every client. gzip needs none: 32 binary acknowledgments of one block shrank from 14,724 to 3,824
+bytes. Its CPU cost was not measured; only the operator that a client asks pays it.
