@@ -46,11 +46,23 @@ pub struct RejectedError(pub String);
 #[error("{0}")]
 pub struct UnavailableError(pub String);
 
+/// Joins `error` and its causes, without those that an earlier message already ends with.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let mut message = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !message.ends_with(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
+}
+
 /// Prints `error`, in JSON mode also as the command's result, and returns its exit status.
 pub fn report_failure(error: &anyhow::Error, output: Output) -> ExitStatus {
-    print_diagnostic(format_args!("error: {error:#}"));
+    let message = format_error(error);
+    print_diagnostic(format_args!("error: {message}"));
     if output == Output::Json {
-        let mut json = json!({"error": format!("{error:#}")});
+        let mut json = json!({"error": message});
         if let Some(SubmitError::Unknown {
             request_id,
             expires_at_ms,
@@ -82,5 +94,19 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
         }
         _ if matches!(error.downcast_ref(), Some(NodeError::File(_))) => ExitStatus::Usage,
         _ => ExitStatus::Failed,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn print_each_cause_once() {
+        let cause = vidalia_types::DecodeError::from(std::io::Error::other("too short"));
+        assert_eq!(
+            format_error(&anyhow::Error::new(cause).context("cannot read the cache")),
+            "cannot read the cache: malformed encoding: too short"
+        );
     }
 }

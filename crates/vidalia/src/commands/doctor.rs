@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vidalia_ceremony::{KEY_FILES, list_foreign_files, list_key_file_faults};
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
+    failure::{CommandResult, ExitStatus, format_error},
     output::Output,
     probe::Probe,
 };
@@ -98,7 +98,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     ];
     let checks = results.map(|(name, result)| {
         let (level, description) =
-            result.unwrap_or_else(|error| (Level::Failure, format!("{error:#}")));
+            result.unwrap_or_else(|error| (Level::Failure, format_error(&error)));
         Check {
             name,
             level,
