@@ -12,7 +12,7 @@ use std::{
 use axum::{
     Router,
     body::Bytes,
-    http::{Method, Uri},
+    http::{Method, StatusCode, Uri},
 };
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -25,7 +25,7 @@ use vidalia_types::{
     queries::SerialRange,
 };
 
-use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client};
+use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client, wait_until};
 
 pub const SUBMISSION_PATH: &str = "/v1/requests/batch";
 const DIGEST_PARAMETER: &str = "&digest=true";
@@ -310,5 +310,33 @@ async fn reject_delayed_request_of_killed_import() {
     assert_eq!(
         json!([report["existing_count"], report["issued_count"]]),
         json!([254, 254])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_result_of_request_whose_acknowledgment_no_operator_has() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let written = workspace.check_write(9, "split --receipt 9 --parts 100kg", 0);
+    let id = written["request_id"].as_str().unwrap();
+    let history_path = format!("/v1/requests/{id}/history");
+    let history = wait_until("the request is indexed", async || {
+        let json = cluster.get_path(OperatorId(0), &history_path).await.json;
+        json["result"].is_object().then(|| json.to_string())
+    })
+    .await;
+    let refusal = json!({"code": "not_found", "message": "no acknowledgment"}).to_string();
+    let router = Router::new()
+        .route(&history_path, axum::routing::get(history))
+        .fallback((StatusCode::NOT_FOUND, refusal));
+    let mut registry = replace_operator(&cluster, router).await;
+    registry.operators.truncate(1);
+    write_json(&workspace.get_path("mock.json"), &registry).unwrap();
+
+    let found = workspace.check_command(&format!("request --registry mock.json --id {id}"), 0);
+    assert!(found["acknowledgment"].is_null());
+    assert_eq!(
+        (&found["height"], &found["first_receipt"]),
+        (&written["height"], &json!(RECEIPT_COUNT))
     );
 }
