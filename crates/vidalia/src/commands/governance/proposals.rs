@@ -21,7 +21,7 @@ use super::{
     identities::{load_member_secrets, read_signed_identities},
     source::{Source, SourceArguments, build_registry_file},
     text::format_proposal,
-    versions::{approve_activation, check_version_support},
+    versions::{approve_activation, check_version_support, fetch_protocol_status, report_protocol},
 };
 use crate::commands::writes::report_acknowledgment;
 
@@ -75,9 +75,15 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
     let (change, signatures) = arguments.change.load_change()?;
     let summary = source.fetch_summary().await?;
     check_version_support(&source, &change, arguments.force).await?;
-    let is_version_1 = summary.roster_id.is_none();
-    if is_version_1 && change == Change::ProtocolVersion(ProtocolVersion::V2) {
-        return approve_activation(&source, &summary, output).await;
+    if let Change::ProtocolVersion(version) = change {
+        let status = fetch_protocol_status(&source).await?;
+        // The administrators beyond the quorum find the version active.
+        if version == status.version {
+            return Ok(report_protocol(&status, output));
+        }
+        if (status.version, version) == (ProtocolVersion::V1, ProtocolVersion::V2) {
+            return approve_activation(&source, &summary, output).await;
+        }
     }
     let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
     check_concurrent_removal(&summary, &proposal)?;

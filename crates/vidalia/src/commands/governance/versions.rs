@@ -95,8 +95,12 @@ pub async fn approve_activation(
     });
     let message = format!("the approval has not taken effect at {url}; repeat the command");
     let status = status.await?.ok_or(UnavailableError(message))?;
-    output.print_result(&status, format!("protocol {}", describe_protocol(&status)));
-    Ok(ExitStatus::Success)
+    Ok(report_protocol(&status, output))
+}
+
+pub fn report_protocol(status: &ProtocolStatus, output: Output) -> ExitStatus {
+    output.print_result(status, format!("protocol {}", describe_protocol(status)));
+    ExitStatus::Success
 }
 
 #[cfg(test)]

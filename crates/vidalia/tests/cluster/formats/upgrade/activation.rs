@@ -84,6 +84,8 @@ fn approve_version_2(workspace: &Workspace) {
     }
     assert_eq!(approve_version(1)["version"], 1);
     approve_version(2);
+    // A third of the administrators run the command after the quorum.
+    assert_eq!(approve_version(0)["version"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
