@@ -6,7 +6,7 @@ use vidalia_crypto::SignatureScheme;
 use vidalia_governance::Governance;
 use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, read_manifests};
 use vidalia_storage::{LogReader, SEGMENT_TERMS, TermsReader};
-use vidalia_types::{Committee, Height, Now, OperatorId, Queue};
+use vidalia_types::{Committee, Height, Now, OperatorId, Period, Queue};
 
 use crate::{
     Action, Completion, Item, Message,
@@ -79,12 +79,15 @@ impl RepairClient {
         is_pruning: bool,
         seed: [u8; 32],
     ) -> Self {
+        let (snapshot_height, snapshot_ms) = (reader.get_recent_digests().last())
+            .map_or((Height(0), 0), |digest| {
+                (digest.record.height, digest.record.timestamp_ms)
+            });
         Self {
             scrubber: Scrubber::new(reader.get_terms_reader(), log.clone(), seed),
             blocks: BlockBackfill::new(log.clone(), is_pruning),
-            checkpoints: CheckpointBackfill::new(log.clone()),
-            snapshot_height: (reader.get_recent_digests().last())
-                .map_or(Height(0), |digest| digest.record.height),
+            checkpoints: CheckpointBackfill::new(log.clone(), Period::from_timestamp(snapshot_ms)),
+            snapshot_height,
             log,
             is_pruning,
             context,
@@ -109,6 +112,11 @@ impl RepairClient {
             switch_deadline_ms: governance.get_rules().parameters.switch_deadline_ms,
             verifier,
         });
+    }
+
+    /// Records that the ledger has executed a block with `timestamp_ms`.
+    pub fn record_execution(&mut self, timestamp_ms: u64) {
+        (self.checkpoints).record_block_period(Period::from_timestamp(timestamp_ms));
     }
 
     /// Returns whether the log has all blocks and checkpoints that this operator is to keep and

@@ -76,6 +76,7 @@ impl Running {
         let is_new_governance =
             self.consensus.is_some() && governance.get_revision() != self.governance.get_revision();
         (self.summary, self.governance) = (*ledger.get_summary(), governance);
+        self.repair.record_execution(self.summary.timestamp_ms);
         self.update_parameters(host);
         for event in events {
             match event {

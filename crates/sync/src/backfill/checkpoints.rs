@@ -18,6 +18,9 @@ use crate::{Item, action::Event, offers::CheckpointVerifier};
 
 /// Interval at which the newest periods are scanned.
 const CHECK_INTERVAL_MS: u64 = 5_000;
+/// Most periods before the last executed block that are left to the signer, which obtains the
+/// checkpoints of recent blocks.
+const MAX_UNSCANNED_PERIODS: u64 = 10;
 /// The pause between requests for remaining gaps grows until a pass over them takes this long.
 const MAX_RETRY_PASS_MS: u64 = 600_000;
 /// Most signed periods that one job scans.
@@ -55,6 +58,8 @@ pub(crate) struct CheckpointBackfill {
     loss_count: Option<u64>,
     /// The period at which the next scan for new gaps starts.
     scanned_end: Period,
+    /// A period below this one is a gap even if the log has no later checkpoint.
+    required_end: Period,
     unscanned: Option<Range<Period>>,
     /// The gaps for which the members have not been asked.
     new_gaps: Vec<Range<Period>>,
@@ -85,12 +90,17 @@ fn list_gaps(
     gaps
 }
 
-/// Scans the highest of `periods`. Those above the newest checkpoint are not a gap.
-fn scan_periods(log: &LogReader, periods: Range<Period>) -> StorageResult<CheckpointEvent> {
+/// Scans the highest of `periods`. The last gap ends at the newest checkpoint or at `required_end`.
+fn scan_periods(
+    log: &LogReader,
+    periods: Range<Period>,
+    required_end: Period,
+) -> StorageResult<CheckpointEvent> {
     let signed = log.list_signed_periods(periods.clone(), SCAN_PERIOD_COUNT)?;
     let end = signed
         .first()
-        .map_or(periods.start, |period| period.get_next());
+        .map_or(periods.start, |period| period.get_next())
+        .max(required_end.min(periods.end));
     let lowest = signed.get(SCAN_PERIOD_COUNT - 1).copied();
     Ok(CheckpointEvent::Scanned {
         end,
@@ -127,13 +137,15 @@ fn verify_responses(
 }
 
 impl CheckpointBackfill {
-    pub(crate) fn new(log: LogReader) -> Self {
+    /// The signer knows only the periods after `snapshot_period`, that of the loaded snapshot.
+    pub(crate) fn new(log: LogReader, snapshot_period: Period) -> Self {
         Self {
             log,
             step: Step::Idle,
             next_check_ms: 0,
             loss_count: None,
             scanned_end: Period(0),
+            required_end: snapshot_period.get_next(),
             unscanned: None,
             new_gaps: Vec::new(),
             remaining_gaps: VecDeque::new(),
@@ -146,7 +158,14 @@ impl CheckpointBackfill {
 
     /// Returns whether a quorum has answered for each known gap, and its checkpoints are stored.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete
+        self.is_complete && self.scanned_end >= self.required_end
+    }
+
+    /// Records the `period` of the last executed block.
+    pub(crate) fn record_block_period(&mut self, period: Period) {
+        if period.0 > self.scanned_end.max(self.required_end).0 + MAX_UNSCANNED_PERIODS {
+            self.required_end = period;
+        }
     }
 
     pub(crate) fn advance_step(&mut self, context: &mut Context) {
@@ -200,10 +219,10 @@ impl CheckpointBackfill {
             };
             (self.is_complete, self.last_new_gap_ms) = (false, context.now_ms);
         } else if let Some(periods) = self.unscanned.take() {
-            let log = self.log.clone();
+            let (log, required_end) = (self.log.clone(), self.required_end);
             self.step = Step::Working;
             run_job(context, "find_checkpoint_gaps", move || {
-                scan_periods(&log, periods)
+                scan_periods(&log, periods, required_end)
             });
         } else {
             self.is_complete = self.loss_count.is_some();
@@ -212,7 +231,7 @@ impl CheckpointBackfill {
     }
 
     fn start_due_check(&mut self, context: &Context) {
-        if context.now_ms < self.next_check_ms {
+        if context.now_ms < self.next_check_ms && self.scanned_end >= self.required_end {
             return;
         }
         self.next_check_ms = context.now_ms + CHECK_INTERVAL_MS;
@@ -265,6 +284,7 @@ impl CheckpointBackfill {
                 _,
             ) => {
                 self.scanned_end = self.scanned_end.max(end);
+                self.is_complete &= gaps.is_empty() && unscanned.is_none();
                 (self.new_gaps, self.unscanned) = (gaps, unscanned);
             }
             (

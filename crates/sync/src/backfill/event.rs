@@ -26,7 +26,7 @@ pub(crate) enum BlockEvent {
 
 pub(crate) enum CheckpointEvent {
     Scanned {
-        /// The period after the highest one that has a checkpoint.
+        /// The period after the highest one that has a checkpoint or is in a gap.
         end: Period,
         /// The ranges without a checkpoint that the scan has passed.
         gaps: Vec<Range<Period>>,

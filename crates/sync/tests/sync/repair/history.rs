@@ -8,7 +8,7 @@ use std::{
 use vidalia_ledger::LedgerResult;
 use vidalia_storage::{FileSystem, LogReader, Record};
 use vidalia_sync::{Action, Completion, Item, Message, RepairClient};
-use vidalia_types::*;
+use vidalia_types::{limits::PERIOD_MS, *};
 
 use super::start_client;
 use crate::{
@@ -180,6 +180,36 @@ fn backfill_checkpoints_that_quicker_peers_withhold() {
     serve_log(&mut network, 8, &partial_log);
     network.run_until(&mut client, |_, client| client.is_history_complete());
     check_history(&log, &SOURCE.log.get_reader(), 1);
+}
+
+#[test]
+fn fetch_checkpoints_before_completion_although_the_log_has_no_later_one() {
+    for last_signed_height in [0, 100] {
+        let (disk, log) =
+            copy_disk(|height, record| !is_checkpoint(record) || height <= last_signed_height);
+        let (_, mut client) = start_client(&disk, log.clone());
+        let mut network = Network::new(&SOURCE, &[], 0);
+        network.run_until(&mut client, |_, client| client.is_history_complete());
+        check_history(&log, &SOURCE.log.get_reader(), 1);
+    }
+}
+
+#[test]
+fn complete_after_executing_unsigned_periods_only_when_a_quorum_has_answered() {
+    let (_, log, mut client) = start_synced_client();
+    let mut network = Network::new(&SOURCE, &[], 0);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
+    let (block, _) = log.read_block(log.get_last_height()).unwrap().unwrap();
+    client.record_execution(block.timestamp_ms + PERIOD_MS);
+    assert!(client.is_history_complete());
+
+    client.record_execution(block.timestamp_ms + 200 * PERIOD_MS);
+    for behavior in [Offline, Honest] {
+        assert!(!client.is_history_complete());
+        (network.servers.values_mut()).for_each(|server| server.1 = behavior);
+        network.run_for(&mut client, 10_000);
+    }
+    assert!(client.is_history_complete());
 }
 
 #[test]
