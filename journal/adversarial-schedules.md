@@ -54,6 +54,9 @@ that was still behind.
   fetch no blocks below their oldest one. When they are needed for a quorum, a block that is still unsigned stays so.
   Its requests have executed and proofs show their effect, but they get no acknowledgment. The check
   exempts this case. A fix would have operators sign a digest that the `blocks` tree proves.
+- **A member that knows no remaining peer** (5847). It was offline while all three others were replaced, and
+  those then stopped. It cannot authenticate the newcomers. The runbook has its administrator set
+  `peers.identity_files`, and the simulated one now does so before the start, only in that case.
 - **Errors of the simulator.** It passed the stepped wall clock to admission, where the node passes the
   protocol time. Its clients could not fetch an acknowledgment older than the result window.
 - **An error of `scripts/check-mutations`.** It counted a mutation as caught by seed 616, which failed
