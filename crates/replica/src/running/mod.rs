@@ -383,6 +383,7 @@ impl Running {
             (status.height, status.state_root) =
                 (self.summary.height, Some(self.summary.compute_root()));
             status.block_timestamp_ms = self.summary.timestamp_ms;
+            status.is_history_complete = self.repair.is_history_complete();
         }
         status.signed_height = self.signed_chain.get_signed_height();
         status.protocol = Some(self.versions.get_status());

@@ -218,7 +218,7 @@ fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
     ]
 }
 
-/// Describes faults of the secrets, and the state sync and the key ceremony if they are pending.
+/// Describes faults of the secrets, and any pending state sync, backfill and key ceremony.
 fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
     let ceremony = status.ceremony.running.as_ref().map(|ceremony| {
         format!(
@@ -242,6 +242,8 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
                 .unwrap_or_default(),
         )
     });
+    let backfill = (!status.is_history_complete)
+        .then(|| "incomplete; the backfill has not finished".to_owned());
     let key_files = &status.ceremony.key_files;
     let repair_error = (key_files.repair_error.as_ref())
         .map(|error| format!("NOT STORED, so do not stop this process: {error}"));
@@ -262,6 +264,7 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
         ("secrets", repairs),
         ("secrets", foreign_files),
         ("state sync", sync),
+        ("history", backfill),
         ("key ceremony", ceremony),
     ]
     .into_iter()

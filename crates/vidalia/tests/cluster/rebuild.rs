@@ -412,3 +412,28 @@ async fn erase_share_of_operator_that_was_down_during_its_removal() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn keep_history_when_each_disk_is_replaced_after_the_previous_backfill() {
+    let plan = ClusterPlan {
+        parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
+        ..ClusterPlan::default()
+    };
+    let mut cluster = start_with_config(plan, |_| {}).await;
+    (cluster.workspace).check_write(1, "transfer --receipt 1 --to 2", 0);
+    let first = cluster.get_path(PEER, "/v1/checkpoints/latest").await.json;
+    wait_for_height(&cluster, PEER, get_height(&cluster).await + 120).await;
+    for operator in (0..4).map(OperatorId) {
+        cluster.processes.kill_operators(&[operator]).unwrap();
+        fs::remove_dir_all(get_data_directory(&cluster, operator)).unwrap();
+        cluster.processes.start_operator(operator).unwrap();
+        wait_for_status(&cluster, operator, |status| {
+            status["signing"] == true && status["is_history_complete"] == true
+        })
+        .await;
+    }
+    let path = format!("/v1/checkpoints/{}", first["period"]);
+    assert_eq!(cluster.get_path(TARGET, &path).await.json, first);
+    let feed = cluster.get_path(TARGET, "/v1/changes").await.json;
+    assert_eq!(feed["changes"][0]["holder"], 2, "{feed}");
+}
