@@ -184,6 +184,16 @@ fn send_few_copies_while_registry_stalls_or_latencies_vary() {
 }
 
 #[test]
+fn avoid_frozen_third_after_all_others_fail_briefly() {
+    let report = run_busy_client(&|operator, now_ms, _| match (operator, now_ms) {
+        (0..33, 2_000..) => Vec::new(),
+        (_, 2_500..2_620) => answer_after(operator, COMMIT_MS, CallResult::Failed),
+        _ => answer_after(operator, COMMIT_MS, CallResult::Accepted),
+    });
+    assert!(report.calls.len() <= 6_400, "{}", report.calls.len());
+}
+
+#[test]
 fn hedge_one_page_at_most_while_own_link_is_full() {
     let plans = [Plan {
         first_operator: Some(0),

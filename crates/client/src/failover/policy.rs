@@ -200,7 +200,8 @@ impl Attempts {
             // The registry is stalled, and will not answer its backlog in order.
             self.calls[index].grace_end_ms = now_ms + margin_ms;
         }
-        let is_overtaken = is_overtaken && now_ms >= call.grace_end_ms;
+        let is_overtaken = (is_overtaken && now_ms >= call.grace_end_ms)
+            || now_ms < pool.operators[call.operator].avoided_until_ms;
         let budget = match (is_overtaken, call.phase) {
             // An operator that sent no head has probably not received the call.
             (true, Phase::Head) => usize::MAX,

@@ -1,5 +1,7 @@
 //! What all exchanges of a client know about the operators.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 use vidalia_types::get_fault_limit;
 
@@ -43,7 +45,7 @@ struct Estimate {
 #[derive(Clone, Default)]
 pub(super) struct Operator {
     failure_count: u32,
-    avoided_until_ms: u64,
+    pub avoided_until_ms: u64,
     pub connected_until_ms: u64,
     pub open_count: usize,
     /// Indexed by `Traffic`.
@@ -196,7 +198,7 @@ impl Pool {
         if (0..operators.len()).filter(is_trusted).count() >= self.get_agreement_count() {
             retain_if_any(&mut candidates, is_trusted);
         } else {
-            candidates.sort_by_key(|index| operators[*index].avoided_until_ms);
+            candidates.sort_by_key(|index| Reverse(operators[*index].connected_until_ms));
             candidates.truncate(self.get_agreement_count());
         }
         // Concurrent calls spread over all operators, because each has a limited lane.

@@ -163,9 +163,9 @@ export class Attempts {
     const marginMs = plan.traffic === "write" ? call.timeoutMs / 2 : 0;
     const sinceMs = call.startedAtMs + marginMs;
     let budget = nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
-    if (!pool.isOvertaken(plan.traffic, call.phase, sinceMs, plan.period ?? sinceMs)) {
-      if (call.phase === "answer") call.graceEndMs = nowMs + marginMs;
-    } else if (nowMs >= call.graceEndMs) {
+    const isOvertaken = pool.isOvertaken(plan.traffic, call.phase, sinceMs, plan.period ?? sinceMs);
+    if (!isOvertaken && call.phase === "answer") call.graceEndMs = nowMs + marginMs;
+    if ((isOvertaken && nowMs >= call.graceEndMs) || nowMs < call.operator.avoidedUntilMs) {
       budget =
         call.phase === "head" ? Infinity : MAX_SPECULATIVE_HEDGES + Math.floor(pool.openCount / 3);
       call.operator.recordFailure(nowMs);

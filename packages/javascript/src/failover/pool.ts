@@ -128,7 +128,7 @@ export class Pool {
       this.operators.filter(isTrusted).length >= this.agreementCount
         ? filterIfAny(available, isTrusted)
         : available
-            .sort((left, right) => left.avoidedUntilMs - right.avoidedUntilMs)
+            .sort((left, right) => right.connectedUntilMs - left.connectedUntilMs)
             .slice(0, this.agreementCount);
     const connected = filterIfAny(
       trusted,

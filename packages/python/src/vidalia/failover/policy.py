@@ -156,10 +156,13 @@ class Attempts:
         margin_ms = call.timeout_ms // 2 if plan.traffic == "write" else 0
         since_ms = call.started_at_ms + margin_ms
         budget = 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
-        if not pool.is_overtaken(plan.traffic, call.phase, since_ms, self._get_rank(since_ms)):
-            if call.phase == "answer":
-                call.grace_end_ms = now_ms + margin_ms
-        elif now_ms >= call.grace_end_ms:
+        rank = self._get_rank(since_ms)
+        is_overtaken = pool.is_overtaken(plan.traffic, call.phase, since_ms, rank)
+        if not is_overtaken and call.phase == "answer":
+            call.grace_end_ms = now_ms + margin_ms
+        if (
+            is_overtaken and now_ms >= call.grace_end_ms
+        ) or now_ms < call.operator.avoided_until_ms:
             answer_budget = _MAX_SPECULATIVE_HEDGES + pool.open_count // 3
             budget = sys.maxsize if call.phase == "head" else answer_budget
             call.operator.record_failure(now_ms)

@@ -108,7 +108,7 @@ class Pool:
         if sum(operator.is_trusted(now_ms) for operator in self.operators) >= self.agreement_count:
             candidates = filter_if_any(candidates, lambda operator: operator.is_trusted(now_ms))
         else:
-            candidates = sorted(candidates, key=lambda operator: operator.avoided_until_ms)
+            candidates = sorted(candidates, key=lambda operator: -operator.connected_until_ms)
             del candidates[self.agreement_count :]
         candidates = filter_if_any(
             candidates, lambda item: item.is_connected(now_ms) and (is_hedge or not item.open_count)
