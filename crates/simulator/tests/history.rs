@@ -294,3 +294,21 @@ fn remove_member_that_sends_the_higher_of_two_gaps_slowly() -> Result<(), Violat
 fn remove_member_that_alternates_full_and_short_pages_of_the_higher_gap() -> Result<(), Violation> {
     check_removal_with_two_gaps(alternate_page_lengths(OperatorId(4)))
 }
+
+#[test]
+fn backfill_final_block_without_a_certificate_of_the_next_epoch() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(60_000)?;
+    wipe_operator(&mut cluster, OperatorId(3))?;
+    cluster.run_for(20_000)?;
+    let [original, backfilled] = [0, 3].map(|id| get_log(&cluster, OperatorId(id)));
+    let read_commit = |log: &LogReader, height| log.read_block(Height(height)).unwrap().unwrap();
+    let height = (1..=original.get_last_height().0)
+        .find(|height| read_commit(&original, *height).0.is_final)
+        .unwrap();
+    // A client that is still in the block's epoch would ban the sender of such a certificate.
+    assert_eq!(read_commit(&backfilled, height).1, None);
+    assert!(read_commit(&backfilled, height + 1).1.is_some());
+    Ok(())
+}

@@ -113,7 +113,9 @@ pub(super) fn verify_page(heights: Range<Height>, anchor: Anchor, bytes: &[u8]) 
         {
             page.unproved.push((index, hash_execution(&execution)));
         }
-        let child_certificate = certificate.replace(*page.anchor.parent);
+        // The descendants of a final block are certified in the next epoch.
+        let child_certificate =
+            (certificate.replace(*page.anchor.parent)).filter(|_| !block.is_final);
         page.anchor = Anchor::new(&block, &execution, page.anchor.blocks_head);
         let block_hash = Some(execution.digest.record.block_hash);
         page.records.push(Record::Executed(execution));
