@@ -83,6 +83,9 @@ pub(crate) struct LeaderMonitor {
     commit_intervals: Durations<COMMIT_INTERVAL_SAMPLES>,
     /// Set from a view change until the new leader's first proposal.
     is_proposal_awaited: bool,
+    /// Set from a late first proposal until a fresh commit. The complaints that it has caused
+    /// cannot be withdrawn, so they may end the view when nothing is overdue any more.
+    was_opening_late: bool,
 }
 
 impl LeaderMonitor {
@@ -95,6 +98,7 @@ impl LeaderMonitor {
             progress_timestamp_ms: 0,
             commit_intervals: Durations::default(),
             is_proposal_awaited: false,
+            was_opening_late: false,
         }
     }
 
@@ -186,6 +190,11 @@ impl LeaderMonitor {
             .expect("a leader must always commit")
     }
 
+    /// Records that `obligation` is overdue.
+    pub fn record_overdue(&mut self, obligation: Obligation) {
+        self.was_opening_late |= obligation == Obligation::OpenView;
+    }
+
     /// Returns whether a period that ended `lag_ms` ago takes priority over throughput in the first
     /// or the last of the two rounds that close it. Rounds below a quarter of the timeout never do.
     pub fn is_closing_urgent(&self, lag_ms: u64, is_last_round: bool) -> bool {
@@ -213,7 +222,7 @@ impl LeaderMonitor {
         self.view_start_ms = now_ms;
         self.progress_ms = VecDeque::from([now_ms]);
         self.progress_timestamp_ms = 0;
-        self.is_proposal_awaited = false;
+        (self.is_proposal_awaited, self.was_opening_late) = (false, false);
     }
 
     /// Ends the view of which `observed` describes the last moment, and starts the next. A view
@@ -222,7 +231,12 @@ impl LeaderMonitor {
         observed.has_honest_complaint = false;
         let (obligation, deadline_ms) = self.find_next_obligation(&observed);
         let has_term_ended = obligation == Obligation::ClosePeriod && self.has_used_backoff();
-        if observed.now_ms >= deadline_ms && obligation.depends_on_network() && !has_term_ended {
+        let has_failed = if observed.now_ms >= deadline_ms {
+            obligation.depends_on_network() && !has_term_ended
+        } else {
+            self.was_opening_late
+        };
+        if has_failed {
             self.backoff.record_failure(&self.timing, observed.now_ms);
         }
         self.restart_deadlines(observed.now_ms);
@@ -253,7 +267,7 @@ impl LeaderMonitor {
         if is_stale || is_stopped {
             return;
         }
-        self.progress_timestamp_ms = highest_ms;
+        (self.progress_timestamp_ms, self.was_opening_late) = (highest_ms, false);
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);
         self.backoff

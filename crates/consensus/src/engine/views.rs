@@ -141,6 +141,8 @@ impl Consensus {
             self.monitor.find_next_obligation(&self.observe_leader(now));
         if deadline_ms > now_ms {
             self.next_tick_ms = self.next_tick_ms.min(deadline_ms);
+        } else {
+            self.monitor.record_overdue(obligation);
         }
         let reason = (deadline_ms <= now_ms && self.is_voting()).then_some(obligation);
         self.pacemaker
