@@ -147,3 +147,28 @@ fn adopt_clock_that_over_a_third_of_the_administrators_confirm() -> Result<(), V
     }
     Ok(())
 }
+
+#[test]
+fn confirm_no_wrong_clock_by_old_blocks_during_catch_up() -> Result<(), Violation> {
+    for step_ms in [-3_000i64, -30_000] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let (mut cluster, restarted) = (Cluster::open(&scenario)?, OperatorId(1));
+        cluster.run_for(2_000)?;
+        set_all_clocks(&mut cluster, step_ms);
+        cluster.set_filter(move |envelope| {
+            if [envelope.from, envelope.to].contains(&restarted) {
+                Delivery::Drop
+            } else {
+                Delivery::Deliver
+            }
+        });
+        // Its last block then matches its wrong clock.
+        cluster.run_for(step_ms.unsigned_abs())?;
+        cluster.mark_byzantine(restarted);
+        cluster.restart_with_clock_error(restarted)?;
+        falsify_time_reports(&mut cluster, step_ms);
+        cluster.run_for(15_000)?;
+        assert_eq!(get_clock_step(&cluster, OperatorId(0)), Some(step_ms));
+    }
+    Ok(())
+}

@@ -25,10 +25,12 @@ impl Running {
         self.serving_state = host.frontend.get_serving_state(now);
     }
 
-    /// Returns the timestamp of the last executed block, if the state is current.
+    /// Returns the timestamp of the last executed block, if the state is current and this operator
+    /// has voted. By a clock that is behind, an old state is current too, but proposals are early.
     pub fn find_current_block_ms(&self) -> Option<u64> {
-        (self.serving_state.has_capability(Capability::Maintain))
-            .then_some(self.summary.timestamp_ms)
+        (self.consensus.as_ref()?.has_voted()
+            && self.serving_state.has_capability(Capability::Maintain))
+        .then_some(self.summary.timestamp_ms)
     }
 
     fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {
