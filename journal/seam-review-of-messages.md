@@ -62,3 +62,56 @@ administrators, and `f` silent members could block it.
 | `repair_corrupt_terms_and_history_that_no_client_reads` | It no longer damaged a backfilled segment. Restored as `repair_backfilled_segment_that_no_client_reads`. |
 | `report_damage_at_every_byte_of_active_segment` | Its new branch omitted the power loss and the later appends. Added. |
 | `rebuild_after_corruption_of_every_file`, `charge_execution_records_that_are_only_hashed`, the file hashes | As strict as before. |
+
+# Second review
+
+Another model that did not write the code made this review. It is no outside audit. It traced the
+variants of `vidalia_replica::Message` through `consensus`, `peers`, `sync`, `replica`, `checkpoint`
+and the transport's event loop. It read the code at f66492c, and the later changes to the clock
+(fdc4ce1) and to the backfill of checkpoints (1f72b33, the last commit read). It did not read
+admission, the TLS handshake, `ShareSet` or execution.
+
+`f` members could stop signing in two ways, each together with a slow network or a clock step. Both
+are fixed. It found no panic, no unbounded memory, no way to make an operator discard its state and
+no wrong signature. Because it found halts, another review has to follow.
+
+## Findings
+
+| Finding | Evidence before the fix | Fix and test |
+|---|---|---|
+| On a slow network, operators complained about a late first proposal. It arrived before the complaints ended the view, so nothing was overdue then, and the timeout stopped growing. `f` members only had to be silent. | With 4 and 7 operators and constant one-way delays of 100 to 1,000 ms, 12 of 38 cases had no checkpoint in 120 s, the first at 400 ms. There, 126 views passed without a commit. | A late opening counts as a failure until a fresh commit. `sign_with_exactly_a_quorum_at_every_constant_delay` |
+| After all clocks stepped back, a restarted operator took its last block as confirmation of its false time, if its outage had lasted as long as the step. With `f` faulty members it convinced the others. | After a step of 30 s, no block committed in the 15 s that were run. | Only an operator that has voted confirms its time. `confirm_no_wrong_clock_by_old_blocks_during_catch_up` |
+| A backfilled final block was stored with a certificate of the next epoch. By reading, a client in the block's epoch bans the honest operator that serves it. | The log returned that certificate. | It is stored without one. `backfill_final_block_without_a_certificate_of_the_next_epoch` |
+
+The first appeared in the control run of another experiment. Reading had dismissed it, and the
+existing test of a slow network draws random delays, with which some view always times out.
+
+## Limits that remain
+
+[guarantees.md](../docs/guarantees.md#assumptions) states the first three. The numbers are from single
+simulated runs that are not in the test suite.
+
+| Limit | Measurement | Why it stays |
+|---|---|---|
+| A member that is silent to one operator for 2 s resets that operator's backoff. Its complaint and `f` faulty ones then end every view. Each pair of a faulty and an honest member can do so once. | At 400 ms, the longest time without a checkpoint was 35 s with 4 operators, 64 s with 7 and 123 s with 10, against 13 to 17 s without resets. That extrapolates to hours with 100. | Resetting only after a quorum was unreachable would let members that withhold votes keep the timeout high after an honest outage. |
+| After all honest operators restart, only faulty ones hold their unordered batches, and can release them as fork evidence one at a time. | All honest lanes refused requests for 3 s after a stall of 0.6 s before the restart, and for 40 s after one of 3.2 s. | If evidence expired, a leader and its voters could disagree about a lane, and a faulty owner could frame the leader. |
+| A restarted operator and `f` faulty members confirm a false time to operators whose own is unconfirmed. | By reading. | Such an operator cannot tell a false step from a correction. |
+| Only operators that committed a final block hold its certificate. Without them, a client passes that block by a snapshot. | By reading. | No block names that certificate. |
+
+## Suspicions found sound
+
+`keep_leader_combiner_and_log_when_a_member_sends_extreme_values` sends 36 pairs of bounds as views,
+heights, sequences, echoes, combiner terms and ranges, and reports of the wrong length. No operator
+panics, changes its leader or combiner, rebuilds or records a gap. The rest is by reading.
+
+| Suspicion | Reason |
+|---|---|
+| The cache of verified requests accepts a forged signature. | Its secretly keyed fingerprint covers the signature, and only a successful check inserts it. |
+| A faulty lane suppresses a request by carrying a copy. | Only a commit drops it. The first batch defers it for at most 2 s. |
+| Shared quotas let flooding lanes starve the others. | At least a quorum counts as active, and the first batch of a lane needs no quota. |
+| False echoes stretch or shrink deadlines. | The excess is between 0 and `T / 5`. |
+| Combiner terms overflow or bounce between two members. | A term needs an honest request, and only the member that is ahead replies. |
+| False copy ids suppress messages or evade the message budget. | Ids are per sender, and each uncharged copy follows a charged original. |
+| False reports or partial replies stall lane repair. | A retry asks the least asked sources, and an invalid batch bans its sender. |
+| A valid signature on an altered digest makes an operator rebuild. | The signed message covers every field. |
+| A chunk or manifest passes its check and then fails to load. | The signed root covers every byte. |
