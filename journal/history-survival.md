@@ -66,3 +66,11 @@ Recovery stopped at the first invalid frame. It now searches for the next valid 
 - A lost `Diverged` entry or initial summary makes void execution records readable again until they have been backfilled. Backfilled records take precedence, so this needs a divergence and damage to that entry within one backfill.
 
 `EIO` on a read is corruption. A detached device gives it for every sector, and an operator would then have removed its own active segment as empty, so more than 256 unreadable sectors end the process instead.
+
+## A survey that ended before the holders had answered
+
+A short page restarts the survey of holders. So that short pages extend no timeout, the new survey
+inherited the start time of the first one. After 5 s it therefore ended as soon as a quorum had denied,
+with no claim yet, and the gap counted as unavailable: `wait_for_claims_again_after_each_short_page`
+reported complete history at height 574 of 600. Now each survey waits its own 5 s for claims, and only
+the claim timeout counts from the first one.

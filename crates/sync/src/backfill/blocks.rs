@@ -220,7 +220,7 @@ impl BlockBackfill {
         let holders = (gap.holders)
             .get_or_insert_with(|| Survey::new(context, Item::ExecutionHashes { start, end }));
         holders.send_due_requests(context);
-        holders.started_ms = *gap.first_survey_ms.get_or_insert(context.now_ms);
+        let first_survey_ms = *gap.first_survey_ms.get_or_insert(context.now_ms);
         let claims = holders
             .responses
             .count_matching(|hashes| !hashes.is_empty());
@@ -237,13 +237,13 @@ impl BlockBackfill {
             };
             *deadline_ms = context.now_ms.saturating_add(wait_ms).min(*deadline_ms);
         }
-        let timeout_ms = match claims.get_count() {
-            0 => 0,
-            _ if was_unavailable => SURVEY_WAIT_MS,
-            _ => claim_timeout_ms,
+        let timeout_ms = if was_unavailable {
+            SURVEY_WAIT_MS
+        } else {
+            claim_timeout_ms
         };
-        holders.is_finished(context, SURVEY_WAIT_MS)
-            && context.now_ms >= holders.started_ms + timeout_ms
+        (claims.get_count() == 0 && holders.is_finished(context, SURVEY_WAIT_MS))
+            || context.now_ms >= first_survey_ms + timeout_ms
     }
 
     /// Leaves the current gap to a later attempt.

@@ -21,7 +21,7 @@ pub(super) struct Survey<T> {
     item: Item,
     /// An absent item is an empty list. A local operator that is a member has answered with one.
     pub(super) responses: Tally<Vec<T>>,
-    pub(super) started_ms: u64,
+    started_ms: u64,
     next_send_ms: u64,
 }
 

@@ -279,6 +279,24 @@ fn backfill_promptly_although_quickest_peers_send_one_block_pages() {
     }
 }
 
+#[test]
+fn wait_for_claims_again_after_each_short_page() {
+    let (_, log, client) = start_synced_client();
+    let mut client = OneBlockPages {
+        client,
+        requested_items: BTreeMap::new(),
+    };
+    // Operator 1 sends short pages while operator 9, the only honest holder, restarts.
+    let mut behaviors = [Deny; 9];
+    (behaviors[0], behaviors[8]) = (Delay(300), Offline);
+    let mut network = Network::new(&SOURCE, &behaviors, 0);
+    network.run_for(&mut client, 10_000);
+    network.servers.get_mut(&OperatorId(1)).unwrap().1 = Deny;
+    network.servers.get_mut(&OperatorId(9)).unwrap().1 = Delay(300);
+    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
+    check_history(&log, &SOURCE.log.get_reader(), 1);
+}
+
 /// A client to which the operators 1 to 3 answer each request for a page with `bytes`.
 struct FixedPages {
     client: RepairClient,
