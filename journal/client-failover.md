@@ -114,3 +114,47 @@ made 112 hedges in 10,552 calls, each for a call that really failed; the slowest
 581 ms. 100 processes at 15,000 writes/s on a saturated machine (acknowledgment p50 551 ms, p99
 819 ms) made 2 hedges in 49,705 calls. An operator that sends the head and then drops the request is
 tested only against a mock.
+
+## Third design: one policy for three languages
+
+The second design served a busy driver and nobody else. A new client drew another operator for each
+step, pages were hedged while they arrived, and the packages doubled their calls every 600 ms without
+a budget. [The rules](../docs/protocol/clients.md#failover) are now one policy without I/O, which
+JavaScript and Python replay from a recorded trace.
+
+The two token buckets became one limit on *open* hedges. A busy client needs no speculative hedges,
+because its other calls supply evidence, and an idle one never has more than a few. Eight open
+speculative hedges serve both.
+
+All runs used debug builds (except the 0.1.0 command line) on a 32-core machine with a load average
+of 30 to 120, old and new alternately. The rules were measured together, except for the steps below.
+
+| Run | Before | After |
+|---|---|---|
+| Cold `transfer`, 100 plain HTTP addresses with 80 ms, 33 silent; 3 x 100 jobs: median; slowest, s | 0.88 to 0.89; 1.49, 2.01, 1.89 (0.1.0) | 0.40; 0.68, 0.70, 0.77 |
+| `issue` after 5,000 unverified receipts at 2 Mbit/s, one run | fails after 22 s (0.1.0) | 37 s |
+| Key exchange that OpenSSL 3.0 selects | P-384 (0.1.0) | X25519 |
+| 10 operators ordering 3,000/s, offered 7,000/s for 6 s: acknowledgment p99, s | 12.1, 12.2, 12.2 | 12.2, 11.9, 12.1 |
+| The same at 1,000/s, the leader and two others paused: acknowledgment p99, ms | 936, 686, 952 | 651, 585, 739 |
+| Its submit-to-proof p99, ms; hedges | 2,250, 2,227, 2,462; 301, 153, 316 | 2,236, 2,206, 2,368; 123, 47, 189 |
+
+The first four rows predate the last two corrections below.
+
+### What the first draft got wrong
+
+| Draft | Evidence | Correction |
+|---|---|---|
+| An overtaken write is hedged at once | 832 copies of 6,000 writes after a modelled stall of 3 s, because the backlog is not answered in order | A grace of half a timeout after a stall: at most 300 |
+| A head timeout of 300 ms, and any connected operator as the hedge | 13 operators, 4 paused: slowest acknowledgment 806, 813, 1,115 ms against 668, 577, 635 | 200 ms, and an operator that responded in the last 100 ms; not timed alone |
+| Each late call needs its own evidence | Leader paused: slowest 1,183, 1,490, 1,438 ms against 880, 902, 859 | All late calls to an avoided operator are hedged: 902, 789, 909 |
+| With few trusted operators, use those whose avoidance ends first | Those are the frozen ones: 567 and 729 hedges in two of three runs; 1,670 extra calls in the model | Use those that responded last: at most 400 in the model |
+| Aborting `fetch` frees its socket | One Node.js run of 20,000 transfers took 130 s: after the result, one unread response kept the process alive | Cancel the body's reader too |
+
+### Misses
+
+- The packages commit about 2,300 independent transfers a second, not 5,000. CPU time is the limit:
+  450 to 500 us a transfer in JavaScript and 320 to 370 us in Python. In the JavaScript profile it is
+  spread over pairings, signing, strict JSON and hex conversion. Binary acknowledgments are untried.
+- Python with 1,024 threads moved 48 single transfers a second, and 68 with 32 (one run each).
+- The policy runs against modelled operators in `crates/client/tests/policy.rs`, but not in the
+  cluster simulator. Nothing was measured over HTTPS or on more than 13 operators.
