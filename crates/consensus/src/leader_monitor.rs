@@ -3,7 +3,7 @@
 //! Any honest leader can meet each obligation. Deadlines grow with the delays that this operator
 //! measures without the leader, so nobody blames it for what every successor would suffer too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use vidalia_types::{Now, limits::MAX_CHECKPOINT_LAG_MS};
 
@@ -58,6 +58,8 @@ impl Obligation {
 /// What the other components know about the leader's work at `now_ms`.
 pub(crate) struct Observations {
     pub now_ms: u64,
+    /// The leader's index in the committee.
+    pub leader: usize,
     /// The time since the leader's last message; `None` if it reports that it does not vote.
     pub leader_silence_ms: Option<u64>,
     /// The time since the end of the last committed block's period, or 0 before that end.
@@ -86,6 +88,8 @@ pub(crate) struct LeaderMonitor {
     /// Set from a late first proposal until a fresh commit. The complaints that it has caused
     /// cannot be withdrawn, so they may end the view when nothing is overdue any more.
     was_opening_late: bool,
+    /// The leaders since the last fresh commit that were silent at the end of their view and since.
+    silent_leaders: BTreeSet<usize>,
 }
 
 impl LeaderMonitor {
@@ -99,6 +103,7 @@ impl LeaderMonitor {
             commit_intervals: Durations::default(),
             is_proposal_awaited: false,
             was_opening_late: false,
+            silent_leaders: BTreeSet::new(),
         }
     }
 
@@ -207,7 +212,12 @@ impl LeaderMonitor {
         (self.get_timeout_ms()..MAX_CHECKPOINT_LAG_MS).contains(&lag_ms)
     }
 
-    pub fn record_contact(&mut self, member: usize, silence_ms: u64) {
+    /// Records a message of `member`. If it was replaced for silence, the network may have caused
+    /// that, so its view counts as failed.
+    pub fn record_contact(&mut self, now_ms: u64, member: usize, silence_ms: u64) {
+        if self.silent_leaders.remove(&member) {
+            self.backoff.record_failure(&self.timing, now_ms);
+        }
         self.backoff
             .record_contact(&self.timing, member, silence_ms);
     }
@@ -238,6 +248,11 @@ impl LeaderMonitor {
         };
         if has_failed {
             self.backoff.record_failure(&self.timing, observed.now_ms);
+        } else if obligation == Obligation::Respond
+            && observed.now_ms >= deadline_ms
+            && observed.leader_silence_ms.is_some()
+        {
+            self.silent_leaders.insert(observed.leader);
         }
         self.restart_deadlines(observed.now_ms);
         self.is_proposal_awaited = true;
@@ -268,6 +283,7 @@ impl LeaderMonitor {
             return;
         }
         (self.progress_timestamp_ms, self.was_opening_late) = (highest_ms, false);
+        self.silent_leaders.clear();
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);
         self.backoff

@@ -76,6 +76,7 @@ pub(crate) struct OmissionMonitor {
     services: Vec<LaneService>,
     /// The times of the last `MAX_PASSING_COMMITS` + 1 commits of the current leader, newest first.
     commit_times_ms: VecDeque<u64>,
+    view_start_ms: u64,
     reset_ms: u64,
     next_scan_ms: u64,
 }
@@ -91,13 +92,31 @@ impl OmissionMonitor {
                 member_count
             ],
             commit_times_ms: VecDeque::new(),
+            view_start_ms: now_ms,
             reset_ms: now_ms,
             next_scan_ms: now_ms,
         }
     }
 
-    /// Forgets waiting time for which the current leader is not responsible.
+    /// Starts the deadlines of a new leader.
     pub fn reset_deadlines(&mut self, now_ms: u64) {
+        self.view_start_ms = now_ms;
+        self.clear_waiting_time(now_ms);
+    }
+
+    /// Restarts the deadlines after a delay that an honest leader can have too. A faulty leader can
+    /// cause such delays, so this ends once a batch has waited `max_postponement_ms` in its view.
+    pub fn postpone_deadlines(&mut self, context: &Context, now_ms: u64, lanes: &Lanes) {
+        let may_postpone = (lanes.lanes.iter())
+            .filter(|lane| !lane.was_forked_recently(now_ms))
+            .filter_map(|lane| Some(lane.get_head()?.available_ms.max(self.view_start_ms)))
+            .all(|since_ms| now_ms < since_ms + context.timing.max_postponement_ms);
+        if may_postpone {
+            self.clear_waiting_time(now_ms);
+        }
+    }
+
+    fn clear_waiting_time(&mut self, now_ms: u64) {
         for service in &mut self.services {
             service.finish_ms = now_ms;
         }

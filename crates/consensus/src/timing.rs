@@ -39,6 +39,8 @@ pub(crate) struct Timing {
     /// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator
     /// can prevent.
     pub quorum_report_timeout_ms: u64,
+    /// Waiting time of a batch from which slow execution or commits no longer postpone its deadline.
+    pub max_postponement_ms: u64,
 
     /// Least time between two proposals.
     pub round_ms: u64,
@@ -117,6 +119,7 @@ impl Timing {
             complaint_lifetime_ms: MAX_CHECKPOINT_LAG_MS,
             report_scan_ms: step_ms,
             quorum_report_timeout_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
+            max_postponement_ms: 5 * PERIOD_MS,
 
             round_ms: parameters.round_interval_ms,
             tick_ms: step_ms / 4,

@@ -198,7 +198,7 @@ impl Consensus {
         for mut commit in committed {
             let (mut first_ms, last_ms) = self.commit_run_ms.clone().into_inner();
             if now_ms > last_ms + self.monitor.get_timeout_ms() {
-                self.omissions.reset_deadlines(now_ms);
+                (self.omissions).postpone_deadlines(&self.context, now_ms, &self.lanes);
                 first_ms = now_ms;
             }
             self.commit_run_ms = first_ms..=now_ms;

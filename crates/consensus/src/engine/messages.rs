@@ -83,7 +83,7 @@ impl Consensus {
     fn record_contact(&mut self, now_ms: u64, sender: usize) {
         if Some(sender) != self.context.own_member {
             self.monitor
-                .record_contact(sender, self.peers.get_silence_ms(now_ms, sender));
+                .record_contact(now_ms, sender, self.peers.get_silence_ms(now_ms, sender));
         }
         self.peers.record_contact(now_ms, sender);
     }

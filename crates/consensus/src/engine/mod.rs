@@ -446,7 +446,7 @@ impl Consensus {
             self.chain.committed.height,
         );
         if !self.has_execution_capacity() {
-            self.omissions.reset_deadlines(now_ms);
+            (self.omissions).postpone_deadlines(&self.context, now_ms, &self.lanes);
         }
         (self.omissions).scan_reports(&self.context, now_ms, &self.lanes, &self.peers);
         self.send_new_view(now_ms);

@@ -117,6 +117,7 @@ impl Consensus {
             .is_none_or(|progress| progress.is_voting);
         Observations {
             now_ms,
+            leader,
             leader_silence_ms: if Some(leader) == context.own_member {
                 Some(0)
             } else {

@@ -274,3 +274,51 @@ fn count_no_omission_while_own_execution_would_stop_a_leader_too() {
     harness.extend_chain(Some(block), 3, 100);
     assert!(harness.has_complained());
 }
+
+/// The leader sends 10 blocks at once every 400 ms, and their execution takes 30 ms.
+#[test]
+fn complain_about_omitted_lane_although_commits_arrive_in_bursts() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_reports(&[1, 2], [0, 1, 0, 0]);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+    let (mut block, schedule) = (None, Harness::build_schedule());
+    while harness.now.monotonic_ms < 12_400 {
+        let old_height = harness.consensus.get_committed_height();
+        block = Some(harness.extend_chain(block, 10, 0));
+        let new_height = harness.consensus.get_committed_height();
+        for (height, duration_ms) in [(old_height, 30), (new_height, 370)] {
+            (harness.consensus).set_executed_state(harness.now, height, &schedule, false);
+            harness.advance_time(duration_ms);
+        }
+    }
+    assert!(harness.has_complained());
+}
+
+/// Round trips of 150 ms extend the deadline of a commit from 600 to 690 ms.
+#[test]
+fn complain_about_omitted_lane_although_commits_pause_within_their_deadline() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+    let deliver_progress = |harness: &mut Harness| {
+        let echo_ms = (harness.now.monotonic_ms as u16).wrapping_sub(150);
+        let progress = Progress {
+            is_voting: true,
+            held_sequences: vec![0, 1, 0, 0],
+            echoes_ms: vec![Some(echo_ms); 4],
+            ..Progress::default()
+        };
+        for operator in 0..3 {
+            harness.deliver_message(operator, Body::Progress(progress.clone()));
+        }
+    };
+    let mut block = None;
+    for (end_ms, expected_complaint) in [(10_000, false), (12_000, true)] {
+        while harness.now.monotonic_ms < end_ms {
+            block = Some(harness.extend_chain(block, 4, 130));
+            harness.advance_time(200);
+            deliver_progress(&mut harness);
+            harness.advance_time(280);
+        }
+        assert_eq!(harness.has_complained(), expected_complaint, "{end_ms} ms");
+    }
+}
