@@ -21,7 +21,9 @@ impl Peers {
     }
 
     pub fn record_progress(&mut self, member: usize, progress: Progress) {
-        if progress.held_sequences.len() == self.progress.len() {
+        let member_count = self.progress.len();
+        if progress.held_sequences.len() == member_count && progress.echoes_ms.len() <= member_count
+        {
             self.progress[member] = Some(progress);
         }
     }

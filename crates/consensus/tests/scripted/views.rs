@@ -322,3 +322,19 @@ fn complain_about_omitted_lane_although_commits_pause_within_their_deadline() {
         assert_eq!(harness.has_complained(), expected_complaint, "{end_ms} ms");
     }
 }
+
+#[test]
+fn store_no_progress_with_more_echoes_than_members() {
+    for (echo_count, expected_complaint) in [(4, true), (5, false)] {
+        let mut harness = Harness::start_fresh(3);
+        let progress = Progress {
+            is_voting: false,
+            held_sequences: vec![0; 4],
+            echoes_ms: vec![None; echo_count],
+            ..Progress::default()
+        };
+        harness.deliver_message(0, Body::Progress(progress));
+        harness.advance_time(50);
+        assert_eq!(harness.has_complained(), expected_complaint);
+    }
+}
