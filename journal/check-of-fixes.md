@@ -79,7 +79,7 @@ After the copied segment, one run got 200 with `result: null` for 33 committed r
 `first_timestamp_ms`. By the code, that field then excludes the lost blocks, so clients report `unknown`. A second
 run, which compared the field, got only 503 and correct results. The first run's answers are therefore unconfirmed.
 
-Three runs ended on errors of the check's own scripts, one of which deleted a running cluster's directory, and were repeated.
+Several runs ended on errors of the check's own scripts, one of which deleted a running cluster's directory, and were repeated.
 
 ## Changed tests
 
