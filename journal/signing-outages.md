@@ -43,3 +43,18 @@ If over a third of the operators prune, old acknowledgments end where their hist
 A newcomer's requests skipped admission, at 8 KB/s for each newcomer and member whatever the lane's rate.
 Admission alone is no cure, since four signers can fill a lane. All newcomers together now get a sixteenth of
 a lane's share on average and a quarter at once, and only for one governance operation under their own key.
+
+## Missing acknowledgments in 3 of 100,000 seeds
+
+The rotating combiner was the first suspect for these failures at 4e1ab93, but the signer caused none of them.
+
+In seeds 39510 and 63416, the simulator altered a logged block under a valid checksum, and a bit flip destroyed
+its successor. Consensus continued from the altered hash, took the peers' chain for a fork, and halted before
+any root was compared. The replay now compares the last readable block with its stored certificate, and a
+mismatch starts a rebuild. An earlier altered block is found by its root, as before. Rebuilding after every
+conflict was rejected, because it would discard the evidence of a real fork. A block that was committed as an
+ancestor has no certificate, so an operator whose log ends with an altered one still halts.
+
+In seed 64497, the simulated client asked only one operator, which was down for 105 s. The other three served
+the acknowledgment for 60 s and, since they pruned, no longer. That is the limit above, so the error was in the
+client, which has to ask other operators once its request expires.

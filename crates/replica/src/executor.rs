@@ -5,8 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use vidalia_ledger::{Ledger, LedgerResult};
 use vidalia_storage::{LogReader, ignore_corruption};
 use vidalia_types::{
-    Block, BlockHash, ExecutionRecord, Height, Job, ParsedBatch, Period, Queue, RegistryId,
-    SealedPeriods,
+    Block, BlockHash, ExecutionRecord, Height, Job, ParsedBatch, Period, Queue, QuorumCertificate,
+    RegistryId, SealedPeriods,
 };
 
 /// Most blocks in one job, so that results reach the signer promptly.
@@ -29,6 +29,9 @@ pub(crate) enum Event {
     /// The block at this height ends the epoch although no switch is ready, so no honest quorum
     /// has certified it. It is not executed.
     InvalidFinalBlock(Height),
+    /// The last readable block of the log, at this height, is not the one that its stored
+    /// certificate commits. It is not executed.
+    MismatchedLastBlock(Height),
     /// The log holds no further block.
     ReplayEnded,
 }
@@ -143,7 +146,8 @@ fn execute_block(ledger: &mut Ledger, block: &CompleteBlock) -> LedgerResult<Eve
 }
 
 /// Executes blocks from `log` without checking signatures. A missing or corrupt block ends the
-/// replay, and catch-up fetches the rest.
+/// replay, and catch-up fetches the rest. Consensus continues from the hash of the last block and
+/// would report a wrong one as a fork, so that hash must match the block's stored certificate.
 fn replay_blocks(
     mut ledger: Box<Ledger>,
     log: &LogReader,
@@ -151,12 +155,17 @@ fn replay_blocks(
 ) -> LedgerResult<Execution> {
     let mut events = Vec::new();
     for _ in 0..MAX_REPLAYED_BLOCKS_PER_JOB {
-        let Some(block) =
-            read_complete_block(log, registry_id, ledger.get_summary().height.get_next())?
-        else {
+        let height = ledger.get_summary().height.get_next();
+        let Some((block, certificate)) = read_complete_block(log, registry_id, height)? else {
             events.push(Event::ReplayEnded);
             break;
         };
+        if certificate.is_some_and(|certificate| certificate.data.parent_hash != block.hash)
+            && read_complete_block(log, registry_id, height.get_next())?.is_none()
+        {
+            events.push(Event::MismatchedLastBlock(height));
+            break;
+        }
         events.extend(
             ledger
                 .seal_periods(block.block.timestamp_ms)
@@ -174,18 +183,21 @@ fn read_complete_block(
     log: &LogReader,
     registry_id: &RegistryId,
     height: Height,
-) -> LedgerResult<Option<CompleteBlock>> {
+) -> LedgerResult<Option<(CompleteBlock, Option<QuorumCertificate>)>> {
     let block = ignore_corruption(log.read_block(height))?.flatten();
     let batches = ignore_corruption(log.read_batches(height))?.flatten();
-    Ok(block.zip(batches).and_then(|((block, _), batches)| {
-        let batches = batches
-            .into_iter()
-            .map(|batch| ParsedBatch::parse(registry_id, batch).ok().map(Arc::new))
-            .collect::<Option<_>>()?;
-        Some(CompleteBlock {
-            hash: block.compute_hash(registry_id),
-            block: Arc::new(block),
-            batches,
-        })
-    }))
+    Ok(block
+        .zip(batches)
+        .and_then(|((block, certificate), batches)| {
+            let batches = batches
+                .into_iter()
+                .map(|batch| ParsedBatch::parse(registry_id, batch).ok().map(Arc::new))
+                .collect::<Option<_>>()?;
+            let block = CompleteBlock {
+                hash: block.compute_hash(registry_id),
+                block: Arc::new(block),
+                batches,
+            };
+            Some((block, certificate))
+        }))
 }

@@ -103,6 +103,10 @@ impl Running {
                     tracing::error!(%height, "a certified block ends the epoch although no switch is ready; a quorum of its vote keys is compromised");
                     return self.abandon_diverged_state(host, height);
                 }
+                Event::MismatchedLastBlock(height) => {
+                    tracing::error!(%height, "the log holds another block than its certificate commits");
+                    return self.abandon_diverged_state(host, height);
+                }
                 Event::ReplayEnded => {}
             }
         }

@@ -33,6 +33,15 @@ fn read_commit(
 /// Rewrites the log on `disks`, with valid checksums, so that its last block but one differs. The
 /// replay then gives wrong roots, unless a snapshot already covers that block.
 pub(super) fn alter_log(disks: &Disks, registry_id: RegistryId) -> StorageResult<()> {
+    rewrite_log(disks, registry_id, 0)
+}
+
+/// Alters the last block but one, and omits the last `omitted_block_count` blocks.
+fn rewrite_log(
+    disks: &Disks,
+    registry_id: RegistryId,
+    omitted_block_count: u64,
+) -> StorageResult<()> {
     let copy = disks.copy_files();
     let (old_log, recovered) = BlockLog::open(copy.get_data(), copy.get_bulk(), registry_id)?;
     for directory in disks.iterate_public() {
@@ -43,7 +52,7 @@ pub(super) fn alter_log(disks: &Disks, registry_id: RegistryId) -> StorageResult
         log_names.try_for_each(|name| directory.remove_file(name))?;
     }
     let (reader, last) = (old_log.get_reader(), recovered.last_height.0);
-    let commits = (1..=last).filter_map(|height| {
+    let commits = (1..=last - omitted_block_count).filter_map(|height| {
         read_commit(&reader, &registry_id, Height(height), height + 1 == last)
     });
     let records: Vec<_> = commits
@@ -59,4 +68,38 @@ pub(super) fn alter_log(disks: &Disks, registry_id: RegistryId) -> StorageResult
         .collect();
     let (mut log, _) = BlockLog::open(disks.get_data(), disks.get_bulk(), registry_id)?;
     log.append(&records, true)
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::OperatorId;
+
+    use super::*;
+    use crate::{Cluster, Scenario, Setup, Violation};
+
+    #[test]
+    fn rebuild_state_if_the_log_ends_with_the_altered_block() -> Result<(), Violation> {
+        let operator = OperatorId(1);
+        // At some stop times the altered block is the signed one, which has its own check.
+        for stop_ms in [3_000, 3_500, 4_000] {
+            let scenario = Scenario {
+                load_ms: 0,
+                ..Scenario::new(0, Setup::new(4))
+            };
+            let mut cluster = Cluster::open(&scenario)?;
+            cluster.mark_byzantine(operator);
+            cluster.run_for(stop_ms)?;
+            cluster.stop_operator(operator);
+            let registry_id = cluster.checker.registry_id;
+            rewrite_log(cluster.get_disks(operator), registry_id, 1)
+                .expect("no write fault is armed");
+            cluster.run_for(1_000)?;
+            cluster.start_operator(operator)?;
+            cluster.run_until_checkpoint(&[operator].into(), 30_000)?;
+            let frontend = cluster.get_frontend(operator).expect("the operator runs");
+            cluster.run_until(30_000, |_| frontend.get_status().signing)?;
+            assert_eq!(frontend.get_status().rebuild_count, 1, "stop_ms {stop_ms}");
+        }
+        Ok(())
+    }
 }
