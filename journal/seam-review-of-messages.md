@@ -89,7 +89,8 @@ existing test of a slow network draws random delays, with which some view always
 ## Limits that remain
 
 [guarantees.md](../docs/guarantees.md#assumptions) states the first three. The numbers are from single
-simulated runs that are not in the test suite.
+simulated runs that are not in the test suite. [resets-and-replays.md](resets-and-replays.md) narrows
+the first two.
 
 | Limit | Measurement | Why it stays |
 |---|---|---|

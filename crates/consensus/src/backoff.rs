@@ -16,8 +16,10 @@ pub(crate) struct Backoff {
     failure_count: u32,
     fast_commit_count: u32,
     next_decay_ms: u64,
-    /// Members whose return has restored the timeout since commits were last fast.
+    /// Members that have returned under an increased timeout since commits were last fast.
     returned_members: BTreeSet<usize>,
+    /// Set from such a return until it restores the timeout.
+    is_reset_pending: bool,
 }
 
 impl Backoff {
@@ -45,14 +47,22 @@ impl Backoff {
         }
     }
 
-    /// Restores the configured timeout if `member` returns after `silence_ms`: views may have failed
-    /// for lack of its vote, not for a slow network. Each member can cause that only once.
+    /// Requests a reset if `member` returns after `silence_ms`: views may have failed for lack of
+    /// its vote, not for a slow network. Each member can cause that only once.
     pub fn record_contact(&mut self, timing: &Timing, member: usize, silence_ms: u64) {
         if silence_ms >= timing.min_absence_ms
             && self.failure_count > FREE_FAILURES
             && self.returned_members.insert(member)
         {
-            self.failure_count = 0;
+            self.is_reset_pending = true;
+        }
+    }
+
+    /// Performs a pending reset if the configured timeout suffices for `round_trip_ms` to a quorum.
+    /// Faulty members cannot prevent that once all honest ones are reachable.
+    pub fn record_round_trip(&mut self, timing: &Timing, round_trip_ms: u64) {
+        if self.is_reset_pending && round_trip_ms <= timing.round_trip_ms.end {
+            (self.failure_count, self.is_reset_pending) = (0, false);
         }
     }
 }

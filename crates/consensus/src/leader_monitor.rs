@@ -222,6 +222,11 @@ impl LeaderMonitor {
             .record_contact(&self.timing, member, silence_ms);
     }
 
+    /// Records the result of `Latency::find_quorum_round_trip_ms`.
+    pub fn record_round_trip(&mut self, round_trip_ms: u64) {
+        self.backoff.record_round_trip(&self.timing, round_trip_ms);
+    }
+
     /// Records evidence that the leader of the current view has proposed.
     pub fn record_proposal(&mut self) {
         self.is_proposal_awaited = false;

@@ -1,7 +1,9 @@
 //! The leader timeout grows until the honest members alone commit on a slow network.
 
+use vidalia_consensus::Body;
+use vidalia_replica::Message;
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, Recipient};
 
 fn sign_with_delay(operator_count: u16, delay_ms: u64) -> Result<(), Violation> {
     let mut scenario = Scenario::new(0, Setup::new(operator_count));
@@ -24,4 +26,55 @@ fn sign_with_exactly_a_quorum_at_every_constant_delay() {
         cases.filter(|&(count, delay_ms)| sign_with_delay(count, delay_ms).is_err()),
     );
     assert_eq!(failed_cases, []);
+}
+
+/// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain, and
+/// every 5 s another pair of a faulty and an honest member has 2.2 s of silence.
+fn measure_signing_gap_ms(operator_count: u16, delay_ms: u64) -> Result<u64, Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(operator_count));
+    scenario.load_ms = 0;
+    let mut cluster = Cluster::open(&scenario)?;
+    let quorum = operator_count - (operator_count - 1) / 3;
+    (quorum..operator_count).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
+    cluster.set_filter(move |envelope| {
+        if envelope.from.0 < quorum {
+            Delivery::Delay { delay_ms }
+        } else {
+            Delivery::Drop
+        }
+    });
+    let governance = cluster.get_governance(OperatorId(0)).unwrap();
+    let epoch = governance.get_committee().epoch;
+    let pairs = Vec::from_iter((quorum..operator_count).flat_map(|faulty| {
+        (0..quorum).map(move |honest| (OperatorId(faulty), OperatorId(honest)))
+    }));
+    let (mut last_period, mut signed_ms, mut max_gap_ms) = (None, 0, 0);
+    for now_ms in (0..150_000).step_by(100) {
+        for (index, &(faulty, honest)) in pairs.iter().enumerate() {
+            if index == (now_ms / 5_000) as usize % pairs.len() && now_ms % 5_000 < 2_200 {
+                continue;
+            }
+            let status = cluster.get_frontend(honest).unwrap().get_status();
+            let view = status.consensus.as_ref().unwrap().view;
+            for view in [view, view.get_next()] {
+                let signature = Default::default();
+                let body = Body::Complaint { view, signature };
+                let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+                cluster.inject_message(faulty, Recipient::Operator(honest), &message)?;
+            }
+        }
+        cluster.run_for(100)?;
+        let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+        if status.latest_period != last_period {
+            (last_period, signed_ms) = (status.latest_period, now_ms);
+        }
+        max_gap_ms = max_gap_ms.max(now_ms - signed_ms);
+    }
+    Ok(max_gap_ms)
+}
+
+#[test]
+fn keep_signing_on_a_slow_network_while_faulty_members_leave_and_return() {
+    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, 400).unwrap());
+    assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
 }

@@ -137,6 +137,11 @@ impl Consensus {
         {
             self.peers.record_progress(sender, progress);
         }
+        if let Some(round_trip_ms) =
+            (self.latency).find_quorum_round_trip_ms(&self.context, now.monotonic_ms)
+        {
+            self.monitor.record_round_trip(round_trip_ms);
+        }
     }
 
     pub(super) fn handle_proposal(&mut self, now: Now, sender: usize, proposal: Proposal) {

@@ -4,7 +4,7 @@
 //! window bounds the memory that a faulty owner can cause.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -43,14 +43,14 @@ pub(crate) struct Lane {
     slots: BTreeMap<u64, Slot>,
     /// Weight of the batch by which `held_sequence` last advanced.
     pub last_held_bytes: usize,
-    /// When `committed_sequence` last advanced.
-    pub committed_ms: u64,
+    /// When the last `WINDOW_BATCHES` sequences committed, newest first.
+    commit_times_ms: VecDeque<u64>,
     /// The highest sequence that the owner has sent to this operator.
     broadcast_sequence: u64,
-    /// When the last evidence of a fork was accepted, and its penalty; 0 without any.
+    /// The start and the length of the last penalty for a fork; 0 without any.
     forked_ms: u64,
     fork_penalty_ms: u64,
-    /// When the longest penalty for that evidence would end.
+    /// When the longest penalty for the last accepted evidence would end.
     max_penalty_end_ms: u64,
     fork_evidence: Option<ForkEvidence>,
     /// The recent sequences for which evidence was accepted.
@@ -85,7 +85,12 @@ impl Lane {
 
     /// Returns since when the next batch to commit has been both held and next.
     pub fn get_waiting_since_ms(&self) -> Option<u64> {
-        Some(self.get_head()?.available_ms.max(self.committed_ms))
+        Some(self.get_head()?.available_ms.max(self.get_committed_ms()))
+    }
+
+    /// Returns when `committed_sequence` last advanced, or 0.
+    fn get_committed_ms(&self) -> u64 {
+        self.find_commit_ms(self.committed_sequence).unwrap_or(0)
     }
 
     pub fn is_forked(&self, now_ms: u64) -> bool {
@@ -102,9 +107,24 @@ impl Lane {
         self.fork_evidence.filter(|_| self.is_forked(now_ms))
     }
 
-    fn start_fork_penalty(&mut self, context: &Context, now_ms: u64, evidence: &ForkEvidence) {
-        let penalty_ms = &context.timing.fork_penalty_ms;
+    /// Returns when `sequence` committed, if it is one of the last `WINDOW_BATCHES` committed ones.
+    fn find_commit_ms(&self, sequence: u64) -> Option<u64> {
+        let index = self.committed_sequence.checked_sub(sequence)?;
+        self.commit_times_ms.get(index as usize).copied()
+    }
+
+    /// Starts a penalty, unless the forked sequence committed more than the shortest penalty ago:
+    /// voters report a fork when they fetch the other version, so later evidence is a replay. It
+    /// still excuses an omission, because the leader may have received it in time.
+    fn accept_fork_evidence(&mut self, context: &Context, now_ms: u64, evidence: &ForkEvidence) {
+        let (penalty_ms, sequence) = (&context.timing.fork_penalty_ms, evidence.0[0].0.sequence);
         self.max_penalty_end_ms = now_ms + penalty_ms.end;
+        self.forked_sequences
+            .retain(|sequence| sequence + WINDOW_BATCHES > self.committed_sequence);
+        self.forked_sequences.insert(sequence);
+        if now_ms > self.find_commit_ms(sequence).unwrap_or(now_ms) + penalty_ms.start {
+            return;
+        }
         let is_repeated = now_ms < self.forked_ms + 2 * penalty_ms.end;
         let doubled_ms = if is_repeated {
             2 * self.fork_penalty_ms
@@ -113,9 +133,6 @@ impl Lane {
         };
         self.fork_penalty_ms = doubled_ms.clamp(penalty_ms.start, penalty_ms.end);
         (self.forked_ms, self.fork_evidence) = (now_ms, Some(*evidence));
-        self.forked_sequences
-            .retain(|sequence| sequence + WINDOW_BATCHES > self.committed_sequence);
-        self.forked_sequences.insert(evidence.0[0].0.sequence);
     }
 
     /// Returns whether evidence of a fork at `sequence` would be accepted. Each piece of evidence
@@ -187,7 +204,8 @@ impl Lanes {
     /// as at least a quorum, so `f` flooding lanes never get more than half.
     pub fn update_active_quota(&mut self, context: &Context, now_ms: u64) {
         let is_active = |lane: &&Lane| {
-            lane.byte_count > 0 || now_ms < lane.committed_ms + context.timing.lane_activity_ms
+            lane.byte_count > 0
+                || now_ms < lane.get_committed_ms() + context.timing.lane_activity_ms
         };
         let active_count = self.lanes.iter().filter(is_active).count();
         self.active_quota = compute_quota(context) * self.lanes.len()
@@ -297,7 +315,7 @@ impl Lanes {
             });
         if is_valid {
             tracing::warn!(operator = %first.lane, sequence = first.sequence, "lane has two batches with one sequence");
-            lane.start_fork_penalty(context, now_ms, evidence);
+            lane.accept_fork_evidence(context, now_ms, evidence);
         }
         is_valid
     }
@@ -306,7 +324,8 @@ impl Lanes {
     pub fn commit_head(&mut self, now_ms: u64, lane: usize) -> Option<Slot> {
         self.update_lane(now_ms, lane, |lane| {
             lane.committed_sequence += 1;
-            lane.committed_ms = now_ms;
+            lane.commit_times_ms.truncate(WINDOW_BATCHES as usize - 1);
+            lane.commit_times_ms.push_front(now_ms);
             let slot = lane.slots.remove(&lane.committed_sequence);
             lane.byte_count -= slot.as_ref().map_or(0, Slot::get_weight);
             slot

@@ -116,3 +116,28 @@ fn count_forked_lane_as_omitted_only_after_longest_penalty() {
     harness.extend_chain(Some(block), 170, 100);
     assert!(harness.has_complained());
 }
+
+#[test]
+fn excuse_omission_but_start_no_penalty_for_evidence_long_after_its_commit() {
+    for (block_count, expected_throttled) in [(8, true), (14, false)] {
+        let mut harness = Harness::start_fresh(3);
+        let batches = [1, 3].map(|lane| build_batch(lane, 1, &build_request(0, 0)));
+        for batch in &batches {
+            harness.deliver_message(batch.header.lane.0, Body::Batch(batch.clone()));
+        }
+        let block = Block {
+            batches: batches.iter().map(build_reference).collect(),
+            ..harness.build_block(None, 0, 1)
+        };
+        harness.deliver_block(&block, None);
+        harness.advance_time(100);
+        let block = harness.extend_chain(Some(block), block_count, 100);
+        for lane in [1, 3] {
+            harness.deliver_message(0, build_fork_evidence(lane, 1));
+        }
+        assert_eq!(is_own_lane_throttled(&harness), expected_throttled);
+        harness.deliver_message(1, Body::Batch(build_batch(1, 2, &build_request(2, 0))));
+        harness.extend_chain(Some(block), 150, 100);
+        assert!(!harness.has_complained(), "{block_count}");
+    }
+}

@@ -1,0 +1,91 @@
+//! Honest owners that restart together reuse the sequences of their unordered batches.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+};
+
+use vidalia_consensus::{Body, ForkEvidence};
+use vidalia_governance::GovernanceOperation;
+use vidalia_replica::Message;
+use vidalia_simulator::{Cluster, Delivery, Scenario, Setup, Violation};
+use vidalia_types::{Epoch, OperatorId, Recipient};
+
+const HONEST: [OperatorId; 3] = [OperatorId(0), OperatorId(1), OperatorId(2)];
+const FAULTY: OperatorId = OperatorId(3);
+const STEP_MS: u64 = 200;
+
+/// Submits a request to each honest operator and runs for `STEP_MS`. Returns whether all admitted it.
+fn submit_requests(cluster: &mut Cluster) -> Result<bool, Violation> {
+    let operation = GovernanceOperation::RequestReshare { epoch: Epoch(0) };
+    let mut are_admitted = true;
+    for id in HONEST {
+        are_admitted &= cluster.submit_governance(id, id, &operation)?;
+    }
+    cluster.run_for(STEP_MS)?;
+    Ok(are_admitted)
+}
+
+/// Returns for how much of 60 s an honest lane refuses requests, while `FAULTY` replays as fork
+/// evidence the batches that were lost in `stalled_step_count` steps without a commit.
+fn measure_refusal_ms(stalled_step_count: usize) -> Result<u64, Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 0;
+    let (forks, is_stalled) = (&RefCell::new(BTreeMap::new()), &Cell::new(false));
+    let first_versions = &RefCell::new(BTreeMap::new());
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.mark_byzantine(FAULTY);
+    cluster.set_filter(move |envelope| match envelope.message {
+        _ if envelope.from == FAULTY => Delivery::Drop,
+        Message::Consensus(message) => match &message.body {
+            Body::Vote { .. } if is_stalled.get() => Delivery::Drop,
+            Body::Batch(batch) if envelope.to == FAULTY => {
+                let key = (batch.header.lane, batch.header.sequence);
+                let version = (batch.header, batch.signature);
+                let first = *first_versions.borrow_mut().entry(key).or_insert(version);
+                if first != version {
+                    forks
+                        .borrow_mut()
+                        .insert(key, ForkEvidence([first, version]));
+                }
+                Delivery::Deliver
+            }
+            _ => Delivery::Deliver,
+        },
+        _ => Delivery::Deliver,
+    });
+    let governance = cluster.get_governance(HONEST[0]).unwrap();
+    let epoch = governance.get_committee().epoch;
+    cluster.run_for(4_000)?;
+    is_stalled.set(true);
+    for _ in 0..stalled_step_count {
+        submit_requests(&mut cluster)?;
+    }
+    HONEST.into_iter().for_each(|id| cluster.stop_operator(id));
+    is_stalled.set(false);
+    for id in HONEST {
+        cluster.start_operator(id)?;
+    }
+    cluster.run_for(10_000)?;
+    for _ in 0..stalled_step_count + 2 {
+        submit_requests(&mut cluster)?;
+    }
+    let forks = forks.take();
+    assert!(forks.len() > HONEST.len(), "only {} forks", forks.len());
+    let mut refusal_ms = 0;
+    for step in 0..60_000 / STEP_MS {
+        for evidence in forks.values().filter(|_| step % 5 == 0) {
+            let body = Body::ForkEvidence(Box::new(*evidence));
+            let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+            cluster.inject_message(FAULTY, Recipient::All, &message)?;
+        }
+        refusal_ms += STEP_MS * u64::from(!submit_requests(&mut cluster)?);
+    }
+    Ok(refusal_ms)
+}
+
+#[test]
+fn double_no_penalty_when_evidence_of_committed_forks_is_replayed() {
+    let times_ms = [3, 16].map(|step_count| measure_refusal_ms(step_count).unwrap());
+    assert!(times_ms.iter().all(|ms| *ms < 2_000), "{times_ms:?}");
+}
