@@ -7,6 +7,8 @@ use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId};
 use super::Cluster;
 use crate::{FaultKind, Property, Violation};
 
+/// Most by which voters let a block's timestamp exceed their clock.
+const MAX_BLOCK_LEAD_MS: u64 = 500;
 /// Longest time by which the latest proof or the state of an operator that answers may lag behind a write.
 const MAX_LATEST_LAG_MS: u64 = 5_500;
 
@@ -18,6 +20,7 @@ pub(super) struct LiveFetch {
 impl Cluster<'_> {
     /// Asks a random operator for the proof of a random receipt.
     pub(super) fn fetch_proof(&mut self) -> Result<(), Violation> {
+        self.check_latest_period()?;
         let now_ms = self.queue.now_ms;
         let machine = &self.machines[self.rng.random_range(0..self.machines.len())];
         let receipt_count = self.checker.get_model().get_receipt_count();
@@ -62,6 +65,16 @@ impl Cluster<'_> {
             period.or(latest_period).expect("a proof has a checkpoint"),
             proof,
         )
+    }
+
+    /// A checkpoint of a future period would look fresh although it lacks later writes.
+    fn check_latest_period(&self) -> Result<(), Violation> {
+        let max_end_ms = self.queue.now_ms + self.get_clock_lead_ms() + MAX_BLOCK_LEAD_MS;
+        match self.checker.get_latest_period() {
+            Some(period) if period.get_end_ms() > max_end_ms => Err(Property::Freshness
+                .build_violation(format!("period {period} is signed before its end"))),
+            _ => Ok(()),
+        }
     }
 
     /// An honest operator that answers from its last executed block must not be stale.
