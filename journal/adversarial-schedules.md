@@ -59,8 +59,9 @@ that was still behind.
   `peers.identity_files`, and the simulated one now does so before the start, only in that case.
 - **A checkpoint that only former members held** (2177), after three of four were replaced. The seed passes
   since `1f72b33`, a fix of the backfill that was written without it. The cause was not isolated further.
-- **A missing check.** Operators that follow a clock step of a day survived four minutes of schedules:
-  they kept signing, and nothing compared periods with the true time.
+- **An exemption that was too wide.** At first it covered every operator that had skipped a block. The
+  removal of the pruning fix then survived 2,000 seeds. It now covers only newcomers and lost data.
+- **A missing check,** found by reading: nothing compared signed periods with the true time.
 - **Errors of the simulator.** It passed the stepped wall clock to admission, where the node passes the
   protocol time. Its clients could not fetch an acknowledgment older than the result window.
 - **An error of `scripts/check-mutations`.** It counted a mutation as caught by seed 616, which failed

@@ -60,8 +60,6 @@ pub(crate) struct Checker {
     proofs: Vec<ReceiptProof>,
     /// The last height of each process that has been compared.
     compared_heights: BTreeMap<OperatorId, Height>,
-    /// The highest block that each operator has passed by loading a snapshot, without holding it.
-    pub skipped_heights: BTreeMap<OperatorId, Height>,
 }
 
 impl Checker {
@@ -102,7 +100,6 @@ impl Checker {
             acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
             compared_heights: BTreeMap::new(),
-            skipped_heights: BTreeMap::new(),
         }
     }
 
@@ -232,8 +229,6 @@ impl Checker {
         for height in (compared.0 + 1..=status.height.0).map(Height) {
             if let Ok(Some(digest)) = frontend.get_block_digest(height) {
                 self.chain.record_digest(Property::Promise2, digest)?;
-            } else {
-                self.skipped_heights.insert(operator, height);
             }
         }
         *compared = status.height;

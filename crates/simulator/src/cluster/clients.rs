@@ -253,20 +253,13 @@ impl Cluster<'_> {
     pub(crate) fn find_missing_answer(
         &self,
         operators: &OperatorSet,
-        quorum: usize,
+        can_sign_old_blocks: bool,
     ) -> Option<String> {
-        // An operator that prunes need not fetch the blocks that it has skipped, and then cannot sign them.
-        let has_signers = |height: Height| {
-            let has_executed =
-                |id: &&OperatorId| self.checker.skipped_heights.get(id) < Some(&height);
-            !self.scenario.should_prune_history
-                || operators.iter().filter(has_executed).count() >= quorum
+        let is_due = |request: &&PendingRequest| {
+            self.queue.now_ms < request.first_sent_ms + EXPIRY_MS
+                || (can_sign_old_blocks
+                    && self.checker.get_model().get_result(&request.id).is_some())
         };
-        let is_due =
-            |request: &&PendingRequest| match self.checker.get_model().get_result(&request.id) {
-                _ if self.queue.now_ms < request.first_sent_ms + EXPIRY_MS => true,
-                result => result.is_some_and(|result| has_signers(result.height)),
-            };
         if let Some(request) = self.requests.iter().find(is_due) {
             let result = self.checker.get_model().get_result(&request.id);
             return Some(format!(

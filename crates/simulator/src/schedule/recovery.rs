@@ -69,7 +69,14 @@ impl Schedule<'_> {
         if let Some(id) = former.iter().find(has_share) {
             return Some(format!("former member {id} keeps its share"));
         }
+        // An operator that prunes fetches no blocks below the snapshot with which it began.
+        let founder_count = self.cluster.get_genesis().operators.len();
+        let holders = members
+            .difference(&self.wiped)
+            .filter(|id| usize::from(id.0) < founder_count);
+        let can_sign_old_blocks = !self.should_prune_history
+            || holders.count() >= self.governance.get_committee().get_quorum();
         self.cluster
-            .find_missing_answer(&members, self.governance.get_committee().get_quorum())
+            .find_missing_answer(&members, can_sign_old_blocks)
     }
 }
