@@ -39,7 +39,7 @@ pub(super) struct PendingRequest {
     /// The machine that got the request last, and when.
     pub machine: usize,
     sent_ms: u64,
-    /// Whether every retry goes to the same machine.
+    /// Whether every retry goes to the same machine, until the request expires.
     is_pinned: bool,
 }
 
@@ -236,7 +236,7 @@ impl Cluster<'_> {
             _ => {}
         }
         if now_ms >= request.sent_ms + RETRY_INTERVAL_MS {
-            if !request.is_pinned {
+            if !request.is_pinned || now_ms >= request.first_sent_ms + EXPIRY_MS {
                 request.machine = self.rng.random_range(0..self.machines.len());
             }
             request.sent_ms = if self.submit_request(request.machine, &request.bytes)? {
