@@ -119,6 +119,8 @@ pub struct Cluster<'a> {
     filter: Option<MessageFilter<'a>>,
     /// Clients create requests until this time after the start.
     load_ms: u64,
+    /// The largest forward step of a wall clock that was small enough for its operator to follow.
+    followed_step_ms: u64,
     requests: Vec<PendingRequest>,
     live_fetch: Option<verifiers::LiveFetch>,
     checker: Checker,
@@ -146,6 +148,7 @@ impl<'a> Cluster<'a> {
             membership_change: None,
             filter: None,
             load_ms: scenario.load_ms,
+            followed_step_ms: 0,
             requests: Vec::new(),
             live_fetch: None,
             trace: DefaultHasher::new(),

@@ -10,6 +10,8 @@ use super::{Cluster, Disks, founding::create_registry, load_image};
 use crate::{OperatorSet, Property, Scenario, Violation};
 
 const GOVERNANCE_EXPIRY_MS: u64 = 10_000;
+/// Largest step of its wall clock that an operator may follow.
+const MAX_FOLLOWED_STEP_MS: u64 = 2_000;
 
 /// One message on its way to one recipient.
 pub struct Envelope<'a> {
@@ -136,6 +138,9 @@ impl<'a> Cluster<'a> {
 
     /// Steps the wall clock of the running `operator` to `error_ms` ahead of the true time.
     pub fn set_clock_error(&mut self, operator: OperatorId, error_ms: i64) {
+        if let Ok(step_ms @ ..=MAX_FOLLOWED_STEP_MS) = u64::try_from(error_ms) {
+            self.followed_step_ms = self.followed_step_ms.max(step_ms);
+        }
         let process = self.machines[usize::from(operator.0)].process.as_mut();
         process.expect("the operator runs").clock_error_ms = error_ms;
     }

@@ -116,6 +116,6 @@ impl Cluster<'_> {
             }
             _ => None,
         });
-        leads_ms.sum()
+        leads_ms.sum::<u64>() + self.followed_step_ms
     }
 }
