@@ -292,3 +292,34 @@ impl Cluster<'_> {
             .for_each(|request| request.is_pinned = false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vidalia_replica::Message;
+
+    use super::*;
+    use crate::{Delivery, Scenario, Setup};
+
+    #[test]
+    fn fetch_acknowledgment_from_pruning_peers_if_the_pinned_operator_stays_down()
+    -> Result<(), Violation> {
+        let operator = OperatorId(0);
+        let scenario = Scenario {
+            load_ms: 0,
+            should_prune_history: true,
+            ..Scenario::new(0, Setup::new(4))
+        };
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Signing(_) if envelope.to == operator => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        cluster.create_request(Some(operator))?;
+        cluster.run_for(2_000)?;
+        let id = cluster.requests[0].id;
+        assert!(cluster.checker.get_model().get_result(&id).is_some());
+        assert_eq!(cluster.report.acknowledgment_count, 0);
+        cluster.stop_operator(operator);
+        cluster.run_until(100_000, |cluster| cluster.report.acknowledgment_count > 0)
+    }
+}
