@@ -2,7 +2,7 @@
 
 A model that did not write the code made this review. It is no outside audit. It covers the fixes of
 [seam-reviews.md](seam-reviews.md) and [seam-review-of-messages.md](seam-review-of-messages.md), and
-the changes to complaints, lanes and the combiner, from fb37740 to 944c498. It did not read
+the changes to complaints, lanes and the combiner, from fb37740 to aa08902. It did not read
 `ShareSet`, admission, execution or the transport.
 
 A faulty leader could omit every request without being replaced, and `f` members could prolong a halt
@@ -31,6 +31,7 @@ instead of restarting, honest leaders may be replaced under overload.
 | Silent members keep the checkpoint backfill incomplete, and so prevent a removal. | A gap takes about 3.5 s with a quorum of answers, and repeated requests do not count. A signing outage adds one gap in 22 s. |
 | Short pages or false claims postpone the end of a gap for ever. | Its deadline never increases, and the timeout counts from the first survey. |
 | A catch-up response or a download's completion still reaches a missing entry. | Only a complete verdict completes a block, and each completion follows a counted job. |
+| A peer plants a certificate that mismatches the log's last block, so a restart discards the state. | Commits and the backfill store only a certificate that names the block's hash. |
 | Raising the lock at a long commit prevents votes. | A refusing voter sends its highest certificate, on which the leader opens again. |
 | `f` members move the combiner, overflow its term or grow its queue. | A term needs an honest request, and the queue is cleared after 400 ms without a delivery. |
 | The cache of verified requests accepts a forged signature. | Its secretly keyed fingerprint covers the signature, and only a successful check inserts it. |
