@@ -50,6 +50,8 @@ that was still behind.
   request. Operators kept the blocks until the missed periods were signed, and then pruned them within
   seconds, so executed requests were never acknowledged. They now keep them for another 60 s.
   That first fix was incomplete, because a restart forgot it (4763). An unusually long log now restores it.
+  Some of those seeds also needed a client that kept asking a stopped operator, and passed without the
+  fix once clients failed over. Seeds 1492 and 3549 did not. `tests/pruning.rs` replaces them as the test.
 - **Not fixed** (1208 and 2056, among those 10). If all operators prune, those that start from a snapshot
   fetch no blocks below their oldest one. When they are needed for a quorum, a block that is still unsigned stays so.
   Its requests have executed and proofs show their effect, but they get no acknowledgment. The check

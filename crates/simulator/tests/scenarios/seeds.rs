@@ -19,18 +19,6 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
 }
 
 #[test]
-fn acknowledge_the_requests_of_a_signing_outage_despite_pruning() {
-    // In seed 4763, the operators restart soon after the outage.
-    for seed in [616, 902, 4_763] {
-        let report = run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
-        assert!(
-            report.duration_ms > 100_000,
-            "seed {seed} has no signing outage"
-        );
-    }
-}
-
-#[test]
 fn repeat_the_trace_of_a_schedule() {
     let traces = [100, 100, 101].map(|seed| run_schedule(seed).unwrap().trace_hash);
     assert!(

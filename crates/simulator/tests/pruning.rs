@@ -1,0 +1,50 @@
+//! Operators that prune keep the blocks of a signing outage until clients can have them signed.
+
+use vidalia_replica::{Input, Message};
+use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_types::OperatorId;
+
+fn check_signature_after_outage(should_restart: bool) -> Result<(), Violation> {
+    let scenario = Scenario {
+        should_prune_history: true,
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let operators = OperatorSet::from_iter((0..4).map(OperatorId));
+    let get_frontend = |cluster: &Cluster| cluster.get_frontend(OperatorId(0)).unwrap();
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(2_000)?;
+    let height = get_frontend(&cluster).get_status().height;
+    cluster.run_for(100_000)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until_checkpoint(&operators, 10_000)?;
+    if should_restart {
+        cluster.run_for(1_000)?;
+        for operator in &operators {
+            cluster.stop_operator(*operator);
+            cluster.start_operator(*operator)?;
+        }
+    }
+    cluster.run_for(45_000)?;
+    cluster.deliver_input(0, Input::RequestBlockSignature(height))?;
+    cluster.run_until(5_000, |cluster| {
+        get_frontend(cluster).get_block_signature(height).is_some()
+    })?;
+    cluster.run_until(40_000, |cluster| {
+        matches!(get_frontend(cluster).get_log().read_block(height), Ok(None))
+    })
+}
+
+#[test]
+fn sign_block_of_a_signing_outage_before_pruning_it() -> Result<(), Violation> {
+    check_signature_after_outage(false)
+}
+
+#[test]
+fn sign_block_of_a_signing_outage_after_a_restart() -> Result<(), Violation> {
+    check_signature_after_outage(true)
+}
