@@ -79,6 +79,7 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
         ("signing", "Whether the operator votes and signs", status.signing.into()),
         ("ready", "Whether it is caught up and periods are on time", status.is_ready.into()),
         ("clock_stepped", "Whether a step of the system clock is ignored", status.clock_step_ms.is_some().into()),
+        ("history_complete", "Whether the backfill has finished", status.is_history_complete.into()),
         ("height", "Last executed block", status.height.0),
         ("committed_height", "Last committed block", consensus.committed_height.0),
         ("block_timestamp_seconds", "Time of the last block", status.block_timestamp_ms / 1_000),

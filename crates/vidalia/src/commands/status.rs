@@ -64,7 +64,9 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .map(|(label, text)| format!("{label:<15}{text}"))
         .collect();
     output.print_result(&diagnostics, lines.join("\n"));
-    Ok(if diagnostics.status.signing && clock_step.is_none() {
+    let status = &diagnostics.status;
+    let is_healthy = status.signing && status.is_history_complete && clock_step.is_none();
+    Ok(if is_healthy {
         ExitStatus::Success
     } else {
         ExitStatus::Rejected

@@ -427,10 +427,13 @@ async fn keep_history_when_each_disk_is_replaced_after_the_previous_backfill() {
         cluster.processes.kill_operators(&[operator]).unwrap();
         fs::remove_dir_all(get_data_directory(&cluster, operator)).unwrap();
         cluster.processes.start_operator(operator).unwrap();
-        wait_for_status(&cluster, operator, |status| {
-            status["signing"] == true && status["is_history_complete"] == true
+        let arguments = format!("status --config net/operator-{operator}/config.toml --json");
+        let output = wait_until("status exits with 0", async || {
+            Some(cluster.workspace.run_command(&arguments)).filter(|output| output.status.success())
         })
         .await;
+        let diagnostics: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(diagnostics["status"]["is_history_complete"], true);
     }
     let path = format!("/v1/checkpoints/{}", first["period"]);
     assert_eq!(cluster.get_path(TARGET, &path).await.json, first);
