@@ -38,7 +38,7 @@ use crate::{
 const REVIEW_INTERVAL_MS: u64 = 1_000;
 /// Interval of progress reports in the log.
 const REPORT_INTERVAL_MS: u64 = 5_000;
-/// Time for which the client waits for an agreed offer before it accepts one that is only signed.
+/// Time for which the client waits for an agreed offer before it accepts a fallback offer.
 const AGREEMENT_TIMEOUT_MS: u64 = 3_000;
 /// Time without valid data after which the snapshot is chosen again.
 const STALL_TIMEOUT_MS: u64 = 20_000;
@@ -425,11 +425,11 @@ impl SyncClient {
         }
     }
 
-    /// Returns the highest agreed offer or, with `allows_fallback`, else one that is only signed.
+    /// Returns the highest agreed offer or, with `allows_fallback`, else a fallback offer.
     fn select_offer(&mut self, now_ms: u64, allows_fallback: bool) -> Option<Offer> {
         let agreed = self.offers.select_agreed_offer(now_ms);
         if allows_fallback && (agreed.is_none() || self.is_agreement_suspect) {
-            return self.offers.select_signed_offer(now_ms).or(agreed);
+            return self.offers.select_fallback_offer(now_ms).or(agreed);
         }
         agreed
     }

@@ -1,8 +1,9 @@
 //! Chooses the snapshot to fetch from what peers offer.
 //!
 //! An offer is *agreed* if `f + 1` members of the latest known committee make it, so an honest peer
-//! holds that snapshot. An offer that is only signed is authentic, but a Byzantine peer may be its
-//! only holder. It is the fallback for an operator that does not know the current committee.
+//! holds that snapshot. A signed offer and the genesis state are authentic without agreement, but a
+//! Byzantine peer may be their only holder. They are the fallback for an operator that does not
+//! know the current committee.
 
 use std::{
     cmp::Reverse,
@@ -15,7 +16,7 @@ use vidalia_ledger::{LedgerError, LedgerResult, compute_genesis_summary};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     BlsPublicKey, CHECKPOINT_DST, Checkpoint, Committee, Epoch, Genesis, Height, OperatorId,
-    RegistryId, StateSummary, build_checkpoint_message,
+    RegistryId, StateSummary, build_checkpoint_message, get_fault_limit,
 };
 
 use crate::Offer;
@@ -148,6 +149,14 @@ impl OfferTable {
         }
     }
 
+    /// One holder suffices for an `offer` that can be verified. A generated test state needs
+    /// `f + 1` peers, which need not be members of the known committee.
+    fn has_enough_holders(&self, offer: &Offer) -> bool {
+        let is_verifiable = offer.checkpoint.is_some() || self.genesis.test_state.is_none();
+        is_verifiable
+            || self.iterate_holders(offer).count() > get_fault_limit(self.committee.members.len())
+    }
+
     pub(crate) fn expire_offers(&mut self, now_ms: u64) {
         for peer in self.peers.values_mut() {
             if now_ms - peer.received_ms >= OFFER_LIFETIME_MS {
@@ -187,15 +196,20 @@ impl OfferTable {
             .find(|offer| self.verify_offer(now_ms, offer))
     }
 
-    /// Returns the highest signed offer of the peers that have failed least often.
-    pub(crate) fn select_signed_offer(&mut self, now_ms: u64) -> Option<Offer> {
+    /// Returns the highest authentic offer of the peers that have failed least often, or `None`
+    /// without a group key.
+    pub(crate) fn select_fallback_offer(&mut self, now_ms: u64) -> Option<Offer> {
         let mut offers = self.list_offers();
-        offers.retain(|offer| self.verifier.is_some() && offer.checkpoint.is_some());
+        offers.retain(|offer| self.verifier.is_some() && self.has_enough_holders(offer));
         offers.sort_by_cached_key(|offer| {
             let failure_counts = self
                 .iterate_holders(offer)
                 .map(|(_, peer)| peer.failure_count);
-            (failure_counts.min(), Reverse(offer.summary.height))
+            let holder_count = self.iterate_holders(offer).count();
+            (
+                failure_counts.min(),
+                Reverse((offer.summary.height, holder_count)),
+            )
         });
         offers
             .into_iter()
@@ -267,6 +281,52 @@ mod tests {
                 table.select_agreed_offer(0).map(|offer| offer.summary),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn fall_back_to_genesis_state_of_peers_outside_known_committee() {
+        let genesis = vidalia_governance::testing::derive_genesis(4);
+        let authentic = compute_genesis_summary(&Arc::new(genesis.clone())).unwrap();
+        let forged = StateSummary {
+            system: Default::default(),
+            ..authentic
+        };
+        let generated_genesis = Genesis {
+            test_state: Some(vidalia_types::TestState {
+                receipt_count: 1,
+                account_count: 1,
+                terms_bytes: 1,
+                has_incompressible_terms: false,
+            }),
+            ..genesis.clone()
+        };
+        let generated = StateSummary {
+            registry_id: generated_genesis.compute_registry_id(),
+            ..authentic
+        };
+        for (genesis, summary, holder_count, is_selected) in [
+            (&genesis, authentic, 1, true),
+            (&genesis, forged, 4, false),
+            (&generated_genesis, generated, 1, false),
+            (&generated_genesis, generated, 2, true),
+        ] {
+            let mut table = OfferTable::new(
+                Arc::new(genesis.clone()),
+                Arc::new(vidalia_crypto::Bls),
+                Height(0),
+            );
+            let founders = table.get_committee().clone();
+            // Any valid key serves as the group key, because no offer has a checkpoint.
+            table.try_set_committee(&founders, Some(founders.members[0].vote_key));
+            let offer = Offer {
+                checkpoint: None,
+                summary,
+            };
+            for peer in (4..4 + holder_count).map(OperatorId) {
+                table.set_offers(0, peer, vec![offer]);
+            }
+            assert_eq!(table.select_fallback_offer(0), is_selected.then_some(offer));
         }
     }
 }

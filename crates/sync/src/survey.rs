@@ -100,7 +100,7 @@ impl SnapshotSurvey {
         self.next_selection_ms = now_ms + SELECTION_INTERVAL_MS;
         self.offers.expire_offers(now_ms);
         let offer = self.offers.select_agreed_offer(now_ms);
-        let offer = offer.or_else(|| self.offers.select_signed_offer(now_ms));
+        let offer = offer.or_else(|| self.offers.select_fallback_offer(now_ms));
         offer.map(|offer| offer.summary.height)
     }
 }

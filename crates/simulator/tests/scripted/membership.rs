@@ -24,3 +24,33 @@ fn sign_after_growing_and_shrinking_with_a_silent_member() -> Result<(), Violati
     }
     cluster.check_history()
 }
+
+#[test]
+fn sync_genesis_state_after_most_founders_have_left() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 40_000;
+        genesis.parameters.switch_deadline_ms = 10_000;
+    })?;
+    let founder = OperatorId(0);
+    let successors = [(); 3].map(|()| cluster.create_newcomer());
+    let retired = [1, 2, 3].map(OperatorId);
+    cluster.propose_membership(&successors.into(), &retired.into());
+    cluster.run_until(60_000, |cluster| cluster.has_switched(founder))?;
+    cluster.run_until_checkpoint(&successors.into(), 5_000)?;
+    for operator in retired {
+        cluster.stop_operator(operator);
+    }
+
+    let governance = cluster.get_governance(founder).unwrap();
+    let newcomer = cluster.create_newcomer();
+    cluster.get_disks(newcomer).wipe_data();
+    let settings = cluster.get_settings(newcomer);
+    settings.pinned_group_key = governance.get_group_key();
+    settings.extra_peers = governance.get_peers();
+    cluster.propose_membership(&[newcomer].into(), &[successors[2]].into());
+    cluster.run_until(60_000, |cluster| cluster.has_switched(founder))?;
+    cluster.stop_operator(founder);
+    cluster.run_until_checkpoint(&[successors[0], newcomer].into(), 10_000)?;
+    cluster.check_history()
+}
