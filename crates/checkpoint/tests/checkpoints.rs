@@ -323,3 +323,30 @@ fn release_shares_only_within_the_signing_limit() {
     assert_eq!(network.list_period_holders(1), [0, 1, 2, 3]);
     assert_eq!(network.list_height_holders(2), [0, 1, 2, 3]);
 }
+
+#[test]
+fn broadcast_share_of_backlog_period_that_is_combined_before_its_tick() {
+    // Operator 3 withholds its shares from 0 and 1, which therefore need those of operator 2.
+    for is_share_sent in [false, true] {
+        let mut network = Network::new(4, 0);
+        network.set_filter(move |from, to, _| from != 3 || (to == 2 && is_share_sent));
+        network.seal_periods(0..2, 0..5);
+        network.seal_periods(3..4, 0..5);
+        network.run_for(200);
+        // The first tick of operator 2 covers periods 1 to 3.
+        network.seal_periods(2..3, 0..5);
+        if !is_share_sent {
+            let request = SignatureRequest {
+                epoch: Epoch(1),
+                subject: Subject::Period(Period(0)),
+                held_shares: 0,
+            };
+            network.inject_message(3, 2, Message::Requests(vec![request]));
+        }
+        network.run_for(200);
+        assert!(
+            network.list_period_holders(0).starts_with(&[0, 1, 2]),
+            "is_share_sent = {is_share_sent}"
+        );
+    }
+}

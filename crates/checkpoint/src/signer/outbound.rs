@@ -25,9 +25,7 @@ impl ThresholdSigner {
             self.update_combiner(now);
             self.send_eager_shares(now);
             self.run_timers(now);
-            for _ in 0..MAX_COMBINATIONS_PER_POLL {
-                self.combine_next_subject();
-            }
+            self.combine_subjects();
             self.faults.write_due_lines(now.monotonic_ms);
         }
         std::mem::take(&mut self.actions)
@@ -165,19 +163,36 @@ impl ThresholdSigner {
         self.send_message(Recipient::All, Message::Requests(requests));
     }
 
-    /// Tries to combine one subject: the newest period, else the oldest height, else the newest
-    /// period of the backlog.
-    fn combine_next_subject(&mut self) {
-        let Some(&last) = self.combinable.last() else {
-            return;
-        };
+    /// Tries to combine up to `MAX_COMBINATIONS_PER_POLL` subjects. A signature cancels the timer
+    /// that broadcasts the own share of a period, so that share is broadcast here: peers may need it.
+    fn combine_subjects(&mut self) {
+        let mut shares = Vec::new();
+        for _ in 0..MAX_COMBINATIONS_PER_POLL {
+            let Some(subject) = self.take_combinable_subject() else {
+                break;
+            };
+            if let Subject::Period(_) = subject {
+                shares.extend(self.take_broadcast_share(subject));
+            }
+            self.combine_subject(subject);
+        }
+        self.send_message(Recipient::All, Message::Shares(shares));
+    }
+
+    /// Removes and returns the newest period, else the oldest height, else the newest period of
+    /// the backlog.
+    fn take_combinable_subject(&mut self) -> Option<Subject> {
+        let last = *self.combinable.last()?;
         let newest_period = self
             .store
             .find_newest_period()
             .filter(|subject| self.combinable.contains(subject));
         let oldest_height = self.combinable.range(ALL_HEIGHTS).next().copied();
         let subject = newest_period.or(oldest_height).unwrap_or(last);
-        self.combinable.remove(&subject);
+        self.combinable.take(&subject)
+    }
+
+    fn combine_subject(&mut self, subject: Subject) {
         let (Some(active), Some(slot)) = (&mut self.active, self.store.find_unsigned(subject))
         else {
             return;

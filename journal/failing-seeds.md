@@ -1,0 +1,34 @@
+# Two failing seeds in 100,000
+
+Both failed at commit `4e1ab93`. Each fix has a scripted test that failed before it.
+
+## Seed 98217: a newcomer refused the genesis state
+
+Three of four founders had left before the first snapshot. A newcomer with an empty disk got the genesis
+state offered by three honest members, but it counted only founders for agreement, and its fallback took
+only signed offers. It waited past `switch_deadline_ms` and became a member without a vote log. When the
+faulty founder stopped, the other two members could not commit the block that would let it vote.
+
+| Option | Verdict |
+|---|---|
+| The fallback also takes the genesis state, which the client computes itself | Chosen. The generated state of a test registry is not computed, so it needs `f + 1` peers, members or not. |
+| The switch waits for every newcomer | Rejected: one faulty newcomer could keep a removed member in power. |
+| A newcomer votes without passing the fence | Rejected: an empty disk does not show that it never voted. |
+
+A newcomer that misses the deadline for another reason still counts as faulty, and the registry halts
+if `f` others stop before it votes. Test: `sync_genesis_state_after_most_founders_have_left`.
+
+## Seed 28659: an operator never broadcast a share
+
+Key generation ended with a backlog of periods, and with two faulty operators among seven every honest
+share was needed. Two operators got their keys last, and one of them missed the first requests. Both
+combined a period from replies before its timer broadcast their own shares, and the signature cancelled
+that timer. The others had to wait for their next request, which was due after the deadline.
+
+An operator now broadcasts its share of a period, if it has not yet, when it combines that period. That
+is still at most one broadcast of each share. One that receives the finished signature from a peer sends
+no share, and the others get the signature on request. Test:
+`broadcast_share_of_backlog_period_that_is_combined_before_its_tick`.
+
+With the new timing, schedule 902 failed like [seed 64497](signing-outages.md): a simulated client asked
+only a stopped operator while the others pruned its block. The same correction of the client covers it.
