@@ -68,3 +68,9 @@ that was still behind.
   protocol time. Its clients could not fetch an acknowledgment older than the result window.
 - **An error of `scripts/check-mutations`.** It counted a mutation as caught by seed 616, which failed
   without the mutation too. It now repeats the seed on the original code.
+
+## Mutations
+
+At `7e2e04e`, `scripts/check-mutations` caught all 26 in about 9 minutes on 8 threads: 19 by seeds and 7 by
+named tests. The slowest were pruning after an outage (seed 1492) and a certificate within one page
+(seed 487, and 1324 at another commit).
