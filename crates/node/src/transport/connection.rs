@@ -25,6 +25,13 @@ const LANE_RECEIVE_BUFFER_BYTES: usize = 12 * 1024 * 1024;
 const MIN_PEERS_FOR_FIXED_BUFFER: usize = 48;
 /// Most frames that one TLS call encrypts together.
 const MAX_GATHERED_FRAMES: usize = 32;
+/// Header, content type and authentication tag of a TLS 1.3 record without padding.
+const RECORD_OVERHEAD_BYTES: usize = 5 + 1 + 16;
+/// Below this length, the cost of decrypting a record hardly depends on its length.
+const SHORT_RECORD_BYTES: usize = 1024;
+/// Limit of `excess_bytes`: one incomplete record and 37 key updates. rustls updates its key once
+/// in `2^24` records.
+const MAX_EXCESS_BYTES: usize = 17 * 1024;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +40,8 @@ pub enum ConnectionError {
     Closed,
     #[error("no bytes received within the receive timeout")]
     Timeout,
+    #[error("over {MAX_EXCESS_BYTES} received bytes were not application data")]
+    ExcessBytes,
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -74,6 +83,11 @@ pub struct Connection {
     pub established_at: Instant,
     /// Bytes read from the socket since the owner last reset this count.
     pub read_bytes: usize,
+    /// Records below `SHORT_RECORD_BYTES` since the owner last reset this count.
+    pub short_record_count: usize,
+    /// Bytes read outside complete application data records: key updates, session tickets, padding
+    /// and an incomplete record.
+    pub excess_bytes: usize,
     pub last_read_at: Instant,
     pub last_write_at: Instant,
 }
@@ -107,6 +121,8 @@ impl Connection {
             is_outbound: session.is_outbound,
             established_at: now,
             read_bytes: 0,
+            short_record_count: 0,
+            excess_bytes: 0,
             last_read_at: now,
             last_write_at: now,
         })
@@ -139,9 +155,12 @@ impl Connection {
         // rustls takes 4 KiB per call; reading the socket directly would cost a system call each.
         let mut ciphertext = &buffer[..byte_count];
         while !ciphertext.is_empty() {
-            self.tls.read_tls(&mut ciphertext)?;
+            self.excess_bytes += self.tls.read_tls(&mut ciphertext)?;
             self.tls.process_new_packets()?;
             self.drain_plaintext(handle_payload)?;
+            if self.excess_bytes > MAX_EXCESS_BYTES {
+                return Err(ConnectionError::ExcessBytes);
+            }
         }
         Ok(byte_count == buffer.len() || self.is_closing)
     }
@@ -157,7 +176,11 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 result => result?,
             };
+            // `fill_buf` returns one record, whose ciphertext the handshake may have read.
             let byte_count = plaintext.len();
+            self.excess_bytes =
+                (self.excess_bytes).saturating_sub(byte_count + RECORD_OVERHEAD_BYTES);
+            self.short_record_count += usize::from(byte_count < SHORT_RECORD_BYTES);
             self.frames.read_frames(plaintext, handle_payload)?;
             reader.consume(byte_count);
         }

@@ -221,9 +221,7 @@ impl EventLoop {
                     messages,
                     now,
                 );
-                let byte_count = (link.connection.as_mut())
-                    .map_or(0, |connection| std::mem::take(&mut connection.read_bytes));
-                link.charge_messages(messages.len() - previous_count, byte_count);
+                link.charge_input(messages.len() - previous_count);
                 is_readable
             })
         });

@@ -35,6 +35,9 @@ pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
 /// once more for each `FORMER_BYTES_PER_MESSAGE`: 100 messages or 128 KB a second.
 const FORMER_MESSAGE_COST: usize = 40;
 const FORMER_BYTES_PER_MESSAGE: usize = 32;
+/// The `excess_bytes` of an ended connection that count as one message. An incomplete record then
+/// costs about the burst of a link.
+const EXCESS_BYTES_PER_MESSAGE: usize = 4;
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
 /// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
@@ -116,12 +119,29 @@ impl Link {
             && self.message_budget.try_take(now_ms, 0)
     }
 
-    pub fn charge_messages(&mut self, message_count: usize, byte_count: usize) {
+    /// Charges what was read since the last call: `message_count` messages, or the short TLS
+    /// records if those are more.
+    pub fn charge_input(&mut self, message_count: usize) {
+        let (record_count, byte_count) = self.connection.as_mut().map_or((0, 0), |connection| {
+            (
+                std::mem::take(&mut connection.short_record_count),
+                std::mem::take(&mut connection.read_bytes),
+            )
+        });
+        let message_count = message_count.max(record_count);
         self.message_budget.charge(if self.peer.is_former {
             message_count * FORMER_MESSAGE_COST + byte_count / FORMER_BYTES_PER_MESSAGE
         } else {
             message_count
         });
+    }
+
+    /// Removes the connection and charges its remaining input, so that reconnecting gains no budget.
+    fn take_connection(&mut self) -> Option<Connection> {
+        self.charge_input(0);
+        let connection = self.connection.take()?;
+        (self.message_budget).charge(connection.excess_bytes / EXCESS_BYTES_PER_MESSAGE);
+        Some(connection)
     }
 
     pub fn flush_frames(&mut self, now: Instant) {
@@ -145,6 +165,7 @@ impl Link {
     pub fn adopt_connection(&mut self, connection: Connection, now: Instant) {
         tracing::debug!(peer = %self.operator, channel = ?self.channel, "connected");
         self.drop_expired_frames(now);
+        self.take_connection();
         self.connection = Some(connection);
         self.last_message_at = now;
         self.statistics
@@ -157,7 +178,7 @@ impl Link {
             self.statistics.record_violation(peer, error);
         }
         tracing::debug!(%peer, ?channel, %error, "disconnected");
-        let connection = self.connection.take();
+        let connection = self.take_connection();
         if connection.is_some_and(|closed| now > closed.established_at + COLLISION_WINDOW) {
             self.dial_delay = MIN_DIAL_DELAY;
         }
