@@ -158,3 +158,11 @@ The first four rows predate the last two corrections below.
 - Python with 1,024 threads moved 48 single transfers a second, and 68 with 32 (one run each).
 - The policy runs against modelled operators in `crates/client/tests/policy.rs`, but not in the
   cluster simulator. Nothing was measured over HTTPS or on more than 13 operators.
+
+## Running out of descriptors
+
+On a saturated machine, the load driver of 100 operators ended with `Too many open files` in three of
+three runs. Release 0.1.0 had limited the calls to each operator, hedges included. The policy limits
+only their total and exempts hedges, and idle connections were unbounded. The transport now gives each
+operator an equal share of 12,800 connections. The cause was inferred from the code; the descriptor limit
+of those runs was not recorded.

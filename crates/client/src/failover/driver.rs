@@ -7,10 +7,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Attempts, CallResult, Plan, Pool, Traffic};
-use crate::transport::{Call, Progress, Reply, Transport};
+use crate::transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport};
 
-/// Calls in flight, without hedges; each holds one connection.
-const MAX_OPEN_CALLS: usize = 12_800;
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An exchange outlasts its deadline while a large response arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
@@ -115,7 +113,7 @@ impl Driver {
         Self {
             pool: Mutex::new(Pool::new(
                 transport.get_operator_count(),
-                MAX_OPEN_CALLS,
+                MAX_CONNECTIONS,
                 rand::random(),
             )),
             transport,
