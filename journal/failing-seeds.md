@@ -32,3 +32,10 @@ no share, and the others get the signature on request. Test:
 
 With the new timing, schedule 902 failed like [seed 64497](signing-outages.md): a simulated client asked
 only a stopped operator while the others pruned its block. The same correction of the client covers it.
+
+## Seeds 4874 and 88772: an outdated operator first wrote its old snapshot
+
+These two of 100,000 failed at fbef4c1. An operator restarted after its peers had pruned the blocks that
+it needed. Its replay found a due snapshot, and the survey of newer snapshots waited for that paced
+write: up to 55 s with default parameters. The survey now runs meanwhile, and a chosen offer ends the
+pacing. Test: `replace_outdated_state_without_waiting_for_its_paced_snapshot`.

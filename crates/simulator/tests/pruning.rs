@@ -48,3 +48,30 @@ fn sign_block_of_a_signing_outage_before_pruning_it() -> Result<(), Violation> {
 fn sign_block_of_a_signing_outage_after_a_restart() -> Result<(), Violation> {
     check_signature_after_outage(true)
 }
+
+#[test]
+fn replace_outdated_state_without_waiting_for_its_paced_snapshot() -> Result<(), Violation> {
+    // This key seed has a snapshot interval of 16 s, so some stop leaves a snapshot unwritten.
+    let setup = Setup {
+        key_seed: 3,
+        ..Setup::new(4)
+    };
+    let scenario = Scenario {
+        should_prune_history: true,
+        load_ms: 0,
+        ..Scenario::new(0, setup)
+    };
+    let outdated = OperatorId(2);
+    for stop_ms in (2_000..=16_000).step_by(2_000) {
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(stop_ms)?;
+        cluster.stop_operator(outdated);
+        cluster.run_for(80_000)?;
+        cluster.start_operator(outdated)?;
+        cluster.run_until(5_000, |cluster| {
+            let status = cluster.get_frontend(outdated).unwrap().get_status();
+            status.signing && status.rebuild_count == 1
+        })?;
+    }
+    Ok(())
+}

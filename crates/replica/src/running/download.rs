@@ -54,8 +54,8 @@ impl Running {
     }
 
     fn poll_survey(&mut self, host: &mut Host, now: Now, min_height: Height) {
-        // Both would remove the files of a download.
-        if host.sync_client.is_some() || self.snapshot.is_some() {
+        // That client, like a snapshot that is being written, would remove the files of a download.
+        if host.sync_client.is_some() {
             return;
         }
         for peer in self.survey.poll_requests(
@@ -70,6 +70,9 @@ impl Running {
             );
         }
         if let Some(height) = self.survey.try_select_height(now.monotonic_ms) {
+            if let Some(snapshot) = &mut self.snapshot {
+                return snapshot.disable_pacing();
+            }
             tracing::info!(%height, "a peer offers a newer snapshot");
             let mut client = host.create_sync_client(now, min_height);
             client.enable_staging();

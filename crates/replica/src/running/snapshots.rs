@@ -25,6 +25,13 @@ pub(super) struct PacedSnapshot {
     end_ms: u64,
 }
 
+impl PacedSnapshot {
+    /// Lets the remaining steps run without pauses.
+    pub(super) fn disable_pacing(&mut self) {
+        (self.next_step_ms, self.end_ms) = (0, 0);
+    }
+}
+
 impl Running {
     pub(super) fn poll_snapshot(&mut self, host: &mut Host, now: Now) {
         let Some(snapshot) = &mut self.snapshot else {
