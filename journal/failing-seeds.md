@@ -39,3 +39,5 @@ These two of 100,000 failed at fbef4c1. An operator restarted after its peers ha
 it needed. Its replay found a due snapshot, and the survey of newer snapshots waited for that paced
 write: up to 55 s with default parameters. The survey now runs meanwhile, and a chosen offer ends the
 pacing. Test: `replace_outdated_state_without_waiting_for_its_paced_snapshot`.
+
+Seeds 0 to 99,999 had five failures at 4e1ab93, two at fbef4c1 and none at 305c12a.

@@ -101,3 +101,38 @@ committed 28,195, 14,559 and 12,977/s, the last with a lag of 3,044 ms. The publ
 
 On 32 cores without IFMA, at 30,000/s offered, three alternating runs committed 6,026, 8,387 and 7,681/s at `e0983b0`
 (lag 4,375, 1,952 and 2,115 ms) and 8,024, 8,774 and 8,597/s at `dcef69a` (2,325, 2,023 and 3,361 ms).
+
+## After the fixes to release 0.1.0
+
+The commands are those of [one-machine.md](../docs/performance/one-machine.md), and every run is listed.
+*Disturbed* means that compilers or simulators ran beside it. Times are in ms.
+
+| Build | Offered per second, duration | Committed per second | Unknown | Proof p99 | Maximum lag | Machine |
+|---|---|---|---|---|---|---|
+| 305c12a | 25,000, 30 s | 21,938 | 0 | 9,562 | 1,041 | idle |
+| 0.1.0 | the same | 21,979 | 0 | 8,423 | 692 | idle |
+| 0.1.0 | the same | 22,052 | 0 | 8,179 | 1,161 | idle |
+| fbef4c1 | the same | 18,867 | 1,809 | 19,009 | 1,433 | disturbed |
+| 4d7d3bd | 20,000, 14 s | 18,859 | 0 | 4,625 | 696 | disturbed |
+| 0.1.0 | the same | 19,923 | 0 | 2,756 | 437 | slightly disturbed |
+| 4d7d3bd | 20,000, 20 s | 18,005 and 14,477 | 0 and 7 | 8,109 and 14,809 | 1,129 and 1,700 | disturbed |
+| 0.1.0 | the same | 18,220 | 0 | 4,252 | 933 | disturbed |
+| 4e1ab93 | the same | 12,594 | 1,165 | 20,257 | **3,325** | disturbed, memory not yet warmed |
+
+The saturated rate is unchanged, and 0.1.0 no longer reaches its published 25,000/s on this machine.
+**Latency is worse than that of 0.1.0 in every pair.** In 4 s profiles of the first two runs, execution
+fell from 13.5% to 9.9% of the CPU, and the main threads rose from 25.6% to 29.8%. The cache of copies
+accounts for about 3.6 points of that: hash table inserts, lookups and SipHash. The new failover policy
+also made 19,964 hedges against 4,265, when no operator was faulty. Neither is fixed.
+
+33 operators that sent invalid dealings were replaced at 10,000/s:
+
+| Build | Load | Replacement | Unknown | Proof p99 | Maximum lag |
+|---|---|---|---|---|---|
+| fbef4c1 | 167 s | 124 s | 0 | 4,576, above the limit of 4,000 | 1,550 |
+| 4d7d3bd | 117 s, which ended before the switch | 118 s | 0 | 3,866 | 1,281 |
+
+Another 32-core machine, with unwarmed memory, could not carry 10,000/s. There 0.1.0 committed 6,236 to
+7,735/s in three runs, one with a lag of 7.1 s and one without a switch. The load driver of 6d126ce
+[ran out of descriptors](client-failover.md#running-out-of-descriptors) in all three. Its fix was not
+run on that machine.
