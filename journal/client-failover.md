@@ -166,3 +166,10 @@ three runs. Release 0.1.0 had limited the calls to each operator, hedges include
 only their total and exempts hedges, and idle connections were unbounded. The transport now gives each
 operator an equal share of 12,800 connections. The cause was inferred from the code; the descriptor limit
 of those runs was not recorded.
+
+## Hedges just before a timeout
+
+The budget counts open hedges. In a stall, a write that timed out therefore passed its hedges to the next
+one, which was about to time out too. `limit_duplicates_while_the_registry_stalls` showed it on a loaded
+machine, with 16 hedges for a budget of 8. The Rust driver now starts no such hedge. The JavaScript and
+Python drivers were not changed.

@@ -9,6 +9,9 @@ use tokio::time::{Instant, sleep_until};
 use super::{Attempts, CallResult, Plan, Pool, Traffic};
 use crate::transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport};
 
+/// A write with an open call starts no other in this last part of its timeout, or in the second half
+/// if that is shorter. In a stall, each write would otherwise inherit the hedge budget of the last.
+const MIN_HEDGE_LIFETIME: Duration = Duration::from_secs(1);
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An exchange outlasts its deadline while a large response arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
@@ -154,13 +157,19 @@ impl Driver {
             (Instant::now() + timeout, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
-            let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);
+            let is_ending = Instant::now() + MIN_HEDGE_LIFETIME.min(timeout / 2) >= deadline;
+            let (operators, wake_at) =
+                if is_ending && plan.traffic == Traffic::Write && !calls.is_empty() {
+                    (Vec::new(), state.extend_deadline(deadline))
+                } else {
+                    let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);
+                    (operators, self.origin + Duration::from_millis(wake_at_ms))
+                };
             self.count_calls(operators.len(), !calls.is_empty());
             for operator in operators {
                 start_times.push((operator, Instant::now()));
                 calls.push(state.send_call(operator, exchange.build_call(operator)));
             }
-            let wake_at = self.origin + Duration::from_millis(wake_at_ms);
             let (operator, reply) = tokio::select! {
                 biased;
                 Some(result) = calls.next() => result,
