@@ -42,6 +42,8 @@ pub enum LedgerError {
     /// The checkpoint is too old, or this operator has not executed up to it.
     #[error("no view has the state root of the checkpoint of period {0}")]
     ViewUnavailable(Period),
+    #[error("the checkpoint of period {0} has no portfolio counts, which protocol version 2 adds")]
+    CountsNotActive(Period),
     #[error("receipt {0} does not exist")]
     UnknownReceipt(ReceiptId),
     #[error("account {0} does not exist")]

@@ -6,13 +6,14 @@ use parking_lot::{Mutex, Once, RwLock};
 use vidalia_governance::Governance;
 use vidalia_storage::{FileSystem, TermsReader, TermsStore};
 use vidalia_types::{
-    Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, ExecutionRecord,
-    Genesis, Height, ParsedBatch, Period, ResultDetails, SealedPeriods, StateRoot, StateSummary,
-    is_frontier_height,
+    Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, CountsCommitment,
+    ExecutionRecord, Genesis, Height, ParsedBatch, Period, ProtocolVersion, ResultDetails,
+    SealedPeriods, StateRoot, StateSummary, is_frontier_height,
 };
 
 use crate::{
     LedgerError, LedgerReader, LedgerResult,
+    counts::{CountsTree, CountsView, PendingCounts, build_counts_tree},
     execution::Execution,
     signer_keys::SignerKeys,
     snapshot::load_newest_snapshot,
@@ -37,6 +38,7 @@ pub(crate) struct SharedState {
     pub(crate) context: LedgerContext,
     pub(crate) tables: RwLock<Tables>,
     pub(crate) window: RwLock<ResultWindow>,
+    pub(crate) counts: RwLock<CountsTree>,
     pub(crate) signer_keys: RwLock<SignerKeys>,
     pub(crate) views: Mutex<ViewList>,
     pub(crate) terms: TermsReader,
@@ -51,6 +53,9 @@ pub struct Ledger {
     /// The copy of `system.governance` that requests change.
     working_governance: Governance,
     summary: StateSummary,
+    /// The counts to which `system` commits, unless they precede the loaded snapshot.
+    counts_view: Option<CountsView>,
+    pending_counts: PendingCounts,
     terms_store: TermsStore,
     snapshot_checkpoint: Option<Checkpoint>,
 }
@@ -81,6 +86,8 @@ impl Ledger {
         snapshot_checkpoint: Option<Checkpoint>,
     ) -> Self {
         tables.site_index.update(tables.receipts.get_records());
+        let account_count = tables.accounts.get_records().len();
+        let counts = build_counts_tree(account_count, tables.receipts.get_records());
         let ledger = Self {
             summary: system.build_summary(&tables, window.get_recent_blocks().blocks.len()),
             shared: Arc::new(SharedState {
@@ -88,12 +95,15 @@ impl Ledger {
                 signer_keys: RwLock::new(SignerKeys::new(tables.accounts.get_records())),
                 tables: RwLock::new(tables),
                 window: RwLock::new(window),
+                counts: RwLock::new(counts),
                 views: Mutex::default(),
                 terms: terms_store.get_reader(),
                 holdings_once: Once::new(),
             }),
             working_governance: Governance::clone(&system.governance.state),
             system,
+            counts_view: None,
+            pending_counts: PendingCounts::default(),
             terms_store,
             snapshot_checkpoint,
         };
@@ -111,6 +121,9 @@ impl Ledger {
             accounts: tables.accounts.create_view(),
             terms: tables.terms.create_view(),
             sites: tables.sites.get_list().clone(),
+            system_leaves: self.system.hash_leaves(recent.blocks.len()),
+            counts_commitment: self.system.counts,
+            counts: self.counts_view.clone(),
         };
         SnapshotView {
             state: Arc::new(state),
@@ -158,6 +171,11 @@ impl Ledger {
         let height = block.height;
         (self.working_governance.begin_block())
             .map_err(|cause| LedgerError::UnsupportedVersion { height, cause })?;
+        if Period::from_timestamp(block.timestamp_ms)
+            != Period::from_timestamp(self.summary.timestamp_ms)
+        {
+            self.commit_counts();
+        }
         let mut tables = self.shared.tables.write();
         let mut window = self.shared.window.write();
         let frontier =
@@ -191,6 +209,7 @@ impl Ledger {
         self.system.position.advance_to(block, block_hash);
         self.system.blocks.push(hash_block_record(&record));
         (self.shared.signer_keys.write()).apply_changes(&tables.accounts);
+        self.pending_counts.update(&tables.receipts);
         self.terms_store.append(&tables.commit())?;
         self.summary = self.system.build_summary(&tables, window_block_count);
         drop(tables);
@@ -207,6 +226,21 @@ impl Ledger {
             details,
             frontier,
         })
+    }
+
+    /// Hashes the counts of the current state, with which a period ends, into the following states.
+    fn commit_counts(&mut self) {
+        let mut tree = self.shared.counts.write();
+        let view = self
+            .pending_counts
+            .apply_to(&mut tree, self.summary.accounts.size);
+        if (self.working_governance.get_rules()).has_version(ProtocolVersion::V2) {
+            self.counts_view = Some(view);
+            self.system.counts = Some(CountsCommitment {
+                state_root: self.get_state_root(),
+                counts: tree.get_head(),
+            });
+        }
     }
 
     pub fn get_position(&self) -> ChainPosition {

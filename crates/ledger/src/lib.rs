@@ -9,6 +9,7 @@
     clippy::unwrap_used
 )]
 
+mod counts;
 mod error;
 mod execution;
 mod genesis;

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use vidalia_merkle::{Page, Record, append_path};
 use vidalia_storage::TermsReader;
 use vidalia_types::{
-    Account, AccountId, AccountProof, Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Hash,
-    Height, LeafProof, PublicKey, Receipt, ReceiptId, ReceiptProof, RequestId, Site, SiteId,
-    SiteProof, limits::FORMAT_VERSION,
+    ACCOUNTS_PER_COUNTS_LEAF, Account, AccountId, AccountProof, Acknowledgment, BlockDigest,
+    BlsSignature, COUNTS_COMMITMENT_INDEX, Checkpoint, CountsProof, Hash, Height, LeafProof,
+    PublicKey, Receipt, ReceiptId, ReceiptProof, RequestId, Site, SiteId, SiteProof,
+    limits::FORMAT_VERSION,
 };
 
 use crate::{
-    KeyRole, LedgerError, LedgerResult, ledger::SharedState, snapshot::SnapshotWriter,
-    terms::TermsGroup, views::StateView,
+    KeyRole, LedgerError, LedgerResult, error::require, ledger::SharedState,
+    snapshot::SnapshotWriter, terms::TermsGroup, views::StateView,
 };
 
 /// A handle for reading a `Ledger` from other threads. A call may wait for the block in execution;
@@ -67,6 +68,43 @@ impl LedgerReader {
             record.to_account(id),
             path,
         ))
+    }
+
+    /// Proves the portfolio counts of account `id` to which `checkpoint` commits. They are those of
+    /// the newest earlier period with another root.
+    pub fn prove_counts(
+        &self,
+        checkpoint: &Checkpoint,
+        id: AccountId,
+    ) -> LedgerResult<CountsProof> {
+        let view = self.find_view(checkpoint)?;
+        let commitment =
+            (view.counts_commitment).ok_or(LedgerError::CountsNotActive(checkpoint.period))?;
+        let counts =
+            (view.counts.as_ref()).ok_or(LedgerError::ViewUnavailable(checkpoint.period))?;
+        require(
+            u64::from(id.0) < counts.account_count,
+            LedgerError::UnknownAccount(id),
+        )?;
+        let index = id.0 as usize / ACCOUNTS_PER_COUNTS_LEAF;
+        let page = self.shared.counts.read().copy_page(&counts.tree, index);
+        let page = page.ok_or(LedgerError::UnknownAccount(id))?;
+        let (record, path) = prove_record(&page, "portfolio counts", id.0.into())?;
+        let mut commitment_path = Vec::new();
+        append_path(
+            view.system_leaves.clone(),
+            COUNTS_COMMITMENT_INDEX as usize,
+            &mut commitment_path,
+        );
+        Ok(CountsProof {
+            format_version: FORMAT_VERSION,
+            checkpoint: *checkpoint,
+            state: view.summary,
+            commitment,
+            commitment_path,
+            leaf: record.to_leaf(index),
+            path,
+        })
     }
 
     /// Proves site `id`, with its outstanding totals, against `checkpoint`.

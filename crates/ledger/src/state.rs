@@ -5,23 +5,25 @@ use std::sync::Arc;
 use vidalia_governance::Governance;
 use vidalia_merkle::{Frontier, compute_head, hash_leaves};
 use vidalia_types::{
-    ChainPosition, RegistryId, StateSummary, TreeHead, encode, limits::FORMAT_VERSION,
+    ChainPosition, CountsCommitment, Hash, RegistryId, StateSummary, TreeHead, encode,
+    limits::FORMAT_VERSION,
 };
 
 use crate::tables::Tables;
 
-/// Returns the head of the system tree.
-pub(crate) fn compute_system_head(
+/// Returns the leaf hashes of the system tree.
+pub(crate) fn hash_system_leaves(
     position: &ChainPosition,
     window_block_count: usize,
     governance: &TreeHead,
-) -> TreeHead {
+    counts: Option<&CountsCommitment>,
+) -> Vec<Hash> {
     let leaves = [
         encode(position),
         encode(&(window_block_count as u64)),
         encode(governance),
     ];
-    compute_head(hash_leaves(leaves))
+    hash_leaves(leaves.into_iter().chain(counts.map(encode)))
 }
 
 /// The governance state after a block, and its tree.
@@ -40,16 +42,23 @@ impl GovernanceTree {
     }
 }
 
-/// The chain position, the blocks tree and governance.
+/// The chain position, the blocks tree, governance and the commitment to the portfolio counts.
 #[derive(Clone)]
 pub(crate) struct SystemState {
     pub(crate) registry_id: RegistryId,
     pub(crate) position: ChainPosition,
     pub(crate) blocks: Frontier,
     pub(crate) governance: GovernanceTree,
+    /// Absent until a block of protocol version 2 starts a period.
+    pub(crate) counts: Option<CountsCommitment>,
 }
 
 impl SystemState {
+    pub(crate) fn hash_leaves(&self, window_block_count: usize) -> Vec<Hash> {
+        let (governance, counts) = (&self.governance.head, self.counts.as_ref());
+        hash_system_leaves(&self.position, window_block_count, governance, counts)
+    }
+
     /// Returns the summary of this state together with the committed `tables`.
     pub(crate) fn build_summary(&self, tables: &Tables, window_block_count: usize) -> StateSummary {
         StateSummary {
@@ -62,7 +71,7 @@ impl SystemState {
             accounts: tables.accounts.get_head(),
             sites: tables.sites.get_head(),
             blocks: self.blocks.compute_head(),
-            system: compute_system_head(&self.position, window_block_count, &self.governance.head),
+            system: compute_head(self.hash_leaves(window_block_count)),
         }
     }
 }

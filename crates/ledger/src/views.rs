@@ -3,9 +3,14 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_merkle::{LogView, TreeView};
-use vidalia_types::{Checkpoint, StateRoot, StateSummary, limits::PROOF_PERIOD_COUNT};
+use vidalia_types::{
+    Checkpoint, CountsCommitment, Hash, StateRoot, StateSummary, limits::PROOF_PERIOD_COUNT,
+};
 
-use crate::{LedgerError, LedgerResult, sites::SiteList, state::SystemState, window::RecentBlocks};
+use crate::{
+    LedgerError, LedgerResult, counts::CountsView, sites::SiteList, state::SystemState,
+    window::RecentBlocks,
+};
 
 /// Number of newest views that may still lack a checkpoint. They are kept in addition to
 /// `PROOF_PERIOD_COUNT`, and any of them can be written as a snapshot.
@@ -19,6 +24,10 @@ pub(crate) struct StateView {
     pub(crate) accounts: Arc<TreeView>,
     pub(crate) terms: LogView,
     pub(crate) sites: Arc<SiteList>,
+    pub(crate) system_leaves: Vec<Hash>,
+    pub(crate) counts_commitment: Option<CountsCommitment>,
+    /// Absent if the counted state precedes the loaded snapshot.
+    pub(crate) counts: Option<CountsView>,
 }
 
 /// What a snapshot needs of a past state. Keeping it for every view would double the memory of the

@@ -16,6 +16,7 @@ mod hashing;
 mod large_array;
 mod levels;
 mod log_tree;
+mod packed_tree;
 mod parallel;
 mod record_tree;
 mod undo;
@@ -27,6 +28,7 @@ pub use hashing::{
 };
 pub use levels::Levels;
 pub use log_tree::{LogTree, LogView};
+pub use packed_tree::PackedTree;
 pub use parallel::try_map_tasks;
 pub use record_tree::{RecordTree, Savepoint};
 pub use view::{Page, TreeView};

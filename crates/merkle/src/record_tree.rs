@@ -191,12 +191,9 @@ impl<R: Record> RecordTree<R> {
     /// Returns a view of the current state.
     pub fn create_view(&mut self) -> Arc<TreeView> {
         self.assert_committed();
-        let unchanged = self.undo_log.find_unchanged_view();
-        (unchanged.filter(|view| view.size == self.committed_count)).unwrap_or_else(|| {
+        self.undo_log.create_view(self.committed_count, || {
             let buffer = std::mem::take(&mut self.view_buffer);
-            let view = Arc::new(TreeView::new(self.committed_count, &self.levels, buffer));
-            self.undo_log.add_view(&view);
-            view
+            TreeView::new(self.committed_count, &self.levels, buffer)
         })
     }
 
@@ -213,12 +210,10 @@ impl<R: Record> RecordTree<R> {
 
     /// Returns what the proof of record `index` in `view` needs, or `None` if it has no such record.
     pub fn copy_page<'a>(&self, view: &'a TreeView, index: usize) -> Option<Page<'a, R>> {
-        if index >= view.size {
-            return None;
-        }
-        let page_level = view.page_level;
-        let first_index = index >> page_level << page_level;
-        let end_index = view.size.min(first_index + (1 << page_level));
+        let Range {
+            start: first_index,
+            end: end_index,
+        } = view.find_page(index)?;
         let first_group = first_index >> REUSE_LEVEL;
         let complete = &self.levels.get_nodes(REUSE_LEVEL)[first_group..end_index >> REUSE_LEVEL];
         let mut groups: Vec<_> = complete.iter().map(|node| Some(Hash(*node))).collect();

@@ -72,23 +72,26 @@ impl<R: Copy> UndoLog<R> {
         }
     }
 
-    /// Returns the newest view, if no record has been overwritten since its creation.
-    pub(crate) fn find_unchanged_view(&self) -> Option<Arc<TreeView>> {
-        let generation = self.generations.back()?;
-        generation
-            .view
-            .upgrade()
-            .filter(|_| generation.runs.is_empty())
-    }
-
-    /// Starts the generation of `view`.
-    pub(crate) fn add_view(&mut self, view: &Arc<TreeView>) {
-        // This merges only if the newest generation had fewer than `MERGE_DELAY_COMMITS` commits.
-        self.compact_generations();
-        self.generations.push_back(Generation {
-            view: Arc::downgrade(view),
-            runs: Vec::new(),
-        });
+    /// Returns the newest view if it has `size` leaves and nothing has been overwritten since.
+    /// Otherwise starts the generation of the view from `build_view`.
+    pub(crate) fn create_view(
+        &mut self,
+        size: usize,
+        build_view: impl FnOnce() -> TreeView,
+    ) -> Arc<TreeView> {
+        let unchanged = (self.generations.back())
+            .filter(|generation| generation.runs.is_empty())
+            .and_then(|generation| generation.view.upgrade());
+        (unchanged.filter(|view| view.size == size)).unwrap_or_else(|| {
+            let view = Arc::new(build_view());
+            // This merges only if the newest generation had fewer than `MERGE_DELAY_COMMITS` commits.
+            self.compact_generations();
+            self.generations.push_back(Generation {
+                view: Arc::downgrade(&view),
+                runs: Vec::new(),
+            });
+            view
+        })
     }
 
     /// Calls `restore` for each change in `range` since `view`, newest first. The last call for an

@@ -1,5 +1,7 @@
 //! Past states of a [`RecordTree`](crate::RecordTree).
 
+use std::ops::Range;
+
 use vidalia_types::Hash;
 
 use crate::{
@@ -61,6 +63,12 @@ impl TreeView {
             page_level,
             nodes,
         }
+    }
+
+    /// Returns the indexes in the page of leaf `index`, or `None` if there is no such leaf.
+    pub(crate) fn find_page(&self, index: usize) -> Option<Range<usize>> {
+        let start = index >> self.page_level << self.page_level;
+        (index < self.size).then(|| start..self.size.min(start + (1 << self.page_level)))
     }
 
     /// Iterates over the levels from `page_level` upward. Above the root, it repeats the root.

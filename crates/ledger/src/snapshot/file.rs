@@ -17,6 +17,11 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLASNAP",
     version: 1,
 };
+/// The format of a snapshot whose manifest has `counts`.
+const COUNTS_FORMAT: FileFormat = FileFormat {
+    version: 2,
+    ..FORMAT
+};
 /// Encoded lengths of a `ChunkId` and a `PayloadHeader`.
 const CHUNK_ID_BYTES: usize = 45;
 const PAYLOAD_HEADER_BYTES: usize = 8;
@@ -86,7 +91,8 @@ fn read_frame<K: BorshDeserialize>(
 }
 
 fn find_manifest(file: &dyn File) -> StorageResult<Payload> {
-    FORMAT.check_header(file.get_name(), &file.read_bytes(0, HEADER_BYTES)?)?;
+    let (name, header) = (file.get_name(), file.read_bytes(0, HEADER_BYTES)?);
+    (FORMAT.check_header(name, &header)).or_else(|_| COUNTS_FORMAT.check_header(name, &header))?;
     let frame = read_frame::<()>(file, file.get_length()?, HEADER_BYTES as u64, 0)?;
     (frame.map(|((), payload)| payload))
         .ok_or_else(|| StorageError::from_corruption(file.get_name(), "invalid manifest frame"))
@@ -126,7 +132,8 @@ impl SnapshotFile {
 
     /// Starts the snapshot of `manifest` in the empty `file`.
     pub(super) fn create(file: Arc<dyn File>, manifest: &Manifest) -> StorageResult<Self> {
-        file.append(&FORMAT.encode_header())?;
+        let format = manifest.counts.map_or(FORMAT, |_| COUNTS_FORMAT);
+        file.append(&format.encode_header())?;
         let mut snapshot = Self {
             file,
             chunks: BTreeMap::new(),

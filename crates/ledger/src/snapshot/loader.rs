@@ -81,6 +81,7 @@ impl<'a> Loader<'a> {
             position: manifest.position.clone(),
             blocks,
             governance: GovernanceTree::new(governance),
+            counts: manifest.counts,
         };
         let window = self.load_window(earlier_blocks)?;
         let summary = system.build_summary(&tables, manifest.window_blocks.len());

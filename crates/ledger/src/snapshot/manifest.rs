@@ -1,20 +1,23 @@
 //! The part of a snapshot that links its chunks to the state root.
 
-use std::ops::Range;
+use std::{
+    io::{self, Read, Write},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_merkle::{Frontier, compute_root, hash_groups, hash_leaves};
+use vidalia_merkle::{Frontier, compute_head, compute_root, hash_groups, hash_leaves};
 use vidalia_storage::TermsChunk;
 use vidalia_types::{
-    BlockRecord, ChainPosition, Checkpoint, Hash, Height, RegistryId, StateSummary, TreeHead,
-    limits::FORMAT_VERSION,
+    BlockRecord, ChainPosition, Checkpoint, CountsCommitment, Hash, Height, RegistryId,
+    StateSummary, TreeHead, limits::FORMAT_VERSION,
 };
 
 use super::{ChunkId, Section};
 use crate::{
     LedgerError, LedgerResult, TERMS_PER_CHUNK,
     error::{check_snapshot_part, require},
-    state::compute_system_head,
+    state::hash_system_leaves,
     terms::{TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
     window::hash_block_record,
 };
@@ -37,6 +40,23 @@ pub struct Manifest {
     pub receipt_roots: Vec<Hash>,
     /// One node for each `TERMS_PER_CHUNK` terms.
     pub terms_roots: Vec<Hash>,
+    /// Encoded without a tag, so a manifest without it has the encoding of release 0.1.0. Nothing
+    /// may therefore follow an encoded manifest.
+    #[borsh(serialize_with = "write_counts", deserialize_with = "read_counts")]
+    pub counts: Option<CountsCommitment>,
+}
+
+fn write_counts(counts: &Option<CountsCommitment>, writer: &mut impl Write) -> io::Result<()> {
+    counts
+        .iter()
+        .try_for_each(|counts| counts.serialize(writer))
+}
+
+fn read_counts(reader: &mut impl Read) -> io::Result<Option<CountsCommitment>> {
+    let mut first_byte = [0];
+    (reader.read(&mut first_byte)? == 1)
+        .then(|| CountsCommitment::deserialize_reader(&mut first_byte.chain(reader)))
+        .transpose()
 }
 
 fn check_roots(
@@ -68,9 +88,13 @@ impl Manifest {
         let expected_root = (summary.height != Height(0)).then(|| summary.compute_root());
         let actual_root = self.checkpoint.map(|checkpoint| checkpoint.root);
         check_snapshot_part("the checkpoint", actual_root == expected_root)?;
-        let system =
-            compute_system_head(&self.position, self.window_blocks.len(), &self.governance);
-        check_snapshot_part("the system tree", system == summary.system)?;
+        let system = hash_system_leaves(
+            &self.position,
+            self.window_blocks.len(),
+            &self.governance,
+            self.counts.as_ref(),
+        );
+        check_snapshot_part("the system tree", compute_head(system) == summary.system)?;
         let (_, blocks) = self.build_block_frontiers()?;
         check_snapshot_part("the blocks tree", blocks.compute_head() == summary.blocks)?;
         for (section, roots, head) in self.list_trees() {

@@ -159,6 +159,7 @@ fn build_manifest(
             .receipts
             .copy_nodes(Section::Receipts.get_chunk_level()),
         terms_roots,
+        counts: view.system.counts,
     }
 }
 

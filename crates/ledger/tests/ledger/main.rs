@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 
 mod blocks;
+mod counts;
 mod fuzz;
 mod genesis;
 mod harness;
