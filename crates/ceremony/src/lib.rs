@@ -23,6 +23,8 @@ mod outbox;
 mod own_entry;
 mod salvage;
 mod shares;
+#[cfg(feature = "testing")]
+pub mod testing;
 #[cfg(test)]
 mod tests;
 

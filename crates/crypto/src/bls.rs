@@ -7,7 +7,7 @@ use vidalia_types::{BlsPublicKey, BlsSignature, Committee, PublicSharing};
 use zeroize::Zeroizing;
 
 use crate::{
-    KEY_OPERATION_STACK_BYTES,
+    KEY_OPERATION_STACK_BYTES, SignatureBatch,
     curve::{G1Affine, G2, G2Affine, Scalar, compute_lagrange_coefficients, hash_to_g1},
     run_and_zeroize_stack,
     share_proof::{ProvedShare, ShareProof, check_proofs, create_proof},
@@ -139,6 +139,11 @@ pub trait SignatureScheme: Send + Sync {
     ) -> Option<BlsSignature> {
         self.interpolate(shares)
             .filter(|signature| self.verify(&[group_key], dst, message, signature))
+    }
+
+    /// Returns the verdict of `SignatureBatch::verify` on the Ed25519 signatures of received batches.
+    fn verify_batch(&self, signatures: SignatureBatch, secret_seed: [u8; 32]) -> bool {
+        signatures.verify(secret_seed)
     }
 }
 

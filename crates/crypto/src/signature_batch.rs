@@ -33,9 +33,11 @@ impl BatchBackend {
     }
 }
 
-struct BatchItem {
+/// One signature of a `SignatureBatch`.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct BatchItem {
     key: PublicKey,
-    namespace: &'static [u8],
+    pub namespace: &'static [u8],
     message: [u8; 32],
     signature: Signature,
 }
@@ -62,6 +64,14 @@ impl SignatureBatch {
             message: *message,
             signature: *signature,
         });
+    }
+
+    pub fn get_items(&self) -> &[BatchItem] {
+        &self.0
+    }
+
+    pub fn retain_items(&mut self, should_keep: impl FnMut(&BatchItem) -> bool) {
+        self.0.retain(should_keep);
     }
 
     pub fn len(&self) -> usize {

@@ -40,7 +40,7 @@ impl PeerMessage for Message {
     }
 
     fn is_urgent(&self) -> bool {
-        matches!(self, Self::Consensus(_) | Self::Signing(_))
+        Message::is_urgent(self)
     }
 }
 

@@ -8,7 +8,8 @@ use prometheus_client::{
 };
 use rustix::time::{ClockId, clock_gettime};
 use vidalia_crypto::{
-    Bls, BlsSecretKey, ProvedShare, ShareProof, SignatureScheme, VerifyingKey, WeightedKey,
+    Bls, BlsSecretKey, ProvedShare, ShareProof, SignatureBatch, SignatureScheme, VerifyingKey,
+    WeightedKey,
 };
 use vidalia_types::{BlsSignature, CHECKPOINT_DST};
 
@@ -68,6 +69,10 @@ impl SignatureScheme for MeteredScheme {
 
     fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
         self.measure_work(dst, || Bls.screen_shares(shares, dst, message))
+    }
+
+    fn verify_batch(&self, signatures: SignatureBatch, secret_seed: [u8; 32]) -> bool {
+        Bls.verify_batch(signatures, secret_seed)
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

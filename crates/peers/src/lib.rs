@@ -10,8 +10,10 @@
 mod fetcher;
 mod rate_limiter;
 mod score;
+mod send_queue;
 mod window;
 
 pub use fetcher::{FetchLimits, Fetcher, Verdict};
 pub use rate_limiter::RateLimiter;
 pub use score::{MIN_BAN_MS, PeerScore};
+pub use send_queue::{FRAME_LIFETIME, Frame, RECEIVE_TIMEOUT, SendQueue};

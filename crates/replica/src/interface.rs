@@ -83,6 +83,11 @@ impl Message {
             Self::Sync(_) => Channel::Bulk,
         }
     }
+
+    /// Returns whether a round, a view change or a signature waits for this `Control` message.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Consensus(_) | Self::Signing(_))
+    }
 }
 
 /// The result of a job, which the driver returns unchanged.

@@ -7,7 +7,8 @@ use std::{
 
 use parking_lot::Mutex;
 use vidalia_crypto::{
-    BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureScheme, VerifyingKey, WeightedKey,
+    BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureBatch, SignatureScheme, VerifyingKey,
+    WeightedKey,
     curve::{G2, G2Affine, compute_lagrange_coefficients},
 };
 use vidalia_types::{BlsPublicKey, BlsSignature, hash_parts};
@@ -127,6 +128,10 @@ impl<F: Fn(&BlsSecretKey, &[u8], &[u8]) + Send + Sync> SignatureScheme for Obser
         signature: &BlsSignature,
     ) -> bool {
         self.inner.verify(keys, dst, message, signature)
+    }
+
+    fn verify_batch(&self, signatures: SignatureBatch, secret_seed: [u8; 32]) -> bool {
+        self.inner.verify_batch(signatures, secret_seed)
     }
 
     fn prove_share(&self, key: &BlsSecretKey, dst: &[u8], message: &[u8]) -> ShareProof {

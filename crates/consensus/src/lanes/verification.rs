@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use vidalia_crypto::SignatureBatch;
+use vidalia_crypto::{SignatureBatch, SignatureScheme};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchDigest, BatchHeader, Committee, Epoch, Job, OperatorId,
@@ -50,6 +50,7 @@ struct ValidRequests {
 
 /// The parameters of one job.
 struct JobParameters {
+    scheme: Arc<dyn SignatureScheme>,
     committee: Arc<Committee>,
     /// An operator outside the committee checks only the owners' signatures. It neither votes nor
     /// serves lanes, and executes only batches that a quorum has verified.
@@ -246,6 +247,7 @@ impl Verifier {
         self.running_job_count += 1;
         let registry_id = context.local.registry_id;
         let parameters = JobParameters {
+            scheme: context.local.scheme.clone(),
             committee: context.committee.clone(),
             is_member: context.committee.find_index(context.local.id).is_some(),
             valid_requests: self.valid_requests.clone(),
@@ -392,7 +394,7 @@ fn verify_batches<'a>(
         );
     }
     *signature_count += signatures.len();
-    let is_valid = signatures.verify(parameters.seed);
+    let is_valid = parameters.scheme.verify_batch(signatures, parameters.seed);
     if is_valid {
         let mut known = fingerprints.lock();
         for (fingerprint, _) in requests {

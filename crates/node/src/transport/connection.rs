@@ -12,8 +12,9 @@ use vidalia_types::DecodeError;
 use super::{
     frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
     handshake::Session,
-    send_queue::SendQueue,
 };
+
+pub type SendQueue = vidalia_peers::SendQueue<bytes::Bytes, Instant>;
 
 /// Most ciphertext that waits for the socket; one system call writes up to this much.
 const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;

@@ -6,25 +6,21 @@ use std::{
 };
 
 use bytes::Bytes;
+use vidalia_peers::{FRAME_LIFETIME, RECEIVE_TIMEOUT};
 use vidalia_types::{Channel, OperatorId, TokenBucket};
 
 use super::{
-    connection::{Connection, ConnectionError},
+    connection::{Connection, ConnectionError, SendQueue},
     frame::HEARTBEAT_FRAME,
     peers::Peer,
-    send_queue::SendQueue,
     statistics::TransportStatistics,
 };
 
 /// A connection without writes for this long sends a heartbeat. It exceeds a period, in which
 /// every operator sends a checkpoint share.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2_500);
-/// A connection without reads for this long is half-open, or its peer is frozen.
-pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A `Bulk` connection without messages for this long is closed.
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// While there is no connection, frames older than this are dropped.
-const FRAME_LIFETIME: Duration = Duration::from_secs(3);
 /// Two connections that are established within this time count as dialed simultaneously.
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 /// Rate and burst at which messages are read from one link; the rest wait in the socket.
@@ -42,15 +38,6 @@ const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
 /// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
 const REFUSED_DIAL_DELAY: Duration = Duration::from_secs(4);
-
-/// Returns the queued bytes at which further frames to one peer are dropped.
-fn get_queue_limit(channel: Channel) -> usize {
-    match channel {
-        Channel::Control | Channel::ControlCopy => 1024 * 1024,
-        Channel::Lane => 8 * 1024 * 1024,
-        Channel::Bulk => 24 * 1024 * 1024,
-    }
-}
 
 /// One channel to one peer.
 pub struct Link {
@@ -88,7 +75,7 @@ impl Link {
             peer,
             connection: None,
             last_message_at: now,
-            queue: SendQueue::new(get_queue_limit(channel)),
+            queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
             created_at: now,
             paused_until: now,

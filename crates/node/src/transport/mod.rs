@@ -13,7 +13,6 @@ mod handshake;
 mod link;
 mod mailbox;
 mod peers;
-mod send_queue;
 mod statistics;
 #[cfg(test)]
 mod tests;

@@ -4,9 +4,10 @@ use std::io::{Read, Write};
 
 use tokio::runtime::Runtime;
 use vidalia_crypto::SigningKey;
+use vidalia_peers::RECEIVE_TIMEOUT;
 use vidalia_types::encode;
 
-use super::{handshake::HandshakeError, link::RECEIVE_TIMEOUT, *};
+use super::{handshake::HandshakeError, *};
 use crate::listener::bind_listener;
 
 const TIMEOUT: Duration = Duration::from_secs(20);

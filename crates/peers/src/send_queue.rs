@@ -1,23 +1,48 @@
 //! The byte-bounded queue of frames for one peer on one channel.
 
-use std::{collections::VecDeque, io::IoSlice, time::Instant};
+use std::{collections::VecDeque, io::IoSlice, time::Duration};
 
-use bytes::Bytes;
+use vidalia_types::Channel;
+
+/// A connection without reads for this long is half-open, or its peer is frozen.
+pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(7);
+/// While there is no connection, frames older than this are dropped.
+pub const FRAME_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Charged to each frame for its queue entry, so that tiny frames are bounded too.
 const ENTRY_BYTES: usize = 64;
 
-/// Frames that TLS has not consumed yet. They outlive a connection.
-pub struct SendQueue {
-    frames: VecDeque<(Bytes, Instant)>,
+/// An encoded message.
+pub trait Frame {
+    fn get_byte_count(&self) -> usize;
+}
+
+impl<F: AsRef<[u8]>> Frame for F {
+    fn get_byte_count(&self) -> usize {
+        self.as_ref().len()
+    }
+}
+
+/// Frames that no connection has consumed yet, each with the time `T` at which it was queued. They
+/// outlive a connection.
+pub struct SendQueue<F, T> {
+    frames: VecDeque<(F, T)>,
     /// Bytes of the first frame that the current connection has consumed.
     offset: usize,
     queued_bytes: usize,
     limit_bytes: usize,
 }
 
-impl SendQueue {
-    pub fn new(limit_bytes: usize) -> Self {
+impl<F: Frame, T: Ord> SendQueue<F, T> {
+    pub fn for_channel(channel: Channel) -> Self {
+        Self::new(match channel {
+            Channel::Control | Channel::ControlCopy => 1024 * 1024,
+            Channel::Lane => 8 * 1024 * 1024,
+            Channel::Bulk => 24 * 1024 * 1024,
+        })
+    }
+
+    fn new(limit_bytes: usize) -> Self {
         Self {
             frames: VecDeque::new(),
             offset: 0,
@@ -31,22 +56,17 @@ impl SendQueue {
     }
 
     /// Appends `frame` unless the queue has reached its limit, and returns whether it did.
-    pub fn try_push_frame(&mut self, frame: Bytes, now: Instant) -> bool {
+    pub fn try_push_frame(&mut self, frame: F, now: T) -> bool {
         let has_capacity = self.queued_bytes < self.limit_bytes;
         if has_capacity {
-            self.queued_bytes += ENTRY_BYTES + frame.len();
+            self.queued_bytes += ENTRY_BYTES + frame.get_byte_count();
             self.frames.push_back((frame, now));
         }
         has_capacity
     }
 
-    /// Fills the start of `slices` with the unconsumed bytes and returns the number of slices.
-    pub fn fill_slices<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
-        let mut offset = self.offset;
-        for (slice, (frame, _)) in slices.iter_mut().zip(&self.frames) {
-            *slice = IoSlice::new(&frame[std::mem::take(&mut offset)..]);
-        }
-        slices.len().min(self.frames.len())
+    pub fn get_first_frame(&self) -> Option<&F> {
+        self.frames.front().map(|(frame, _)| frame)
     }
 
     /// Marks the next `byte_count` bytes as consumed.
@@ -54,32 +74,41 @@ impl SendQueue {
         self.offset += byte_count;
         while let Some((frame, _)) = self
             .frames
-            .pop_front_if(|(frame, _)| frame.len() <= self.offset)
+            .pop_front_if(|(frame, _)| frame.get_byte_count() <= self.offset)
         {
-            self.offset -= frame.len();
-            self.queued_bytes -= ENTRY_BYTES + frame.len();
+            self.offset -= frame.get_byte_count();
+            self.queued_bytes -= ENTRY_BYTES + frame.get_byte_count();
         }
     }
 
     /// Prepares for a new connection, which must start at a frame boundary: rewinds the first
     /// frame, and drops the frames queued before `cutoff`. Returns the number dropped.
-    pub fn drop_frames_before(&mut self, cutoff: Instant) -> usize {
+    pub fn drop_frames_before(&mut self, cutoff: T) -> usize {
         self.offset = 0;
         let count = self.frames.partition_point(|(_, time)| *time < cutoff);
         for (frame, _) in self.frames.drain(..count) {
-            self.queued_bytes -= ENTRY_BYTES + frame.len();
+            self.queued_bytes -= ENTRY_BYTES + frame.get_byte_count();
         }
         count
     }
 }
 
+impl<F: AsRef<[u8]>, T> SendQueue<F, T> {
+    /// Fills the start of `slices` with the unconsumed bytes and returns the number of slices.
+    pub fn fill_slices<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        let mut offset = self.offset;
+        for (slice, (frame, _)) in slices.iter_mut().zip(&self.frames) {
+            *slice = IoSlice::new(&frame.as_ref()[std::mem::take(&mut offset)..]);
+        }
+        slices.len().min(self.frames.len())
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    fn read_queue(queue: &SendQueue) -> Vec<u8> {
+    fn read_queue(queue: &SendQueue<Vec<u8>, Duration>) -> Vec<u8> {
         let mut slices = [IoSlice::new(&[]); 8];
         let count = queue.fill_slices(&mut slices);
         slices[..count]
@@ -90,8 +119,8 @@ mod tests {
 
     #[test]
     fn refuse_frames_at_limit_until_consumed() {
-        let (mut queue, now) = (SendQueue::new(100), Instant::now());
-        assert!(queue.try_push_frame(vec![0; 500].into(), now));
+        let (mut queue, now) = (SendQueue::new(100), Duration::ZERO);
+        assert!(queue.try_push_frame(vec![0_u8; 500], now));
         queue.consume_bytes(499);
         assert!(!queue.try_push_frame("a".into(), now));
         queue.consume_bytes(1);
@@ -100,7 +129,7 @@ mod tests {
 
     #[test]
     fn restart_at_frame_boundary_without_expired_frames() {
-        let (mut queue, start) = (SendQueue::new(1_000), Instant::now());
+        let (mut queue, start) = (SendQueue::new(1_000), Duration::ZERO);
         for (seconds, frame) in [(0, "abc"), (1, "def"), (2, "ghi")] {
             queue.try_push_frame(frame.into(), start + Duration::from_secs(seconds));
         }
