@@ -96,9 +96,10 @@ pub(crate) struct Timing {
     pub discard_interval_ms: u64,
     /// Longest pause of a peer's lane traffic for one batch.
     pub max_throttle_ms: u64,
-    /// How long an owner defers a request that another batch contains: the lower bound while that
-    /// batch is unverified, and the upper one, which exceeds a loaded commit, once it is held.
-    pub copy_deferral_ms: Range<u64>,
+    /// How long an owner defers a request that a verified batch contains. It exceeds a loaded commit.
+    pub copy_deferral_ms: u64,
+    /// Time after a commit by which admission knows the results of its requests.
+    pub execution_ms: u64,
     /// Requests are refused while commits have passed over an own batch for this long.
     pub max_queueing_ms: u64,
     /// Requests are refused while an own batch has waited this long, for whatever reason.
@@ -150,7 +151,8 @@ impl Timing {
             forked_batch_interval_ms: PERIOD_MS / 2,
             discard_interval_ms: 5 * PERIOD_MS,
             max_throttle_ms: PERIOD_MS,
-            copy_deferral_ms: PERIOD_MS / 5..PERIOD_MS,
+            copy_deferral_ms: PERIOD_MS,
+            execution_ms: PERIOD_MS / 5,
             max_queueing_ms: PERIOD_MS * 9 / 20,
             max_waiting_ms: PERIOD_MS * 5 / 4,
         };

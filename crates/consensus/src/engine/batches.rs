@@ -65,17 +65,6 @@ impl Consensus {
             && !self
                 .get_in_flight()
                 .may_verify(sender, lane, header.sequence);
-        if !is_late
-            && (is_first_copy || is_reply)
-            && self.lanes.has_room(lane, header.sequence)
-            && !self.verifier.is_banned(&self.context, now_ms, sender)
-        {
-            (self.own_lane.backlog.copies).record_batch(
-                now_ms,
-                (lane, header.sequence),
-                &batch.payload,
-            );
-        }
         let is_queued = if must_wait {
             let max_bytes = self.lanes.window_bytes.saturating_sub(state.byte_count);
             sender == lane && self.intake.try_defer_batch(lane, digest, batch, max_bytes)

@@ -214,11 +214,7 @@ impl Consensus {
                         .find_batch(lane, sequence, &reference.digest)
                         .cloned()
                 });
-                if let Some(batch) = batch {
-                    (self.own_lane.backlog.copies)
-                        .record_commit(now_ms, &batch.get_batch().payload);
-                }
-                if let Some(slot) = self.lanes.commit_head(now_ms, lane) {
+                if let Some(slot) = self.lanes.commit_head(now_ms, lane, reference.digest) {
                     self.omissions
                         .record_commit(&self.context, now_ms, lane, &slot);
                 }

@@ -19,7 +19,7 @@ use crate::{
     Action, Body, LocalOperator, Progress, VotedBlock,
     chain::Chain,
     context::Context,
-    lanes::{Intake, Lanes, OwnLane, Repair, Verifier},
+    lanes::{Intake, Lanes, OwnLane, RecentRequests, Repair, Verifier},
     latency::Latency,
     leader::{Leader, ProposalInputs},
     leader_monitor::LeaderMonitor,
@@ -144,12 +144,13 @@ impl Consensus {
             || (safety.is_vote_log_incomplete && start.safety.epoch <= epoch);
         let first_cut_ms =
             now_ms + u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
+        let recent = RecentRequests::create_shared(&mut context);
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
-            own_lane: OwnLane::new(&mut context, first_cut_ms),
+            own_lane: OwnLane::new(recent.clone(), first_cut_ms),
             last_poll: now,
             intake: Intake::default(),
-            verifier: Verifier::new(&mut context),
+            verifier: Verifier::new(recent),
             repair: Repair::new(&mut context, &lanes),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),

@@ -1,20 +1,25 @@
 //! The admitted requests that are in no batch yet, where copies and expired ones are still dropped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::BorshDeserialize;
 use vidalia_types::{Now, PublicKey, RawRequest, Signer, append_request};
 
-use super::{
-    Lanes, compute_request_weight,
-    copies::{CopyFilter, Disposition},
-    recent::Fingerprint,
-};
+use super::{Lanes, compute_request_weight, recent::SharedRequests};
 use crate::context::Context;
 
+/// What an owner does with an admitted request.
+enum Disposition {
+    Send,
+    Defer,
+    Drop,
+}
+
 struct QueuedRequest {
-    bytes: Vec<u8>,
-    fingerprint: Fingerprint,
+    bytes: Arc<[u8]>,
     key: PublicKey,
     arrival_index: u64,
     admitted_ms: u64,
@@ -23,12 +28,13 @@ struct QueuedRequest {
 
 /// Shares the lane among signing keys by start-time fair queueing.
 pub(crate) struct Backlog {
-    pub copies: CopyFilter,
+    pub recent: SharedRequests,
     /// The requests that wait for room, by virtual start time and arrival index.
     waiting: BTreeMap<(u64, u64), QueuedRequest>,
     /// The requests that wait for the commit of another batch.
     deferred: Vec<QueuedRequest>,
-    fingerprints: BTreeSet<Fingerprint>,
+    /// The bytes of `waiting` and `deferred`.
+    encodings: BTreeSet<Arc<[u8]>>,
     /// The virtual finish time, in bytes, of each key's last request.
     virtual_finishes: BTreeMap<PublicKey, u64>,
     virtual_time: u64,
@@ -40,12 +46,12 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(recent: SharedRequests) -> Self {
         Self {
-            copies: CopyFilter::new(context),
+            recent,
             waiting: BTreeMap::new(),
             deferred: Vec::new(),
-            fingerprints: BTreeSet::new(),
+            encodings: BTreeSet::new(),
             virtual_finishes: BTreeMap::new(),
             virtual_time: 0,
             arrival_count: 0,
@@ -56,15 +62,16 @@ impl Backlog {
 
     pub fn iterate_requests(&self) -> impl Iterator<Item = &[u8]> {
         let requests = self.deferred.iter().chain(self.waiting.values());
-        requests.map(|request| request.bytes.as_slice())
+        requests.map(|request| &*request.bytes)
     }
 
     /// Queues the request `bytes`, unless it is queued already or the backlog has two windows.
     /// Admission stops at one, but it counts lengths, not weights.
     pub fn enqueue_request(&mut self, state: (&Context, &Lanes), now: Now, bytes: &[u8]) {
         let request = RawRequest::parse(bytes).expect("admitted requests have a valid length");
-        let fingerprint = self.copies.fingerprinter.compute_fingerprint(bytes);
-        if self.total_bytes >= 2 * state.1.window_bytes || !self.fingerprints.insert(fingerprint) {
+        let encoding = Arc::<[u8]>::from(bytes);
+        if self.total_bytes >= 2 * state.1.window_bytes || !self.encodings.insert(encoding.clone())
+        {
             return;
         }
         // These are the fields of a `RequestBody` up to `expires_at_ms`.
@@ -72,14 +79,51 @@ impl Backlog {
         self.arrival_count += 1;
         self.total_bytes += compute_request_weight(bytes);
         let request = QueuedRequest {
-            bytes: bytes.to_vec(),
-            fingerprint,
+            bytes: encoding,
             key: request.get_public_key(),
             arrival_index: self.arrival_count,
             admitted_ms: now.monotonic_ms,
             expires_at_ms: header.map_or(0, |(_, _, expires_at_ms)| expires_at_ms),
         };
         self.schedule_request(state, now, request);
+    }
+
+    fn choose_disposition(
+        &self,
+        (context, lanes): (&Context, &Lanes),
+        now: Now,
+        request: &QueuedRequest,
+    ) -> Disposition {
+        if request.expires_at_ms <= now.unix_ms {
+            return Disposition::Drop;
+        }
+        let (recent, timing) = (self.recent.lock(), &context.timing);
+        let Some(copy) = recent.find_valid_batch(&request.bytes) else {
+            return Disposition::Send;
+        };
+        let header = copy.batch.get_batch().header;
+        let index = context.committee.find_index(header.lane);
+        let lane = &lanes.lanes[index.expect("a valid batch is a member's")];
+        if let Some(commit) = lane.find_commit(header.sequence) {
+            // A request that is admitted long after its commit got no result, and may get one now.
+            let is_answered = commit.digest == copy.batch.get_digest()
+                && request.admitted_ms < commit.time_ms + timing.execution_ms;
+            return if is_answered {
+                Disposition::Drop
+            } else {
+                Disposition::Send
+            };
+        }
+        // Peers fetch a batch that this operator holds, so its owner cannot withhold it. The time
+        // counts from the admission at the latest, so faulty lanes cannot take turns to extend it.
+        let deadline_ms = copy.inserted_ms.min(request.admitted_ms) + timing.copy_deferral_ms;
+        let can_commit = header.sequence > lane.committed_sequence
+            && !lane.was_forked_recently(now.monotonic_ms);
+        if can_commit && now.monotonic_ms < deadline_ms {
+            Disposition::Defer
+        } else {
+            Disposition::Send
+        }
     }
 
     /// Defers or drops `request`, or returns it if it must be sent.
@@ -89,13 +133,7 @@ impl Backlog {
         now: Now,
         request: QueuedRequest,
     ) -> Option<QueuedRequest> {
-        let disposition = if request.expires_at_ms <= now.unix_ms {
-            Disposition::Drop
-        } else {
-            let admission = (request.fingerprint, request.admitted_ms);
-            (self.copies).choose_disposition(state, now.monotonic_ms, admission)
-        };
-        match disposition {
+        match self.choose_disposition(state, now, &request) {
             Disposition::Send => return Some(request),
             Disposition::Defer => self.deferred.push(request),
             Disposition::Drop => self.remove_request(&request),
@@ -104,7 +142,7 @@ impl Backlog {
     }
 
     fn remove_request(&mut self, request: &QueuedRequest) {
-        self.fingerprints.remove(&request.fingerprint);
+        self.encodings.remove(&request.bytes);
         self.total_bytes -= compute_request_weight(&request.bytes);
     }
 

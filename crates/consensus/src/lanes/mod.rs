@@ -1,7 +1,6 @@
 //! Lanes: each operator's numbered sequence of batches, and their dissemination.
 
 mod backlog;
-mod copies;
 mod equal_share;
 mod intake;
 mod own;
@@ -15,6 +14,7 @@ pub(crate) use intake::{InFlight, Intake, compute_quota, is_within_batch_limit};
 pub use intake::{compute_batch_limit, compute_request_weight};
 pub(crate) use own::OwnLane;
 pub use own::sign_batch;
+pub(crate) use recent::RecentRequests;
 pub(crate) use repair::Repair;
 pub(crate) use store::{Lanes, Slot, WINDOW_BATCHES};
 pub use verification::VerifiedBatches;

@@ -8,7 +8,9 @@ use vidalia_types::{
     hash_parts,
 };
 
-use super::{InFlight, Lanes, Verifier, backlog::Backlog, compute_batch_limit};
+use super::{
+    InFlight, Lanes, Verifier, backlog::Backlog, compute_batch_limit, recent::SharedRequests,
+};
 use crate::{Body, context::Context};
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
@@ -40,9 +42,9 @@ pub(crate) struct OwnLane {
 impl OwnLane {
     /// `first_cut_ms` leaves a restarted operator time to learn the batches that it sent before,
     /// which are not logged until a block names them.
-    pub fn new(context: &mut Context, first_cut_ms: u64) -> Self {
+    pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
-            backlog: Backlog::new(context),
+            backlog: Backlog::new(recent),
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
         }
@@ -115,9 +117,6 @@ impl OwnLane {
                 break;
             }
             let (local, sequence) = (&context.local, lanes.lanes[own].held_sequence + 1);
-            self.backlog
-                .copies
-                .record_batch(now_ms, (own, sequence), &payload);
             let batch = sign_batch(
                 &local.registry_id,
                 &local.identity_key,
@@ -126,7 +125,10 @@ impl OwnLane {
             );
             let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())
                 .expect("admitted requests are well-formed");
-            lanes.insert_batch(now_ms, own, Arc::new(parsed));
+            let (parsed, mut recent) = (Arc::new(parsed), self.backlog.recent.lock());
+            let insertion = recent.insert_batches(now_ms, &[&parsed]);
+            recent.mark_valid(insertion);
+            lanes.insert_batch(now_ms, own, parsed);
             context.broadcast_message(Body::Batch(batch));
         }
         is_due

@@ -33,6 +33,13 @@ impl Slot {
     }
 }
 
+/// The commit of one sequence of a lane.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneCommit {
+    pub time_ms: u64,
+    pub digest: BatchDigest,
+}
+
 #[derive(Default)]
 pub(crate) struct Lane {
     pub committed_sequence: u64,
@@ -43,8 +50,8 @@ pub(crate) struct Lane {
     slots: BTreeMap<u64, Slot>,
     /// Weight of the batch by which `held_sequence` last advanced.
     pub last_held_bytes: usize,
-    /// When the last `WINDOW_BATCHES` sequences committed, newest first.
-    commit_times_ms: VecDeque<u64>,
+    /// The last `WINDOW_BATCHES` commits, newest first.
+    commits: VecDeque<LaneCommit>,
     /// The highest sequence that the owner has sent to this operator.
     broadcast_sequence: u64,
     /// The start and the length of the last penalty for a fork; 0 without any.
@@ -107,10 +114,14 @@ impl Lane {
         self.fork_evidence.filter(|_| self.is_forked(now_ms))
     }
 
-    /// Returns when `sequence` committed, if it is one of the last `WINDOW_BATCHES` committed ones.
-    fn find_commit_ms(&self, sequence: u64) -> Option<u64> {
+    /// Returns the commit of `sequence`, if it is one of the last `WINDOW_BATCHES`.
+    pub fn find_commit(&self, sequence: u64) -> Option<LaneCommit> {
         let index = self.committed_sequence.checked_sub(sequence)?;
-        self.commit_times_ms.get(index as usize).copied()
+        self.commits.get(index as usize).copied()
+    }
+
+    fn find_commit_ms(&self, sequence: u64) -> Option<u64> {
+        Some(self.find_commit(sequence)?.time_ms)
     }
 
     /// Starts a penalty, unless the forked sequence committed more than the shortest penalty ago:
@@ -321,11 +332,14 @@ impl Lanes {
     }
 
     /// Moves the window of `lane` past its next sequence. Returns the batch that was held there.
-    pub fn commit_head(&mut self, now_ms: u64, lane: usize) -> Option<Slot> {
+    pub fn commit_head(&mut self, now_ms: u64, lane: usize, digest: BatchDigest) -> Option<Slot> {
         self.update_lane(now_ms, lane, |lane| {
             lane.committed_sequence += 1;
-            lane.commit_times_ms.truncate(WINDOW_BATCHES as usize - 1);
-            lane.commit_times_ms.push_front(now_ms);
+            lane.commits.truncate(WINDOW_BATCHES as usize - 1);
+            lane.commits.push_front(LaneCommit {
+                time_ms: now_ms,
+                digest,
+            });
             let slot = lane.slots.remove(&lane.committed_sequence);
             lane.byte_count -= slot.as_ref().map_or(0, Slot::get_weight);
             slot

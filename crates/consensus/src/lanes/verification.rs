@@ -2,20 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parking_lot::Mutex;
 use rand::RngExt;
 use vidalia_crypto::{SignatureBatch, SignatureScheme};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchDigest, BatchHeader, Committee, Epoch, Job, OperatorId,
-    ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId, split_payload,
+    ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId,
 };
 
-use super::{
-    EqualShare, Lanes,
-    intake::compute_weight,
-    recent::{Fingerprinter, RecentRequests},
-};
+use super::{EqualShare, Lanes, intake::compute_weight, recent::SharedRequests};
 use crate::context::{Action, Context};
 
 /// Bytes at which a job is full: about 2,000 requests, beyond which the cost per signature no
@@ -42,12 +37,6 @@ struct Group {
     batches: Vec<Batch>,
 }
 
-/// The requests whose signature is known to be valid, shared by all jobs.
-struct ValidRequests {
-    fingerprinter: Fingerprinter,
-    fingerprints: Mutex<RecentRequests<()>>,
-}
-
 /// The parameters of one job.
 struct JobParameters {
     scheme: Arc<dyn SignatureScheme>,
@@ -55,7 +44,8 @@ struct JobParameters {
     /// An operator outside the committee checks only the owners' signatures. It neither votes nor
     /// serves lanes, and executes only batches that a quorum has verified.
     is_member: bool,
-    valid_requests: Arc<ValidRequests>,
+    recent: SharedRequests,
+    now_ms: u64,
     seed: [u8; 32],
 }
 
@@ -75,7 +65,7 @@ pub struct VerifiedBatches {
 }
 
 pub(crate) struct Verifier {
-    valid_requests: Arc<ValidRequests>,
+    recent: SharedRequests,
     senders: BTreeMap<usize, Sender>,
     /// Bans the senders of invalid batches. Their batches are verified apart from the others from
     /// then on, so that they cannot make a combined check fail again.
@@ -93,12 +83,9 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(recent: SharedRequests) -> Self {
         Self {
-            valid_requests: Arc::new(ValidRequests {
-                fingerprinter: Fingerprinter::new(context),
-                fingerprints: Mutex::new(RecentRequests::new(context)),
-            }),
+            recent,
             senders: BTreeMap::new(),
             score: PeerScore::default(),
             queue: BTreeMap::new(),
@@ -109,10 +96,6 @@ impl Verifier {
             next_job_ms: 0,
             running_job_count: 0,
         }
-    }
-
-    pub fn is_banned(&self, context: &Context, now_ms: u64, sender: usize) -> bool {
-        self.score.is_banned(now_ms, context.get_operator(sender))
     }
 
     /// Queues `batch` unless `sender` is penalized or has `max_bytes` waiting already. Its own
@@ -198,7 +181,7 @@ impl Verifier {
                 || (is_urgent && self.running_job_count == 0)
         }) {
             let groups = self.take_groups(context, lanes);
-            self.start_job(context, groups);
+            self.start_job(context, now_ms, groups);
         }
     }
 
@@ -243,14 +226,15 @@ impl Verifier {
         groups.into_values().collect()
     }
 
-    fn start_job(&mut self, context: &mut Context, groups: Vec<Group>) {
+    fn start_job(&mut self, context: &mut Context, now_ms: u64, groups: Vec<Group>) {
         self.running_job_count += 1;
         let registry_id = context.local.registry_id;
         let parameters = JobParameters {
             scheme: context.local.scheme.clone(),
             committee: context.committee.clone(),
             is_member: context.committee.find_index(context.local.id).is_some(),
-            valid_requests: self.valid_requests.clone(),
+            recent: self.recent.clone(),
+            now_ms,
             seed: context.rng.random(),
         };
         let job = Job::new(Queue::Verify, "verify_batches", move || {
@@ -353,12 +337,8 @@ fn verify_batches<'a>(
     batches: impl Iterator<Item = &'a Arc<ParsedBatch>>,
     signature_count: &mut usize,
 ) -> bool {
-    let ValidRequests {
-        fingerprinter,
-        fingerprints,
-    } = &*parameters.valid_requests;
-    let (mut signatures, mut requests) = (SignatureBatch::new(), Vec::new());
-    for batch in batches {
+    let (mut signatures, mut batches) = (SignatureBatch::new(), Vec::from_iter(batches));
+    for batch in &batches {
         let Some(owner) = parameters
             .committee
             .find_member(batch.get_batch().header.lane)
@@ -371,21 +351,14 @@ fn verify_batches<'a>(
             &batch.get_digest().0,
             &batch.get_batch().signature,
         );
-        if parameters.is_member {
-            let encodings = split_payload(&batch.get_batch().payload).flatten();
-            requests.extend(
-                encodings
-                    .map(|bytes| fingerprinter.compute_fingerprint(bytes))
-                    .zip(batch.iterate_requests()),
-            );
-        }
     }
-    requests.sort_unstable_by_key(|(fingerprint, _)| *fingerprint);
-    requests.dedup_by_key(|(fingerprint, _)| *fingerprint);
-    let known = fingerprints.lock();
-    requests.retain(|(fingerprint, _)| known.find_value(*fingerprint).is_none());
-    drop(known);
-    for (_, (id, request)) in &requests {
+    batches.retain(|_| parameters.is_member);
+    let insertion = (parameters.recent.lock()).insert_batches(parameters.now_ms, &batches);
+    let requests = batches.iter().flat_map(|batch| batch.iterate_requests());
+    for ((id, request), _) in requests
+        .zip(&insertion.are_new)
+        .filter(|(_, is_new)| **is_new)
+    {
         signatures.add(
             &request.get_public_key(),
             REQUEST_NAMESPACE,
@@ -396,10 +369,7 @@ fn verify_batches<'a>(
     *signature_count += signatures.len();
     let is_valid = parameters.scheme.verify_batch(signatures, parameters.seed);
     if is_valid {
-        let mut known = fingerprints.lock();
-        for (fingerprint, _) in requests {
-            known.insert_value(fingerprint, ());
-        }
+        parameters.recent.lock().mark_valid(insertion);
     }
     is_valid
 }

@@ -53,13 +53,11 @@ fn drop_copy_that_another_lane_commits_but_send_a_later_retry() {
 
 #[test]
 fn send_copy_if_the_other_batch_does_not_commit() {
-    // A batch after a gap is never verified, and a second version proves a fork.
-    for (sequence, is_forked, expected_delay_ms) in
-        [(1, false, 2_000), (2, false, 400), (1, true, 60)]
-    {
+    // A second version proves a fork.
+    for (is_forked, expected_delay_ms) in [(false, 2_000), (true, 60)] {
         let mut harness = Harness::start_fresh(3);
         let request = build_request(0, 0);
-        harness.deliver_message(1, Body::Batch(build_batch(1, sequence, &request)));
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &request)));
         harness.consensus.submit_request(&request);
         assert!(collect_sent_requests(&mut harness, expected_delay_ms - 10).is_empty());
         harness.deliver_message(2, Body::Batch(build_batch(2, 1, &request)));
@@ -68,6 +66,30 @@ fn send_copy_if_the_other_batch_does_not_commit() {
         }
         assert_eq!(collect_sent_requests(&mut harness, 160), [request]);
     }
+}
+
+#[test]
+fn defer_no_copy_for_a_batch_that_cannot_commit() {
+    let request = build_request(0, 0);
+    let mut unsigned = build_batch(1, 1, &request);
+    unsigned.signature.0[0] ^= 1;
+    for batch in [build_batch(1, 2, &request), unsigned] {
+        let mut harness = Harness::start_fresh(3);
+        harness.deliver_message(1, Body::Batch(batch));
+        harness.consensus.submit_request(&request);
+        assert_eq!(collect_sent_requests(&mut harness, 200).len(), 1);
+    }
+}
+
+#[test]
+fn send_copy_if_another_version_of_its_batch_commits() {
+    let mut harness = Harness::start_fresh(3);
+    let request = build_request(0, 0);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &request)));
+    harness.consensus.submit_request(&request);
+    assert!(collect_sent_requests(&mut harness, 300).is_empty());
+    commit_batches(&mut harness, &[build_batch(1, 1, &build_request(1, 0))]);
+    assert_eq!(collect_sent_requests(&mut harness, 200), [request]);
 }
 
 #[test]

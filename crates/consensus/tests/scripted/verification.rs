@@ -121,3 +121,27 @@ fn verify_copies_once_but_another_signature_of_the_same_id_again() {
         assert_eq!(harness.read_held_sequences(), expected_sequences);
     }
 }
+
+#[test]
+fn refuse_known_signature_with_another_key_or_body() {
+    let request = build_request(0, 0);
+    let alter_byte = |index: usize| {
+        let mut forged = request.clone();
+        forged[index] ^= 1;
+        forged
+    };
+    let last_index = request.len() - 1;
+    for forged in [
+        alter_byte(0),
+        alter_byte(last_index),
+        request[..last_index].to_vec(),
+        [&request[..], &[0]].concat(),
+    ] {
+        let mut harness = Harness::start_fresh(3);
+        for (lane, request) in [(0, &request), (1, &forged), (2, &forged)] {
+            harness.deliver_message(lane, Body::Batch(build_batch(lane, 1, request)));
+            harness.advance_time(50);
+        }
+        assert_eq!(harness.read_held_sequences(), [1, 0, 0, 0]);
+    }
+}
