@@ -85,6 +85,7 @@ impl Ledger {
         terms_store: TermsStore,
         snapshot_checkpoint: Option<Checkpoint>,
     ) -> Self {
+        tables.rules = *system.governance.state.get_rules();
         tables.site_index.update(tables.receipts.get_records());
         let account_count = tables.accounts.get_records().len();
         let counts = build_counts_tree(account_count, tables.receipts.get_records());

@@ -17,6 +17,7 @@ mod keys;
 mod ledger;
 mod operations;
 mod queries;
+mod quotas;
 mod reader;
 mod records;
 mod seen_ids;

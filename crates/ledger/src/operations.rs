@@ -12,7 +12,7 @@ use crate::{
     error::require,
     keys::check_account_keys,
     records::{AccountRecord, ReceiptRecord},
-    sites::{add_outstanding, charge_receipt_quota, subtract_outstanding},
+    sites::{add_outstanding, subtract_outstanding},
     splits::check_split_limits,
     tables::Tables,
 };
@@ -66,6 +66,8 @@ impl Tables {
             Operation::Cancel { receipt } => {
                 let mut receipt = self.authorize_receipt(receipt, id, Role::HoldingWarehouse)?;
                 subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt);
+                (self.active.edit_counts(receipt.site))
+                    .retire_receipt(self.splits.is_part(&receipt));
                 receipt.status = ReceiptStatus::Cancelled;
                 self.update_receipt(receipt);
             }
@@ -166,12 +168,20 @@ impl Tables {
             !quantities.contains(&0) && sum == receipt.quantity.into(),
             Outcome::InvalidQuantity,
         )?;
-        let site = self.sites.edit_site(receipt.site)?;
-        charge_receipt_quota(site, quantities.len())?;
+        self.sites.edit_site(receipt.site)?.receipt_count += quantities.len() as u64;
+        let active = self.active.edit_counts(receipt.site);
+        active.retire_receipt(self.splits.is_part(&receipt));
+        active.part_count += quantities.len() as u64;
+        self.check_receipt_limits(receipt.site, true)?;
         let issue = self.splits.add_parts(&receipt, quantities.len());
         if self.rules.has_version(ProtocolVersion::V2) {
             let min_quantity = quantities.iter().copied().fold(u64::MAX, u64::min);
-            check_split_limits(site, issue, min_quantity, receipt.unit)?;
+            check_split_limits(
+                self.sites.get_site(receipt.site)?,
+                issue,
+                min_quantity,
+                receipt.unit,
+            )?;
         }
         for &quantity in quantities {
             let part = Receipt {
@@ -212,8 +222,10 @@ impl Tables {
             unit: issuance.unit,
             status: ReceiptStatus::Active,
         };
+        self.sites.edit_site(issuance.site)?.receipt_count += 1;
+        self.active.edit_counts(issuance.site).issued_count += 1;
+        self.check_receipt_limits(issuance.site, false)?;
         let site = self.sites.edit_site(issuance.site)?;
-        charge_receipt_quota(site, 1)?;
         add_outstanding(site, &receipt)?;
         site.next_serial += 1;
         self.receipts

@@ -110,15 +110,6 @@ impl SiteTree {
     }
 }
 
-/// Counts `receipt_count` new receipts against the quota of `site`.
-pub(crate) fn charge_receipt_quota(site: &mut Site, receipt_count: usize) -> Result<(), Outcome> {
-    site.receipt_count += receipt_count as u64;
-    require(
-        site.receipt_count <= site.limits.receipt_quota,
-        Outcome::QuotaExceeded,
-    )
-}
-
 fn find_total(site: &Site, receipt: &Receipt) -> Result<usize, usize> {
     let key = (receipt.commodity, receipt.unit);
     (site.totals).binary_search_by_key(&key, |total| (total.commodity, total.unit))

@@ -1,4 +1,4 @@
-//! How much of a site's receipt quota splits may use, from protocol version 2.
+//! The least quantity of a split's parts, from protocol version 2.
 //!
 //! An *issue* is an issued receipt and all parts that stem from it; they share one terms index.
 
@@ -36,11 +36,17 @@ pub(crate) struct SplitIndex {
 }
 
 impl SplitIndex {
-    pub(crate) fn from_receipts(records: &[ReceiptRecord]) -> Self {
+    /// Also calls `visit_receipt` with each receipt and whether it is a part, which saves a pass.
+    pub(crate) fn from_receipts(
+        records: &[ReceiptRecord],
+        mut visit_receipt: impl FnMut(&Receipt, bool),
+    ) -> Self {
         let (mut index, mut issued_count) = (Self::default(), 0);
         for (record, id) in records.iter().zip((0..).map(ReceiptId)) {
             let receipt = record.to_receipt(id);
-            if receipt.terms_index < issued_count {
+            let is_part = receipt.terms_index < issued_count;
+            visit_receipt(&receipt, is_part);
+            if is_part {
                 index.edit_issue(&receipt).part_count += 1;
                 continue;
             }
@@ -60,6 +66,11 @@ impl SplitIndex {
                 issued_quantity: receipt.quantity,
                 part_count: 0,
             })
+    }
+
+    /// Returns whether the active `receipt` stems from a split.
+    pub(crate) fn is_part(&self, receipt: &Receipt) -> bool {
+        self.issues.contains_key(&receipt.terms_index)
     }
 
     /// Records the split of `receipt` into `part_count` parts, and returns its issue afterwards.
@@ -87,8 +98,8 @@ impl SplitIndex {
     }
 }
 
-/// Checks a split whose smallest part has `min_quantity` in `unit`. `site` and `issue` include
-/// its parts.
+/// Checks a split whose smallest part has `min_quantity` in `unit`. `issue` includes its parts,
+/// which fit the quota of `site`.
 pub(crate) fn check_split_limits(
     site: &Site,
     issue: SplitIssue,
@@ -96,12 +107,6 @@ pub(crate) fn check_split_limits(
     unit: Unit,
 ) -> Result<(), Outcome> {
     let quota = site.limits.receipt_quota;
-    // Parts leave at least half of the quota that issuing has not used.
-    let site_part_count = site.receipt_count - site.next_serial;
-    require(
-        site.receipt_count + site_part_count <= quota,
-        Outcome::QuotaExceeded,
-    )?;
     let capacity_grams = u128::from(site.limits.capacity_tonnes) * GRAMS_PER_TONNE;
     let min_grams = u64::try_from(MIN_PART_CAPACITY_FACTOR * capacity_grams / u128::from(quota));
     require(

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use vidalia_governance::SiteTable;
 use vidalia_merkle::{LogTree, RecordTree, hash_leaves};
 use vidalia_types::{
-    Account, AccountId, Genesis, Outcome, Parameters, PublicKey, Receipt, ReceiptId, Rules, Site,
-    SiteDefinition, SiteId, SiteLimits, Terms, encode,
+    Account, AccountId, Genesis, Outcome, Parameters, ProtocolVersion, PublicKey, Receipt,
+    ReceiptId, Rules, Site, SiteDefinition, SiteId, SiteLimits, Terms, encode,
     limits::{MAX_SITE_NAME_BYTES, MAX_SITES},
 };
 
@@ -14,12 +14,13 @@ use crate::{
     error::require,
     keys::check_account_keys,
     queries::{Holdings, SiteIndex},
+    quotas::{ActiveIndex, is_within_lifetime_limit},
     records::{AccountRecord, ReceiptRecord},
     sites::SiteTree,
     splits::SplitIndex,
 };
 
-/// Returns the bound of the sum of all receipt quotas. A terms index has 32 bits.
+/// Returns the bound of the number of receipts, retired ones included. A terms index has 32 bits.
 pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
     parameters.receipt_capacity.min(u32::MAX.into())
 }
@@ -41,6 +42,7 @@ pub(crate) struct Tables {
     /// Terms issued since the last commit.
     pub(crate) new_terms: Vec<Terms>,
     pub(crate) splits: SplitIndex,
+    pub(crate) active: ActiveIndex,
     pub(crate) site_index: SiteIndex,
     pub(crate) holdings: Holdings,
 }
@@ -54,18 +56,44 @@ impl Tables {
         accounts: RecordTree<AccountRecord>,
         receipts: RecordTree<ReceiptRecord>,
     ) -> Self {
+        let mut active = ActiveIndex::default();
+        let splits = SplitIndex::from_receipts(receipts.get_records(), |receipt, is_part| {
+            active.add_receipt(receipt, is_part)
+        });
         Self {
             rules: genesis.get_initial_rules(),
-            splits: SplitIndex::from_receipts(receipts.get_records()),
+            splits,
             genesis,
             receipts,
             accounts,
             sites: SiteTree::new(sites),
             terms,
             new_terms: Vec::new(),
+            active,
             site_index: SiteIndex::default(),
             holdings: Holdings::default(),
         }
+    }
+
+    /// Checks the quota and the lifetime limit of site `id` after an issue or a split. After a
+    /// split, the parts must leave half of what issued receipts have not used of each.
+    pub(crate) fn check_receipt_limits(&self, id: SiteId, is_split: bool) -> Result<(), Outcome> {
+        let (site, active) = (self.sites.get_site(id)?, self.active.get_counts(id));
+        let (mut active_count, mut receipt_count) = (active.get_total(), site.receipt_count);
+        if is_split && self.rules.has_version(ProtocolVersion::V2) {
+            active_count += active.part_count;
+            receipt_count += site.receipt_count - site.next_serial;
+        }
+        require(
+            active_count <= site.limits.receipt_quota
+                && is_within_lifetime_limit(
+                    &self.rules,
+                    self.sites.get_list(),
+                    site,
+                    receipt_count,
+                ),
+            Outcome::QuotaExceeded,
+        )
     }
 
     #[inline]
@@ -120,11 +148,13 @@ impl Tables {
         let new_terms_count = self.new_terms.len();
         self.sites.begin_request();
         self.splits.begin_request();
+        self.active.begin_request();
         apply(self).inspect_err(|_| {
             self.receipts.roll_back(receipts);
             self.accounts.roll_back(accounts);
             self.sites.roll_back();
             self.splits.roll_back();
+            self.active.roll_back();
             self.new_terms.truncate(new_terms_count);
         })
     }
@@ -141,13 +171,21 @@ impl Tables {
         std::mem::take(&mut self.new_terms)
     }
 
-    /// Checks that the quotas stay within the registry's capacity if `site` has `limits`.
-    fn check_capacity(&self, site: SiteId, limits: SiteLimits) -> Result<(), Outcome> {
+    /// Checks that the quotas, or the receipts of a site that has more, stay within the registry's
+    /// capacity if `site` has `limits` and `receipt_count`.
+    fn check_capacity(
+        &self,
+        site: SiteId,
+        limits: SiteLimits,
+        receipt_count: u64,
+    ) -> Result<(), Outcome> {
         let others = (self.sites.get_list().sites.iter()).filter(|other| other.id != site);
-        let all_limits = others.map(|other| other.limits).chain([limits]);
-        let (receipt_quota, account_quota) = all_limits.fold((0u64, 0u32), |sums, limits| {
+        let sites = others
+            .map(|other| (other.limits, other.receipt_count))
+            .chain([(limits, receipt_count)]);
+        let (receipt_quota, account_quota) = sites.fold((0u64, 0u32), |sums, (limits, count)| {
             (
-                sums.0.saturating_add(limits.receipt_quota),
+                sums.0.saturating_add(limits.receipt_quota.max(count)),
                 sums.1.saturating_add(limits.account_quota),
             )
         });
@@ -168,7 +206,7 @@ impl SiteTable for Tables {
             Outcome::InvalidOperation,
         )?;
         require(site_count < MAX_SITES, Outcome::CapacityExceeded)?;
-        self.check_capacity(id, definition.limits)?;
+        self.check_capacity(id, definition.limits, 0)?;
         let warehouse = self.add_account(definition.warehouse_key, None)?;
         self.sites.push_site(Site {
             id,
@@ -185,13 +223,15 @@ impl SiteTable for Tables {
 
     fn set_site_limits(&mut self, id: SiteId, limits: SiteLimits) -> Result<(), Outcome> {
         let site = self.sites.get_site(id)?;
-        // Records are never freed, so a used quota cannot be given to another site.
+        let used_count = match self.rules.has_version(ProtocolVersion::V2) {
+            true => self.active.get_counts(id).get_total(),
+            false => site.receipt_count,
+        };
         require(
-            limits.receipt_quota >= site.receipt_count
-                && limits.account_quota >= site.account_count,
+            limits.receipt_quota >= used_count && limits.account_quota >= site.account_count,
             Outcome::QuotaExceeded,
         )?;
-        self.check_capacity(id, limits)?;
+        self.check_capacity(id, limits, site.receipt_count)?;
         self.sites.edit_site(id)?.limits = limits;
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::{
 )]
 #[serde(deny_unknown_fields)]
 pub struct SiteLimits {
-    /// Most receipts ever created for the site, by issue or split.
+    /// Most active receipts of the site. Protocol version 1 also counts the retired ones.
     pub receipt_quota: u64,
     /// Most accounts that the site's warehouse sponsors.
     pub account_quota: u32,

@@ -191,3 +191,14 @@ pub struct RequestHistory {
     pub first_timestamp_ms: u64,
     pub last_timestamp_ms: u64,
 }
+
+/// The response of `GET /v1/sites/{id}/quota`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteQuota {
+    /// The receipts that count against `receipt_quota`.
+    pub active_count: u64,
+    /// The bound of the site's `receipt_count`.
+    pub lifetime_limit: u64,
+    /// The lowest serial that the two limits do not let the site issue now.
+    pub serial_limit: u64,
+}

@@ -8,9 +8,9 @@ mod site_index;
 
 pub(crate) use holdings::Holdings;
 pub(crate) use site_index::SiteIndex;
-use vidalia_types::{AccountId, Receipt, ReceiptId, SiteId};
+use vidalia_types::{AccountId, Receipt, ReceiptId, SiteId, queries::SiteQuota};
 
-use crate::{LedgerError, LedgerReader, LedgerResult};
+use crate::{LedgerError, LedgerReader, LedgerResult, quotas::compute_lifetime_limit};
 
 /// Most receipts that one listing returns. A shorter answer to this limit is the last one.
 pub const MAX_LISTING_LENGTH: usize = 1_000;
@@ -47,6 +47,20 @@ impl LedgerReader {
             .into_iter()
             .filter_map(|id| tables.get_receipt(ReceiptId(id.into())))
             .collect())
+    }
+
+    pub fn get_site_quota(&self, id: SiteId) -> LedgerResult<SiteQuota> {
+        let tables = self.shared.tables.read();
+        let site = (tables.sites.get_site(id)).map_err(|_| LedgerError::UnknownSite(id))?;
+        let active_count = tables.active.get_counts(id).get_total();
+        let lifetime_limit = compute_lifetime_limit(&tables.rules, tables.sites.get_list(), site);
+        let available_count = (site.limits.receipt_quota - active_count)
+            .min(lifetime_limit.saturating_sub(site.receipt_count));
+        Ok(SiteQuota {
+            active_count,
+            lifetime_limit,
+            serial_limit: site.next_serial + available_count,
+        })
     }
 
     /// Returns the id of the receipt that `site` issued with `serial`.

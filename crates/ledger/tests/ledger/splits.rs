@@ -1,4 +1,4 @@
-//! Splits leave quota for issuing and for other holders' splits.
+//! The limits on a site's receipts. Splits leave quota for issuing and for other holders' splits.
 
 use vidalia_governance::Change;
 use vidalia_types::{Outcome::*, *};
@@ -10,18 +10,42 @@ const TONNE: u64 = 1_000_000;
 /// Returns a registry in which receipt `i` has `quantities[i]` grams and the holder `i + 1`.
 fn start_site(version: ProtocolVersion, receipt_quota: u64, quantities: &[u64]) -> Harness {
     let genesis = build_test_genesis(0, 8, 0).with_protocol_version(version);
-    let mut harness = Harness::from_genesis(genesis);
-    let limits = SiteLimits {
+    start_site_from(genesis, receipt_quota, quantities)
+}
+
+fn build_genesis(version: ProtocolVersion, receipt_capacity: u64) -> Genesis {
+    let mut genesis = build_test_genesis(0, 8, 0).with_protocol_version(version);
+    genesis.parameters.receipt_capacity = receipt_capacity;
+    genesis
+}
+
+fn build_limits(receipt_quota: u64) -> SiteLimits {
+    SiteLimits {
         receipt_quota,
         account_quota: 8,
         capacity_tonnes: 50_000,
         is_active: true,
-    };
-    let change = Change::SiteLimits {
+    }
+}
+
+fn set_quota(harness: &mut Harness, receipt_quota: u64) -> Outcome {
+    harness.approve_change(Change::SiteLimits {
         site: SiteId(0),
-        limits,
-    };
-    assert_eq!(harness.approve_change(change), Committed);
+        limits: build_limits(receipt_quota),
+    })
+}
+
+fn add_site(harness: &mut Harness, receipt_quota: u64) -> Outcome {
+    harness.approve_change(Change::AddSite(SiteDefinition {
+        name: "Silo".into(),
+        warehouse_key: create_key(1),
+        limits: build_limits(receipt_quota),
+    }))
+}
+
+fn start_site_from(genesis: Genesis, receipt_quota: u64, quantities: &[u64]) -> Harness {
+    let mut harness = Harness::from_genesis(genesis);
+    assert_eq!(set_quota(&mut harness, receipt_quota), Committed);
     for (serial, &quantity) in (0..).zip(quantities) {
         let issuance = Issuance {
             holder: AccountId(serial as u32 + 1),
@@ -102,13 +126,75 @@ fn split_large_receipt_down_to_minimum_of_site() {
 
 #[test]
 fn leave_half_of_unissued_quota_when_all_holders_split() {
-    let mut harness = start_site(ProtocolVersion::V2, 204, &[15 * TONNE; 4]);
-    for id in 0..4 {
-        split_repeatedly(&mut harness, id, 1, 1);
+    // The lifetime limit binds in the first case. In the second, the four split receipts are free.
+    for (receipt_capacity, end_serial) in [(204, 104), (204_000, 106)] {
+        let genesis = build_genesis(ProtocolVersion::V2, receipt_capacity);
+        let mut harness = start_site_from(genesis, 204, &[15 * TONNE; 4]);
+        for id in 0..4 {
+            split_repeatedly(&mut harness, id, 1, 1);
+        }
+        let issues = (4..end_serial).map(build_issue).collect();
+        assert_eq!(harness.submit_operations(0, issues).outcome, Committed);
+        harness.expect_outcome(0, build_issue(end_serial), QuotaExceeded);
     }
-    let issues = (4..104).map(build_issue).collect();
-    assert_eq!(harness.submit_operations(0, issues).outcome, Committed);
-    harness.expect_outcome(0, build_issue(104), QuotaExceeded);
+}
+
+/// Issues to the warehouse until a rejection, cancels those receipts and returns their number.
+fn run_harvest(harness: &mut Harness) -> usize {
+    let quota = harness.reader.get_site_quota(SiteId(0)).unwrap();
+    let mut ids = Vec::new();
+    for serial in harness.reader.get_site(SiteId(0)).unwrap().next_serial..quota.serial_limit {
+        let issuance = Issuance {
+            holder: AccountId(0),
+            ..build_issuance(serial)
+        };
+        let issue = Operation::Issue(Box::new(issuance));
+        let repeated = harness.submit_operations(0, vec![issue.clone(), issue.clone()]);
+        let result = harness.submit_operations(0, vec![issue]);
+        assert_eq!((repeated.outcome, result.outcome), (WrongSerial, Committed));
+        ids.push(result.first_receipt.0);
+    }
+    harness.expect_outcome(0, build_issue(quota.serial_limit), QuotaExceeded);
+    for id in &ids {
+        let receipt = name_receipt(*id, 0);
+        harness.expect_outcome(0, Operation::Cancel { receipt }, Committed);
+    }
+    ids.len()
+}
+
+#[test]
+fn reuse_quota_from_version_2_up_to_lifetime_limit_also_after_restart() {
+    let genesis = build_genesis(ProtocolVersion::V1, 39);
+    let mut harness = start_site_from(genesis, 6, &[TONNE]);
+    assert_eq!(add_site(&mut harness, 4), Committed);
+    harness.expect_outcome(1, build_split(&harness, 0, 1, 1), Committed);
+    harness.expect_outcome(1, build_transfer(1, 0, 0), Committed);
+    let receipt = name_receipt(1, 1);
+    harness.expect_outcome(0, Operation::Cancel { receipt }, Committed);
+    assert_eq!([(); 2].map(|()| run_harvest(&mut harness)), [3, 0]);
+    assert_eq!(set_quota(&mut harness, 5), QuotaExceeded);
+
+    harness.activate_version_2();
+    harness.execute_block(&[]);
+    harness.write_snapshot();
+    for mut harness in [harness.restart(), harness] {
+        // The capacity holds three times the sum of the quotas, and one part is active.
+        assert_eq!([(); 4].map(|()| run_harvest(&mut harness)), [5, 5, 2, 0]);
+        let other = harness.reader.get_site_quota(SiteId(1)).unwrap();
+        assert_eq!((other.lifetime_limit, other.serial_limit), (12, 4));
+    }
+}
+
+#[test]
+fn grant_no_quota_from_capacity_that_retired_receipts_occupy() {
+    let genesis = build_genesis(ProtocolVersion::V2, 20);
+    let mut harness = start_site_from(genesis, 6, &[TONNE]);
+    assert_eq!([(); 3].map(|()| run_harvest(&mut harness)), [5, 5, 5]);
+    assert_eq!(set_quota(&mut harness, 0), QuotaExceeded);
+    assert_eq!(set_quota(&mut harness, 2), Committed);
+    assert_eq!(add_site(&mut harness, 5), CapacityExceeded);
+    assert_eq!(add_site(&mut harness, 4), Committed);
+    assert_eq!(run_harvest(&mut harness), 0);
 }
 
 #[test]

@@ -204,6 +204,18 @@ paths:
           content:
             application/json: {schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: *integer}}}}
         default: *error
+  /v1/sites/{id}/quota:
+    get:
+      operationId: getSiteQuota
+      summary: How much of its receipt limits a site has used, unproved
+      parameters:
+        - *id
+      responses:
+        "200":
+          description: The active receipts, the bound of `receipt_count`, and the lowest serial that the site cannot issue now
+          content:
+            application/json: {schema: {type: object, required: [active_count, lifetime_limit, serial_limit], properties: {active_count: *integer, lifetime_limit: *integer, serial_limit: *integer}}}
+        default: *error
   /v1/receipts/{id}/history:
     get:
       operationId: listReceiptChanges

@@ -38,6 +38,7 @@ pub fn build_query_routes() -> Router<Api> {
         .route("/v1/accounts/{id}/receipts", get(list_holdings))
         .route("/v1/sites/{id}/receipts", get(list_site_receipts))
         .route("/v1/sites/{id}/serials", get(list_issued_receipts))
+        .route("/v1/sites/{id}/quota", get(get_site_quota))
         .route("/v1/receipts/{id}/history", get(get_receipt_history))
         .route("/v1/requests/{id}/history", get(get_request_history))
         .route("/v1/changes", get(list_changes))
@@ -98,6 +99,19 @@ async fn read_receipt_page(
             },
             digest,
         ))
+    })
+    .await
+}
+
+async fn get_site_quota(
+    State(api): State<Api>,
+    Path(id): Path<SiteId>,
+    Query(digest): Query<DigestQuery>,
+) -> ApiResult<Response> {
+    api.wait_for_recent_block(0).await?;
+    api.run_read(CHANGE_SCAN_COST, move |api| {
+        let quota = api.get_ledger()?.get_site_quota(id);
+        Ok(build_answer(&quota.map_err(ReadError::from)?, digest))
     })
     .await
 }

@@ -3,7 +3,7 @@
 use vidalia_devnet::ClusterPlan;
 use vidalia_types::OperatorId;
 
-use crate::harness::{TestCluster, wait_for_success, wait_until};
+use crate::harness::{RECEIPT_COUNT, TestCluster, wait_for_success, wait_until};
 
 const OPERATOR: OperatorId = OperatorId(0);
 
@@ -59,4 +59,31 @@ async fn run_consensus_with_proposed_parameter_also_after_restart() {
     cluster.processes.start_operator(OPERATOR).unwrap();
     cluster.wait_until_signing().await;
     assert!(measure_block_interval_ms(&cluster).await >= 250);
+}
+
+#[tokio::test]
+async fn import_into_quota_that_cancellation_has_freed() {
+    let plan = ClusterPlan {
+        operators: Some(1),
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let workspace = &cluster.workspace;
+    let propose = format!(
+        "governance propose --config net/operator-0/config.toml site-limits --site 0 \
+         --receipt-quota {RECEIPT_COUNT} --account-quota 100 --capacity-tonnes 90000"
+    );
+    workspace.check_command(&propose, 0);
+    let book = "receipt_number,holder,commodity,grade,quantity,unit,issue_date\n\
+                A-17,42,corn,US No. 2,25401.2,kg,2024-10-14\n";
+    std::fs::write(workspace.get_path("book.csv"), book).unwrap();
+    let report = workspace.check_write(0, "import book.csv", 1).to_string();
+    assert!(report.contains("may issue 0 more receipts"), "{report}");
+    workspace.check_write(0, "cancel --receipt 0", 0);
+    assert_eq!(
+        workspace.check_write(0, "import book.csv", 0)["issued_count"],
+        1
+    );
+    let quota = cluster.get_path(OPERATOR, "/v1/sites/0/quota").await.json;
+    assert_eq!(quota["active_count"], RECEIPT_COUNT);
 }

@@ -17,6 +17,7 @@ use vidalia_client::{ProofTarget, SignedRequest};
 use vidalia_types::{
     Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, ReceiptStatus, SiteProof,
     limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES},
+    queries::SiteQuota,
 };
 
 use super::issued_numbers::IssuedNumbers;
@@ -113,7 +114,8 @@ impl Issuer {
             .rows
             .extend(self.explain_conflicts(&conflicts).await?);
         plan.problems.rows.extend(self.check_dates(&plan.new_rows)?);
-        plan.problems.file = self.check_limits(&plan.new_rows);
+        let available_count = self.count_issuable_rows(plan.new_rows.len() as u64).await?;
+        plan.problems.file = self.check_limits(&plan.new_rows, available_count);
         Ok(plan)
     }
 
@@ -181,8 +183,25 @@ impl Issuer {
         Ok(errors)
     }
 
+    /// Returns how many of `row_count` receipts the site may issue. Its proof does not tell how
+    /// many receipts are retired, so the operators are asked if that matters.
+    async fn count_issuable_rows(&self, row_count: u64) -> Result<u64> {
+        let site = &self.site.leaf;
+        if row_count <= site.limits.receipt_quota.saturating_sub(site.receipt_count) {
+            return Ok(row_count);
+        }
+        let select_count =
+            |quota: SiteQuota| row_count.min(quota.serial_limit.saturating_sub(site.next_serial));
+        let path = format!("/v1/sites/{}/quota", site.id);
+        Ok(self
+            .session
+            .client
+            .fetch_agreed_json(&path, select_count)
+            .await?)
+    }
+
     /// Describes each limit of the site that issuing all of `rows` would exceed.
-    fn check_limits(&self, rows: &[&Row<Entry>]) -> Vec<String> {
+    fn check_limits(&self, rows: &[&Row<Entry>], available_count: u64) -> Vec<String> {
         let (site, limits) = (&self.site.leaf, self.site.leaf.limits);
         let outstanding = site
             .totals
@@ -191,7 +210,6 @@ impl Issuer {
         let mass: Mass = outstanding
             .chain(rows.iter().map(|row| row.value.mass))
             .sum();
-        let available_count = limits.receipt_quota.saturating_sub(site.receipt_count);
         let checks = [
             (limits.is_active, "is not active".to_owned()),
             (

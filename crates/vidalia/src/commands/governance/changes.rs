@@ -46,7 +46,7 @@ pub enum ChangeArguments {
         /// Id of the site
         #[arg(long, value_name = "ID")]
         site: SiteId,
-        /// Most receipts ever created for the site
+        /// Most active receipts of the site
         #[arg(long, value_name = "N")]
         receipt_quota: u64,
         /// Most accounts that the site's warehouse sponsors
