@@ -18,13 +18,15 @@ use vidalia_types::api::ErrorCode;
 
 use crate::{
     config::QueriesConfig,
-    http::{ApiError, ApiResult},
+    http::{ApiError, ApiResult, charge_read},
     jobs::lower_thread_priority,
 };
 
 const QUERY_THREAD_COUNT: usize = 2;
 /// Queries that run or wait; a further one is refused.
 const MAX_QUERIES: usize = 64;
+/// A typical query costs as much as this many proofs. Low priority limits the rest of a long one.
+const QUERY_COST: usize = 8;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long, and at what interval, a query is repeated while the index is behind or a file is
@@ -122,6 +124,7 @@ impl HistoryService {
         &self,
         query: impl FnOnce() -> HistoryResult<T> + Clone + Send + 'static,
     ) -> ApiResult<T> {
+        charge_read(QUERY_COST).await?;
         let permit = (self.permits.clone().try_acquire_owned()).map_err(|_| {
             ApiError::new(
                 ErrorCode::Overloaded,

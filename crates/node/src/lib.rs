@@ -6,6 +6,7 @@
 //! | `bulk` | the `Bulk` sockets |
 //! | `verify`, `log`, `execute`, `transfer`, `background` | the jobs of each `Queue` |
 //! | `index`, `history` | the history index and its queries, at low priority |
+//! | `read` | proofs and other reads of the state |
 //! | `http` | clients, metrics and peer handshakes (tokio) |
 //!
 //! This crate makes no protocol decision; it only schedules the core's actions.

@@ -21,22 +21,43 @@ pub fn combine_reports(arguments: &CombineArguments, output: Output) -> Result<(
     for path in &arguments.report_files {
         let report: Value = read_json(path)?;
         ensure!(
-            report["submitted_count"].is_u64(),
-            UsageError(format!("{} is not the report of a load", path.display()))
+            report["submitted_count"].is_u64() || report["proofs"]["requested_count"].is_u64(),
+            UsageError(format!(
+                "{} is not a report of load, run or read",
+                path.display()
+            ))
         );
         merge_field("", &mut combined, report);
     }
     write_json(&arguments.report, &combined)?;
-    let text = format_args!(
-        "committed {}/s, unknown {}; worst driver: acknowledgment p99 {} ms, submit to proof p99 {} ms, checkpoint lag {} ms",
-        combined["committed_per_second"],
-        combined["unknown_count"],
-        combined["acknowledgment_ms"]["p99"],
-        combined["submit_to_proof_ms"]["p99"],
-        combined["checkpoint_lag_ms"]["max"]
-    );
-    output.print_result(&combined, text);
+    output.print_result(&combined, describe_report(&combined));
     Ok(())
+}
+
+fn describe_report(report: &Value) -> String {
+    let mut lines = Vec::new();
+    if report.get("submitted_count").is_some() {
+        lines.push(format!(
+            "committed {}/s, unknown {}; worst driver: acknowledgment p99 {} ms, submit to proof p99 {} ms, checkpoint lag {} ms",
+            report["committed_per_second"],
+            report["unknown_count"],
+            report["acknowledgment_ms"]["p99"],
+            report["submit_to_proof_ms"]["p99"],
+            report["checkpoint_lag_ms"]["max"]
+        ));
+    }
+    for kind in ["checkpoints", "proofs"] {
+        lines.extend(report.get(kind).map(|reads| {
+            format!(
+                "{kind}: verified {} of {}, refused {}; worst driver: p99 {} ms",
+                reads["verified_count"],
+                reads["requested_count"],
+                reads["refused_count"],
+                reads["latency_ms"]["p99"]
+            )
+        }));
+    }
+    lines.join("\n")
 }
 
 /// Adds counts and rates, keeps the greater of any other numbers, and joins lists of findings.
@@ -59,7 +80,10 @@ fn merge_field(name: &str, combined: &mut Value, value: Value) {
             let [left, right] = [&*left, &right].map(|number| number.as_f64().unwrap_or_default());
             *combined = match name {
                 "committed_per_second" | "driver_cpu_seconds" => json!(left + right),
-                _ if name.ends_with("_count") || name == "refused_call_ms" => {
+                "server_count" | "receipt_count" => json!(left.max(right) as u64),
+                _ if name.ends_with("_count")
+                    || matches!(name, "refused_call_ms" | "verified_per_second") =>
+                {
                     json!((left + right) as u64)
                 }
                 _ => json!(left.max(right) as u64),

@@ -13,6 +13,23 @@ use crate::{LedgerError, LedgerReader, LedgerResult, error::require, records::Re
 const SCAN_RANGE_COUNT: usize = 64;
 
 impl LedgerReader {
+    /// Returns whether receipt `id` was created or changed after the state of `checkpoint`.
+    pub fn has_receipt_changed(
+        &self,
+        checkpoint: &Checkpoint,
+        id: ReceiptId,
+    ) -> LedgerResult<bool> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        if id.0 >= view.summary.receipts.size {
+            return Ok(self.get_receipt(id).is_some());
+        }
+        let (index, mut has_changed) = (id.0 as usize, false);
+        let tables = self.shared.tables.read();
+        (tables.receipts)
+            .visit_changes(&view.receipts, index..index + 1, |_, _| has_changed = true);
+        Ok(has_changed)
+    }
+
     /// Like `list_holdings`, for the state of `checkpoint`.
     pub fn list_holdings_at(
         &self,

@@ -90,6 +90,12 @@ fn list_state_of_checkpoint_after_later_blocks() {
             workload.run_block(&mut harness, 200, |_, _| {});
         }
         assert_ne!(tables.receipts, workload.model.tables.receipts);
+        let latest = &workload.model.tables.receipts;
+        for index in 0..=latest.len() {
+            let actual = reader.has_receipt_changed(&checkpoint, ReceiptId(index as u64));
+            let expected = tables.receipts.get(index) != latest.get(index);
+            assert_eq!(actual.unwrap(), expected, "receipt {index}");
+        }
         for id in tables.accounts.iter().map(|account| account.id) {
             let list = |first| reader.list_holdings_at(&checkpoint, id, first, 7).unwrap();
             let expected = select_holdings(&tables.receipts, id);

@@ -3,9 +3,9 @@
 mod holdings;
 mod old_acknowledgments;
 mod queries;
+mod read_pool;
 mod reads;
 mod requests;
-mod scheduler;
 mod versions;
 mod waiters;
 
@@ -20,12 +20,15 @@ use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
 use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
 
-use self::{holdings::HoldingsIndexer, scheduler::ReadScheduler, waiters::Waiters};
+use self::{holdings::HoldingsIndexer, read_pool::ReadPool, waiters::Waiters};
 use crate::{
     config::Config,
     driver::CoreHandle,
     history_service::HistoryService,
-    http::{ApiError, ApiResult, OPENAPI, build_proof_routes, finish_router},
+    http::{
+        ApiError, ApiResult, OPENAPI, apply_read_budget, build_proof_routes, charge_read,
+        finish_router,
+    },
 };
 
 /// Unproved records that cost about as much as one proof.
@@ -40,7 +43,7 @@ pub struct ApiState {
     core: CoreHandle,
     genesis: Arc<Genesis>,
     registry_id: RegistryId,
-    reads: ReadScheduler,
+    reads: ReadPool,
     waiters: Waiters,
     holdings: HoldingsIndexer,
     history: HistoryService,
@@ -86,14 +89,15 @@ impl ApiState {
             .ok_or_else(build_unready_error)
     }
 
-    /// See [`ReadScheduler::run_read`].
+    /// Runs `read`, which may block, once the budget allows the cost of `proof_count` proofs.
     async fn run_read<T: Send + 'static>(
         self: &Api,
         proof_count: usize,
         read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
+        charge_read(proof_count).await?;
         let api = self.clone();
-        self.reads.run_read(proof_count, move || read(&api)).await
+        self.reads.run_read(move || read(&api)).await?
     }
 }
 
@@ -128,12 +132,13 @@ pub fn build_api_router(
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     let state = ApiState {
         waiters: Waiters::start(&core),
-        reads: ReadScheduler::start(config.get_cpu_count())?,
+        reads: ReadPool::start(config.get_cpu_count())?,
         holdings: HoldingsIndexer::start(core.frontend.clone(), &config.queries)?,
         core,
         registry_id: genesis.compute_registry_id(),
         genesis,
         history,
     };
-    Ok(finish_router(router.with_state(Arc::new(state))))
+    let router = finish_router(router.with_state(Arc::new(state)));
+    Ok(apply_read_budget(router, config.get_cpu_count()))
 }

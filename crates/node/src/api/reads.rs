@@ -25,7 +25,7 @@ use vidalia_types::{
 use super::{Api, ApiState, RECORDS_PER_PROOF, build_unready_error};
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,
-    Query, build_unsigned_error, check_count,
+    Query, build_unsigned_error, charge_call, charge_proof_read, check_count,
 };
 
 /// A governance query costs about as much as this many proofs; a check may verify signatures.
@@ -35,6 +35,8 @@ const OLD_BLOCK_COST: usize = 4;
 /// Greatest age of the block from which single records are read. A healthy operator always has
 /// such a block, so the read of a version before a write does not wait.
 const MAX_RECORD_AGE_MS: u64 = 1_000;
+/// A proof follows a write that it includes for at most this many periods.
+const RECENT_WRITE_PERIODS: u64 = 2;
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -85,11 +87,31 @@ impl ProofSource for Api {
         period: Period,
         format: Format,
     ) -> ApiResult<Bytes> {
-        self.run_read(subject.get_proof_count(), move |api| {
+        let follows_write = proves_recent_write(self, &subject, period);
+        charge_proof_read(subject.get_proof_count(), follows_write).await?;
+        self.run_read(0, move |api| {
             encode_proof(api, subject, Some(period), format)
         })
         .await
     }
+}
+
+/// Returns whether the first receipt of `subject` changed in the `RECENT_WRITE_PERIODS` up to
+/// `period`, or later. Any operator can tell, whichever one took the write.
+async fn proves_recent_write(api: &Api, subject: &ProofSubject, period: Period) -> bool {
+    let id = match subject {
+        ProofSubject::Receipt(id) => Some(*id),
+        ProofSubject::Receipts(ids) => ids.first().copied(),
+        _ => None,
+    };
+    let frontend = &api.core.frontend;
+    let earlier =
+        frontend.get_recent_checkpoint(Period(period.0.saturating_sub(RECENT_WRITE_PERIODS)));
+    let (Some(id), Some(earlier), Some(ledger)) = (id, earlier, frontend.get_ledger()) else {
+        return false;
+    };
+    let read = move || ledger.has_receipt_changed(&earlier, id);
+    matches!(api.reads.run_read(read).await, Ok(Ok(true)))
 }
 
 fn encode_proof(
@@ -275,6 +297,7 @@ pub async fn check_proposal(State(api): State<Api>, body: Body) -> ApiResult<Res
 }
 
 pub async fn get_status(State(api): State<Api>) -> Response {
+    charge_call().await;
     let (status, unix_ms) = (
         api.core.frontend.get_status(),
         api.core.clock.get_now().unix_ms,

@@ -15,11 +15,16 @@ use super::{ApiError, ApiResult, memory::MemoryBudget};
 /// Addresses without a connection are forgotten once in this many connections.
 const CONNECTIONS_PER_CLEANUP: usize = 4_096;
 
+/// The address of a request's client, or its IPv6 prefix.
+#[derive(Clone, Copy)]
+pub struct ClientAddress(pub IpAddr);
+
 /// The request budget of one address. Each of its connections holds one clone.
 #[derive(Clone)]
 pub struct AddressBudget {
     limiter: Option<Arc<DefaultDirectRateLimiter>>,
     pub memory: MemoryBudget,
+    pub address: ClientAddress,
 }
 
 impl AddressBudget {
@@ -68,19 +73,21 @@ impl AddressLimits {
     /// Returns the budget that a new connection of `address` holds until it ends, or `None` if
     /// the address has `max_connections`. An IPv6 client controls a whole /64, which counts as one.
     pub fn try_admit_connection(&mut self, address: IpAddr) -> Option<Arc<AddressBudget>> {
-        let Some(rate) = self.requests_per_second else {
-            return Some(Arc::new(AddressBudget {
-                limiter: None,
-                memory: self.memory.clone(),
-            }));
-        };
         let key = match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
+        let Some(rate) = self.requests_per_second else {
+            return Some(Arc::new(AddressBudget {
+                limiter: None,
+                memory: self.memory.clone(),
+                address: ClientAddress(key),
+            }));
+        };
         let create_budget = || AddressBudget {
             limiter: Some(Arc::new(RateLimiter::direct(Quota::per_second(rate)))),
             memory: self.memory.create_address_budget(),
+            address: ClientAddress(key),
         };
         let budget = self.budgets.entry(key).or_insert_with(create_budget);
         // A proxy on this machine carries the connections of all clients.

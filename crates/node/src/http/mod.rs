@@ -8,6 +8,7 @@ mod feed;
 mod limits;
 mod memory;
 mod proved;
+mod read_budget;
 mod server;
 
 use axum::{
@@ -20,7 +21,7 @@ use vidalia_types::api::ErrorCode;
 
 pub use self::{
     compression::*, description::OPENAPI, error::*, extract::*, feed::*, memory::Reservation,
-    proved::*, server::serve_http,
+    proved::*, read_budget::*, server::serve_http,
 };
 
 /// A `Cache-Control` header, as a part of a response.

@@ -22,7 +22,7 @@ use vidalia_types::{
 
 use super::{
     ApiError, ApiResult, Body, CACHE_FOREVER, CheckpointFeed, Format, NO_STORE, Path, Query,
-    check_count, limit_wait,
+    charge_call, check_count, limit_wait,
 };
 
 /// About the time in which a full read queue drains.
@@ -75,8 +75,10 @@ pub trait ProofSource: Clone + Send + Sync + 'static {
 }
 
 pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
-    let get_latest =
-        async |State(source): State<S>| get_checked_feed(&source)?.build_latest_response();
+    let get_latest = async |State(source): State<S>| {
+        charge_call().await;
+        get_checked_feed(&source)?.build_latest_response()
+    };
     let get_stream = async |State(source): State<S>| {
         get_checked_feed(&source).map(CheckpointFeed::build_stream_response)
     };

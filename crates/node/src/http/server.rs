@@ -1,6 +1,6 @@
 //! An HTTP/1.1 server with limits on connections, header time and the request rate of an address.
 
-mod idle;
+mod eviction;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use tokio::{
 };
 use tower::ServiceExt;
 
-use self::idle::{ConnectionActivity, IdleConnections, RequestGuard};
+use self::eviction::{ConnectionActivity, ConnectionState, OpenConnections, RequestGuard};
 use super::{
     ApiResult, add_cors_headers,
     limits::{AddressBudget, AddressLimits},
@@ -38,7 +38,7 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
 /// Time in which open requests may finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Time after which a further idle connection is closed, if the previous one has not ended.
+/// Time after which a further connection is closed, if the previous one has not ended.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
 /// File descriptors that clients leave to peers and files. Failing to open a file is fatal.
 const RESERVED_DESCRIPTORS: u64 = 3_072;
@@ -58,6 +58,7 @@ async fn handle_request(
 ) -> ApiResult<Response> {
     budget.check_rate()?;
     request.extensions_mut().insert(budget.memory.clone());
+    request.extensions_mut().insert(budget.address);
     let Ok(response) = router.oneshot(request).await;
     let response = budget.memory.charge_response(response).await?;
     Ok(response.map(|body| attach_guard(body, guard)))
@@ -96,7 +97,9 @@ async fn serve_connection(
     let mut connection = std::pin::pin!(connection);
     tokio::select! {
         _ = connection.as_mut() => return,
-        () = activity.wait_for_eviction() => {}
+        state = activity.wait_for_eviction() => if state == Some(ConnectionState::Busy) {
+            return;
+        },
         _ = shutdown.changed() => {}
     }
     // This lets a request that has just arrived finish. It would also wait for a partial header.
@@ -104,11 +107,14 @@ async fn serve_connection(
     while timeout(DRAIN_TIMEOUT, connection.as_mut()).await.is_err() && activity.is_busy() {}
 }
 
-/// Returns one of `permits`, and closes idle connections until one is free.
-async fn acquire_permit(permits: &Arc<Semaphore>, idle: &IdleConnections) -> OwnedSemaphorePermit {
+/// Returns one of `permits`, and calls `evict_connection` until one is free.
+async fn acquire_permit(
+    permits: &Arc<Semaphore>,
+    evict_connection: impl Fn(),
+) -> OwnedSemaphorePermit {
     loop {
         if permits.available_permits() == 0 {
-            idle.evict_oldest();
+            evict_connection();
         }
         if let Ok(permit) = timeout(EVICTION_INTERVAL, permits.clone().acquire_owned()).await {
             return permit.expect("the semaphore is never closed");
@@ -130,7 +136,7 @@ pub async fn serve_http(
         config.requests_per_second_per_address,
         max_connections.div_ceil(4),
     );
-    let (mut idle, connections) = (IdleConnections::default(), watch::Sender::new(()));
+    let (mut open, connections) = (OpenConnections::default(), watch::Sender::new(()));
     let accept_clients = async {
         loop {
             let (socket, address) = accept_connection(&listener).await;
@@ -140,12 +146,12 @@ pub async fn serve_http(
             ) else {
                 continue;
             };
-            let permit = acquire_permit(&permits, &idle).await;
+            let permit = acquire_permit(&permits, || open.evict_oldest(max_connections)).await;
             let connection = serve_connection(
                 socket,
                 router.clone(),
                 budget,
-                idle.add_connection(),
+                open.add_connection(),
                 connections.subscribe(),
             );
             tokio::spawn(async move { drop((connection.await, permit)) });

@@ -11,17 +11,14 @@ use clap::{Args, ValueEnum, value_parser};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::{
-    task::JoinSet,
-    time::{sleep_until, timeout_at},
-};
+use tokio::{task::JoinSet, time::sleep_until};
 use vidalia_cli::{failure::UsageError, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::files::{FileError, read_json};
 use vidalia_types::{ReceiptId, api::MAX_PROOF_RECEIPTS};
 
 use self::{
-    reader::{Call, CallError, Reader},
+    reader::{Call, Reader},
     report::{ReadReport, Tally},
 };
 use crate::{load::clock::LoadClock, usage::CpuTimer, workload::generator::draw_hot_index};
@@ -63,8 +60,14 @@ pub struct ReadArguments {
     /// Seed of the receipt ids and servers. Give each driver its own.
     #[arg(long, value_name = "K", default_value_t = 0)]
     seed: u64,
-    /// Timeout of a call, from its scheduled time.
-    #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = value_parser!(u64).range(1..=60_000))]
+    /// Ask for proofs that wait for the next checkpoint, as the clients do by default.
+    #[arg(long)]
+    live: bool,
+    /// Most connections to each server; each stands for one verifier.
+    #[arg(long, value_name = "N", default_value_t = 2_048, value_parser = value_parser!(u16).range(1..))]
+    connections: u16,
+    /// Timeout of the wait for a connection, and of a call. The clients wait as long.
+    #[arg(long, value_name = "MS", default_value_t = 7_000, value_parser = value_parser!(u64).range(1..=60_000))]
     timeout_ms: u64,
     /// Start no earlier than this Unix time, to align several drivers.
     #[arg(long, value_name = "MS")]
@@ -84,7 +87,11 @@ pub async fn run_reads(arguments: ReadArguments, output: Output) -> Result<bool>
         );
         return Err(UsageError(message).into());
     }
-    let reader = Reader::new(&read_json(&arguments.registry)?, &arguments.urls)?;
+    let reader = Reader::new(
+        &read_json(&arguments.registry)?,
+        &arguments.urls,
+        arguments.connections.into(),
+    )?;
     let file = File::create(&arguments.report);
     let file = file.map_err(|error| FileError::new(&arguments.report, error))?;
     let report = tokio::spawn(apply_load(Arc::new(reader), arguments)).await??;
@@ -105,12 +112,11 @@ async fn apply_load(reader: Arc<Reader>, arguments: ReadArguments) -> Result<Rea
         IdDistribution::Skewed if rng.random() => ReceiptId(draw_hot_index(rng, receipt_count)),
         _ => ReceiptId(rng.random_range(0..receipt_count)),
     };
-    let draw_proofs = |rng: &mut ChaCha8Rng| {
-        Call::Proofs(
-            (0..arguments.batch_size)
-                .map(|_| draw_receipt(rng))
-                .collect(),
-        )
+    let draw_proofs = |rng: &mut ChaCha8Rng| Call::Proofs {
+        ids: (0..arguments.batch_size)
+            .map(|_| draw_receipt(rng))
+            .collect(),
+        is_live: arguments.live,
     };
     let timer = CpuTimer::start();
     let (checkpoints, proofs) = tokio::join!(
@@ -155,8 +161,7 @@ impl Schedule<'_> {
             let server = rng.random_range(0..self.reader.get_server_count());
             let (call, reader, tally) = (draw_call(&mut rng), self.reader.clone(), tally.clone());
             tasks.spawn(async move {
-                let result = timeout_at(due + timeout, reader.send_call(server, &call)).await;
-                let result = result.unwrap_or(Err(CallError::Timeout));
+                let result = reader.send_call(server, &call, timeout).await;
                 tally.lock().record_call(result, item_count, due.elapsed());
             });
             while tasks.try_join_next().is_some() {}

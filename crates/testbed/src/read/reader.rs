@@ -13,13 +13,12 @@ use vidalia_types::{
 };
 use vidalia_verify::{Expectation, Freshness, GroupKey, Verifier};
 
-/// Calls of each kind in flight to one server. A further call waits, within its latency.
-const MAX_CALLS_IN_FLIGHT: usize = 1_024;
+const LIVE_PROOF_QUERY: &str = "?max_age_ms=0&wait_ms=5000";
 const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub enum Call {
     Checkpoint,
-    Proofs(Vec<ReceiptId>),
+    Proofs { ids: Vec<ReceiptId>, is_live: bool },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +27,8 @@ pub enum CallError {
     Refused,
     #[error("no answer within the timeout")]
     Timeout,
+    #[error("no free connection within the timeout")]
+    Unsent,
     #[error("{0}")]
     Failed(String),
     #[error("invalid answer: {0}")]
@@ -48,8 +49,7 @@ impl From<reqwest::Error> for CallError {
 
 struct Server {
     url: String,
-    checkpoint_calls: Semaphore,
-    proof_calls: Semaphore,
+    connections: Semaphore,
 }
 
 pub struct Reader {
@@ -59,8 +59,9 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Returns a reader of `urls`, or of the operators of `registry` if `urls` is empty.
-    pub fn new(registry: &RegistryFile, urls: &[Url]) -> Result<Self> {
+    /// Returns a reader of `urls`, or of the operators of `registry` if `urls` is empty. It has
+    /// at most `connection_count` calls in flight to each.
+    pub fn new(registry: &RegistryFile, urls: &[Url], connection_count: usize) -> Result<Self> {
         let mut urls: Vec<_> = urls.iter().map(Url::as_str).collect();
         if urls.is_empty() {
             urls.extend(registry.operators.iter().map(|operator| &*operator.api_url));
@@ -71,8 +72,7 @@ impl Reader {
         }
         let create_server = |url: &str| Server {
             url: url.trim_end_matches('/').to_owned(),
-            checkpoint_calls: Semaphore::new(MAX_CALLS_IN_FLIGHT),
-            proof_calls: Semaphore::new(MAX_CALLS_IN_FLIGHT),
+            connections: Semaphore::new(connection_count),
         };
         Ok(Self {
             http: builder.build()?,
@@ -89,7 +89,11 @@ impl Reader {
     pub async fn fetch_receipt_count(&self) -> Result<u64> {
         let mut last_error = CallError::Failed("the registry file has no operator".to_owned());
         for server in &self.servers {
-            let result = timeout(SETUP_TIMEOUT, self.fetch_proofs(server, &[ReceiptId(0)])).await;
+            let result = timeout(
+                SETUP_TIMEOUT,
+                self.fetch_proofs(server, &[ReceiptId(0)], false),
+            )
+            .await;
             match result.unwrap_or(Err(CallError::Timeout)) {
                 Ok(proofs) => return Ok(proofs[0].state.receipts.size),
                 Err(error) => last_error = error,
@@ -98,16 +102,31 @@ impl Reader {
         Err(anyhow!(last_error).context("no server proves receipt 0"))
     }
 
-    pub async fn send_call(&self, server_index: usize, call: &Call) -> Result<(), CallError> {
+    /// Waits up to `duration` for a connection, and as long for the answer. A call that times out
+    /// closes its connection.
+    pub async fn send_call(
+        &self,
+        server_index: usize,
+        call: &Call,
+        duration: Duration,
+    ) -> Result<(), CallError> {
         let server = &self.servers[server_index];
-        match call {
-            Call::Checkpoint => self.fetch_checkpoint(server).await,
-            Call::Proofs(receipts) => self.fetch_proofs(server, receipts).await.map(drop),
-        }
+        let permit = timeout(duration, server.connections.acquire()).await;
+        let _permit = permit.map_err(|_| CallError::Unsent)?;
+        let fetch_answer = async {
+            match call {
+                Call::Checkpoint => self.fetch_checkpoint(server).await,
+                Call::Proofs { ids, is_live } => {
+                    self.fetch_proofs(server, ids, *is_live).await.map(drop)
+                }
+            }
+        };
+        timeout(duration, fetch_answer)
+            .await
+            .unwrap_or(Err(CallError::Timeout))
     }
 
     async fn fetch_checkpoint(&self, server: &Server) -> Result<(), CallError> {
-        let _permit = server.checkpoint_calls.acquire().await;
         let url = format!("{}/v1/checkpoints/latest", server.url);
         let body = fetch_body(self.http.get(url)).await?;
         let checkpoint: Checkpoint =
@@ -121,15 +140,16 @@ impl Reader {
         &self,
         server: &Server,
         ids: &[ReceiptId],
+        is_live: bool,
     ) -> Result<Vec<ReceiptProof>, CallError> {
-        let _permit = server.proof_calls.acquire().await;
+        let query = if is_live { LIVE_PROOF_QUERY } else { "" };
         let proofs: Vec<ReceiptProof> = if let [id] = ids {
-            let url = format!("{}/v1/receipts/{id}/proof", server.url);
+            let url = format!("{}/v1/receipts/{id}/proof{query}", server.url);
             let body = fetch_body(self.http.get(url)).await?;
             vec![serde_json::from_slice(&body).map_err(CallError::from_invalid)?]
         } else {
             let receipts = ids.to_vec();
-            let request = (self.http.post(format!("{}/v1/proofs", server.url)))
+            let request = (self.http.post(format!("{}/v1/proofs{query}", server.url)))
                 .header(header::CONTENT_TYPE, BINARY_CONTENT_TYPE)
                 .body(encode(&ReceiptsRequest { receipts }));
             let response = decode::<ProofsResponse>(&fetch_body(request).await?);

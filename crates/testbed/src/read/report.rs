@@ -16,6 +16,8 @@ pub struct ReadSummary {
     /// HTTP status 429.
     refused_count: u64,
     timeout_count: u64,
+    /// Every connection to the server was busy until the timeout.
+    unsent_count: u64,
     /// A connection error or another HTTP error.
     failed_count: u64,
     /// A malformed, forged or stale answer.
@@ -47,6 +49,7 @@ impl Tally {
         let (count, samples) = match &result {
             Ok(()) => (&mut summary.verified_count, Some(&mut self.latencies_ms)),
             Err(CallError::Timeout) => (&mut summary.timeout_count, Some(&mut self.latencies_ms)),
+            Err(CallError::Unsent) => (&mut summary.unsent_count, Some(&mut self.latencies_ms)),
             Err(CallError::Refused) => (&mut summary.refused_count, Some(&mut self.refusals_ms)),
             Err(CallError::Failed(_)) => (&mut summary.failed_count, None),
             Err(CallError::Invalid(_)) => (&mut summary.invalid_count, None),
@@ -73,12 +76,13 @@ impl fmt::Display for ReadSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{}/s verified, {}; of {}: {} refused, {} timed out, {} failed, {} invalid",
+            "{}/s verified, {}; of {}: {} refused, {} timed out, {} unsent, {} failed, {} invalid",
             self.verified_per_second,
             self.latency_ms,
             self.requested_count,
             self.refused_count,
             self.timeout_count,
+            self.unsent_count,
             self.failed_count,
             self.invalid_count
         )?;

@@ -113,6 +113,39 @@ async fn close_oldest_idle_connection_for_a_new_one_and_keep_busy_ones() {
 }
 
 #[tokio::test]
+async fn close_oldest_call_when_streams_and_long_polls_hold_all_connections() {
+    let started = Arc::new(Semaphore::new(0));
+    let counter = started.clone();
+    let poll_for_ever = async move || {
+        counter.add_permits(1);
+        std::future::pending::<()>().await;
+    };
+    let get_stream =
+        async || Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>());
+    let router = Router::new()
+        .route("/poll", get(poll_for_ever))
+        .route("/stream", get(get_stream));
+    let address = start_server(router, 4).await;
+    let mut sockets = vec![TcpStream::connect(address).await.unwrap()];
+    sockets[0]
+        .write_all(b"GET /poll HTTP/1.1\r\n\r\n")
+        .await
+        .unwrap();
+    drop(started.acquire().await);
+    for index in 1..6_usize {
+        let (socket, status) = timeout(TEST_TIMEOUT, start_request(address, "/stream"))
+            .await
+            .unwrap();
+        assert_eq!(&status, b"200");
+        sockets.push(socket);
+        if let Some(oldest) = index.checked_sub(4) {
+            let result = timeout(TEST_TIMEOUT, sockets[oldest].read_to_end(&mut Vec::new())).await;
+            assert!(result.is_ok(), "connection {oldest} is open");
+        }
+    }
+}
+
+#[tokio::test]
 async fn refuse_oversized_content_length_before_the_body_arrives() {
     let router = Router::new().route("/", post(async |_: crate::http::Body| ()));
     let mut socket = TcpStream::connect(start_server(router, 4).await)

@@ -1,0 +1,52 @@
+//! The threads for reads, which may wait for the disk or for the block in execution.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::Semaphore,
+    time::timeout,
+};
+use vidalia_types::api::ErrorCode;
+
+use crate::http::{ApiError, ApiResult};
+
+const THREADS_PER_CORE: usize = 2;
+/// Reads that the threads have taken, which run even if their clients leave.
+const STARTED_READS_PER_CORE: usize = 32;
+/// The read budget keeps this wait short, unless the disk stalls.
+const START_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct ReadPool {
+    threads: Handle,
+    permits: Arc<Semaphore>,
+}
+
+impl ReadPool {
+    /// The pool lasts until the process ends. Its threads have normal priority, because they hold
+    /// locks for which execution waits.
+    pub fn start(cpu_count: usize) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(THREADS_PER_CORE * cpu_count)
+            .thread_name("read")
+            .build()?;
+        Ok(Self {
+            threads: Box::leak(Box::new(runtime)).handle().clone(),
+            permits: Arc::new(Semaphore::new(STARTED_READS_PER_CORE * cpu_count)),
+        })
+    }
+
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = timeout(START_TIMEOUT, self.permits.clone().acquire_owned()).await;
+        let permit = permit
+            .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many reads are in progress"))?;
+        let task = self.threads.spawn_blocking(move || {
+            let _permit = permit;
+            read()
+        });
+        task.await.map_err(ApiError::from_internal)
+    }
+}
