@@ -12,9 +12,13 @@
 mod byzantine;
 mod checker;
 mod cluster;
+mod cost;
 mod fault;
 mod fault_file;
 mod generator;
+mod hardware;
+mod load_report;
+mod load_test;
 mod scenario;
 mod schedule;
 mod scheme;
@@ -22,9 +26,13 @@ mod scheme;
 pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS};
 pub use checker::{Property, Violation};
 pub use cluster::{
-    Cluster, Delivery, Disks, Envelope, RunReport, SimulationError, get_delay_ms, run_scenario,
+    CallCounts, Cluster, Delivery, Disks, Envelope, RunReport, SimulationError, get_delay_ms,
+    run_load_test, run_scenario,
 };
 pub use fault::*;
 pub use fault_file::FaultFileError;
+pub use hardware::Hardware;
+pub use load_report::*;
+pub use load_test::*;
 pub use scenario::*;
 pub use schedule::run_schedule;

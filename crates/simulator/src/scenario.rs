@@ -3,7 +3,7 @@
 use vidalia_replica::ProtocolLimits;
 use vidalia_types::{OperatorId, ProtocolVersion};
 
-use crate::{Fault, FaultKind, FaultPlan, OperatorSet};
+use crate::{Fault, FaultKind, FaultPlan, Hardware, OperatorSet};
 
 /// The founding of a simulated registry. Runs with equal setups share their initial disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +17,9 @@ pub struct Setup {
     pub has_frequent_refresh: bool,
     /// The version at the founding.
     pub protocol_version: ProtocolVersion,
+    /// Founds a registry for load tests, in which each request stands for this many. It has many
+    /// receipts, and its key generation skips the curve arithmetic, so it cannot reshare.
+    pub request_weight: Option<u64>,
 }
 
 impl Setup {
@@ -27,6 +30,7 @@ impl Setup {
             has_real_signatures: false,
             has_frequent_refresh: false,
             protocol_version: ProtocolVersion::NEWEST,
+            request_weight: None,
         }
     }
 }
@@ -90,6 +94,8 @@ pub struct Scenario {
     pub includes_key_generation: bool,
     pub should_prune_history: bool,
     pub limits: ProtocolLimits,
+    /// Without it, each job and message takes a short random time, whatever its size.
+    pub hardware: Option<Hardware>,
     /// At most `f` operators. Only they lie, lose their disks or stay down.
     pub faulty: OperatorSet,
     pub plan: FaultPlan,
@@ -109,6 +115,7 @@ impl Scenario {
             includes_key_generation: false,
             should_prune_history: false,
             limits: ProtocolLimits::default(),
+            hardware: None,
             faulty: OperatorSet::new(),
             plan: FaultPlan::default(),
             disturbances: Vec::new(),

@@ -7,8 +7,8 @@ use std::{
 
 use parking_lot::Mutex;
 use vidalia_crypto::{
-    BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureBatch, SignatureScheme, VerifyingKey,
-    WeightedKey,
+    BatchItem, BlsSecretKey, ProvedShare, Scalar, ShareProof, SignatureBatch, SignatureScheme,
+    VerifyingKey, WeightedKey,
     curve::{G2, G2Affine, compute_lagrange_coefficients},
 };
 use vidalia_types::{BlsPublicKey, BlsSignature, hash_parts};
@@ -19,6 +19,9 @@ use vidalia_types::{BlsPublicKey, BlsSignature, hash_parts};
 pub struct InsecureScheme {
     /// Only a cache: verification has the same result without it.
     known_keys: Mutex<KnownKeys>,
+    /// Also a cache, so that only the first receiver of a batch pays for the curve arithmetic.
+    #[allow(clippy::disallowed_types, reason = "the set is never iterated")]
+    valid_items: Mutex<std::collections::HashSet<BatchItem>>,
 }
 
 #[derive(Default)]
@@ -94,6 +97,15 @@ impl SignatureScheme for InsecureScheme {
             .zip(shares)
             .map(|(coefficient, (_, share))| Some(coefficient * &decode_scalar(share)?));
         Some(encode_scalar(&terms.sum::<Option<_>>()?))
+    }
+
+    fn verify_batch(&self, mut signatures: SignatureBatch, secret_seed: [u8; 32]) -> bool {
+        let mut valid_items = self.valid_items.lock();
+        signatures.retain_items(|item| !valid_items.contains(item));
+        let new_items = signatures.get_items().to_vec();
+        let is_valid = signatures.verify(secret_seed);
+        valid_items.extend(new_items.into_iter().filter(|_| is_valid));
+        is_valid
     }
 }
 

@@ -7,11 +7,11 @@ use vidalia_crypto::verify_signature;
 use vidalia_storage::LogReader;
 use vidalia_types::{
     BlockDigest, Height, Outcome, ParsedBatch, REQUEST_NAMESPACE, RegistryId, RequestBody,
-    RequestId, StateRoot,
+    RequestId, StateRoot, TestState,
 };
 
 use super::ledger_model::LedgerModel;
-use crate::{Property, Violation, cluster::TEST_STATE};
+use crate::{Property, Violation};
 
 pub(super) struct Chain {
     pub digests: BTreeMap<Height, BlockDigest>,
@@ -23,10 +23,10 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    pub fn new() -> Self {
+    pub fn new(state: &TestState) -> Self {
         Self {
             digests: BTreeMap::new(),
-            model: LedgerModel::new(&TEST_STATE),
+            model: LedgerModel::new(state),
             model_height: Height(0),
             requests: BTreeMap::new(),
         }

@@ -17,8 +17,8 @@ use vidalia_crypto::{Bls, SignatureScheme, VerifyingKey};
 use vidalia_replica::{Frontend, Message};
 use vidalia_storage::BlockLog;
 use vidalia_types::{
-    Acknowledgment, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId, Outcome,
-    Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
+    Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId,
+    Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
 };
 use vidalia_verify::{
     Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
@@ -35,7 +35,8 @@ use self::{
 pub(crate) use self::{ledger_model::WAREHOUSE, timeliness::Timeliness};
 use crate::{
     DisturbanceKind, FaultKind, OperatorSet, Scenario,
-    cluster::Disks,
+    cluster::{Disks, TEST_STATE},
+    cost::{CostMeter, MeteredScheme},
     scheme::{InsecureScheme, observe_signing},
 };
 
@@ -63,10 +64,10 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(scenario: &Scenario, genesis: &Genesis) -> Self {
+    pub fn new(scenario: &Scenario, genesis: &Genesis, meter: Arc<CostMeter>) -> Self {
         let inner: Arc<dyn SignatureScheme> = match scenario.setup.has_real_signatures {
             true => Arc::new(Bls),
-            false => Arc::new(InsecureScheme::default()),
+            false => Arc::new(MeteredScheme(InsecureScheme::default(), meter)),
         };
         let commits = Arc::new(Mutex::new(Commits::default()));
         let recorder = commits.clone();
@@ -93,7 +94,7 @@ impl Checker {
                 | &scenario.list_operators(|fault| fault.kind == FaultKind::Wipe),
             rolled_back,
             group_key: None,
-            chain: Chain::new(),
+            chain: Chain::new(&genesis.test_state.unwrap_or(TEST_STATE)),
             statements: Statements::default(),
             checkpoints: BTreeMap::new(),
             acknowledgments: BTreeMap::new(),
@@ -105,6 +106,10 @@ impl Checker {
 
     pub fn get_latest_period(&self) -> Option<Period> {
         self.checkpoints.keys().next_back().copied()
+    }
+
+    pub fn find_digest(&self, height: Height) -> Option<&BlockDigest> {
+        self.chain.digests.get(&height)
     }
 
     pub fn get_model(&self) -> &LedgerModel {

@@ -11,7 +11,11 @@ use vidalia_types::{
     RequestBody, RequestId, Signer, SiteId, Unit, VersionedReceipt, limits::FORMAT_VERSION,
 };
 
-use super::{Cluster, TICK_INTERVAL_MS, founding::TEST_STATE};
+use super::{
+    Cluster, TICK_INTERVAL_MS,
+    founding::{LOAD_TEST_STATE, TEST_STATE},
+    writes::Request,
+};
 use crate::{OperatorSet, Property, Violation, checker::WAREHOUSE};
 
 /// Time without an acknowledgment after which a request goes to another operator.
@@ -25,7 +29,7 @@ const EXPIRY_MS: u64 = 55_000;
 const MAX_PENDING_REQUESTS: usize = 12;
 
 static ACCOUNT_KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
-    (0..TEST_STATE.account_count)
+    (0..LOAD_TEST_STATE.account_count)
         .map(AccountId)
         .map(derive_test_account_key)
         .collect()
@@ -34,7 +38,7 @@ static ACCOUNT_KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
 /// A request that waits for its acknowledgment.
 pub(super) struct PendingRequest {
     pub id: RequestId,
-    bytes: Vec<u8>,
+    bytes: std::rc::Rc<[u8]>,
     first_sent_ms: u64,
     /// The machine that got the request last, and when.
     pub machine: usize,
@@ -50,11 +54,15 @@ impl Cluster<'_> {
         let Some((frontend, process)) = machine.get_frontend().zip(machine.process.as_ref()) else {
             return Ok(false);
         };
+        if self.writes.dropping_operators.contains(&machine.operator) {
+            return Ok(true);
+        }
         let now = frontend.correct_clock_reading(process.read_clocks(self.queue.now_ms));
         let (results, submission) = frontend.admit_requests(now, &[request]);
         if let Some(submission) = submission {
             self.deliver_input(index, Input::Submit(submission))?;
         }
+        self.charge_call(index, results[0].is_ok());
         Ok(results[0].is_ok())
     }
 
@@ -102,12 +110,17 @@ impl Cluster<'_> {
             .try_for_each(|operator| self.create_request(Some(operator)))
     }
 
-    fn create_request(&mut self, only_operator: Option<OperatorId>) -> Result<(), Violation> {
-        let (account, operation) = self.choose_operation();
+    /// Signs `operation` for `account`, and shows the request to the checker.
+    pub(super) fn sign_operation(
+        &mut self,
+        (account, operation): (AccountId, Operation),
+        created_ms: u64,
+        lifetime_ms: u64,
+    ) -> Request {
         let body = RequestBody {
             format_version: FORMAT_VERSION,
             signer: Signer::Account(account),
-            expires_at_ms: self.queue.now_ms + EXPIRY_MS,
+            expires_at_ms: created_ms + lifetime_ms,
             nonce: self.rng.random(),
             operations: vec![operation],
         };
@@ -117,6 +130,17 @@ impl Cluster<'_> {
             &body,
         );
         self.checker.record_request(id, body);
+        Request {
+            id,
+            bytes: bytes.into(),
+            created_ms,
+        }
+    }
+
+    fn create_request(&mut self, only_operator: Option<OperatorId>) -> Result<(), Violation> {
+        let operation = self.choose_operation();
+        let Request { id, bytes, .. } =
+            self.sign_operation(operation, self.queue.now_ms, EXPIRY_MS);
         // A hedged request reaches two lanes.
         if only_operator.is_none() && self.rng.random_ratio(1, 8) {
             let index = self.rng.random_range(0..self.machines.len());
@@ -186,7 +210,11 @@ impl Cluster<'_> {
 
     /// Looks in the result window and then in the log, as the HTTP API does. The model replaces the
     /// history index.
-    fn find_acknowledgment(&self, frontend: &Frontend, id: &RequestId) -> AcknowledgmentLookup {
+    pub(super) fn find_acknowledgment(
+        &self,
+        frontend: &Frontend,
+        id: &RequestId,
+    ) -> AcknowledgmentLookup {
         match (
             frontend.get_acknowledgment(id),
             self.checker.get_model().get_result(id),

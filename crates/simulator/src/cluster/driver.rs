@@ -8,7 +8,7 @@ use vidalia_consensus::Body;
 use vidalia_replica::{
     Action, Completion, Core, Environment, FatalError, Input, Message, Settings,
 };
-use vidalia_types::{Job, Queue, decode};
+use vidalia_types::{Channel, Job, OperatorId, Queue, decode};
 
 use super::{
     Cluster,
@@ -96,6 +96,9 @@ impl Cluster<'_> {
                     backlog: Vec::new(),
                 });
                 self.checker.record_start(machine.operator);
+                if let Some(resources) = &mut self.resources {
+                    resources.reset_host(index);
+                }
                 self.schedule_poll(index, self.queue.now_ms);
                 Ok(())
             }
@@ -104,7 +107,11 @@ impl Cluster<'_> {
     }
 
     /// Only a write that a power loss interrupts may end a process.
-    fn handle_fatal_error(&mut self, index: usize, error: &FatalError) -> Result<(), Violation> {
+    pub(super) fn handle_fatal_error(
+        &mut self,
+        index: usize,
+        error: &FatalError,
+    ) -> Result<(), Violation> {
         let machine = &self.machines[index];
         if let Some(PowerLossTrigger::AfterWrites(_)) = machine.trigger {
             return self.fire_trigger(index);
@@ -113,7 +120,7 @@ impl Cluster<'_> {
             .build_violation(format!("operator {} ended with: {error}", machine.operator)))
     }
 
-    fn schedule_poll(&mut self, index: usize, at_ms: u64) {
+    pub(super) fn schedule_poll(&mut self, index: usize, at_ms: u64) {
         if let Some(process) = self.machines[index]
             .process
             .as_mut()
@@ -147,10 +154,9 @@ impl Cluster<'_> {
         match event {
             MachineEvent::Message { from, bytes } => match decode::<Message>(&bytes) {
                 Ok(message)
-                    if message.get_channel() == vidalia_types::Channel::Lane
-                        && process.throttled_until_ms.get(&from) > Some(&now_ms) =>
+                    if let Some(delay_ms) =
+                        self.find_throttle_ms(index, from, message.get_channel()) =>
                 {
-                    let delay_ms = process.throttled_until_ms[&from] - now_ms;
                     self.schedule_machine_event(
                         index,
                         delay_ms,
@@ -168,9 +174,38 @@ impl Cluster<'_> {
                 }
                 self.deliver_input(index, Input::Completion(job.run()))
             }
-            MachineEvent::Poll if now_ms >= process.next_poll_ms => self.poll_core(index),
-            MachineEvent::Poll => Ok(()),
+            MachineEvent::Completion(completion) => {
+                self.deliver_input(index, Input::Completion(*completion))
+            }
+            MachineEvent::Poll if now_ms < process.next_poll_ms => Ok(()),
+            MachineEvent::Poll if self.resources.is_some() => self.try_start_turn(index),
+            MachineEvent::Poll => self.poll_core(index),
+            MachineEvent::TaskEnd => self.finish_tasks(index),
+            MachineEvent::Readable(key) => {
+                self.record_readable_link(index, key);
+                Ok(())
+            }
+            MachineEvent::Writable(key) => {
+                self.flush_link(key);
+                Ok(())
+            }
         }
+    }
+
+    /// Returns for how long the process at `index` still leaves `channel` from `peer` unread.
+    pub(super) fn find_throttle_ms(
+        &self,
+        index: usize,
+        peer: OperatorId,
+        channel: Channel,
+    ) -> Option<u64> {
+        let until_ms = *self.machines[index]
+            .process
+            .as_ref()?
+            .throttled_until_ms
+            .get(&peer)?;
+        (channel == Channel::Lane && until_ms > self.queue.now_ms)
+            .then(|| until_ms - self.queue.now_ms)
     }
 
     /// Passes `input` to the core, which is polled after all inputs of this millisecond.
@@ -179,6 +214,11 @@ impl Cluster<'_> {
         let Some(process) = &mut self.machines[index].process else {
             return Ok(());
         };
+        if let Some(resources) = &mut self.resources {
+            resources.queue_input(index, input);
+            self.schedule_poll(index, now_ms);
+            return Ok(());
+        }
         let result = process
             .core
             .handle_input(process.read_clocks(now_ms), input);
@@ -187,16 +227,24 @@ impl Cluster<'_> {
     }
 
     fn poll_core(&mut self, index: usize) -> Result<(), Violation> {
-        let now_ms = self.queue.now_ms;
-        let process = self.machines[index]
-            .process
-            .as_mut()
-            .expect("the process runs");
-        let actions = match process.core.poll_actions(process.read_clocks(now_ms)) {
-            Ok(actions) => actions,
-            Err(error) => return self.handle_fatal_error(index, &error),
-        };
+        let process = self.machines[index].get_process();
         process.next_poll_ms = u64::MAX;
+        match process
+            .core
+            .poll_actions(process.read_clocks(self.queue.now_ms))
+        {
+            Ok(actions) => self.perform_actions(index, actions),
+            Err(error) => self.handle_fatal_error(index, &error),
+        }
+    }
+
+    /// Carries out the result of one poll, and schedules the next.
+    pub(super) fn perform_actions(
+        &mut self,
+        index: usize,
+        actions: Vec<Action>,
+    ) -> Result<(), Violation> {
+        let (process, now_ms) = (self.machines[index].get_process(), self.queue.now_ms);
         let deadline_ms = process
             .boot_unix_ms
             .saturating_add(process.core.get_deadline_ms());
@@ -212,28 +260,42 @@ impl Cluster<'_> {
                         return self.fire_trigger(index);
                     }
                 }
+                Action::Run(job) if self.is_skipped(&job) => {}
+                Action::Run(job) if self.resources.is_some() => self.submit_job(index, job),
                 Action::Run(job) => self.schedule_job(index, job),
                 Action::SetPeers(peers) => {
-                    let process = self.machines[index]
-                        .process
-                        .as_mut()
-                        .expect("the process runs");
+                    let process = self.machines[index].get_process();
                     process.peers = peers.current.iter().map(|peer| peer.id).collect();
                     process.former_peers = peers.former.iter().map(|peer| peer.id).collect();
                 }
                 Action::Throttle { peer, duration_ms } => {
-                    let process = self.machines[index].process.as_mut();
-                    let until_ms = process
-                        .expect("the process runs")
+                    let until_ms = self.machines[index]
+                        .get_process()
                         .throttled_until_ms
                         .entry(peer)
                         .or_default();
                     *until_ms = (now_ms + duration_ms).max(*until_ms);
                 }
-                Action::Notify => {}
+                Action::Notify => self.notify_clients(index)?,
             }
         }
         Ok(())
+    }
+
+    fn notify_clients(&mut self, index: usize) -> Result<(), Violation> {
+        let machine = &mut self.machines[index];
+        if let Some(checkpoint) = machine
+            .get_process()
+            .core
+            .get_frontend()
+            .get_latest_checkpoint()
+        {
+            machine
+                .checkpoint_times_ms
+                .entry(checkpoint.period)
+                .or_insert(self.queue.now_ms);
+        }
+        self.serve_calls(index)
     }
 
     /// A job takes effect all at once, at its end.

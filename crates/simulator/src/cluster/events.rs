@@ -1,15 +1,24 @@
 //! The event queue and the simulated clock.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
 
 use vidalia_replica::Completion;
 use vidalia_types::{Job, OperatorId};
+
+use super::{resources::LinkKey, writes::WriteEvent};
 
 /// Something that happens at one machine.
 pub(super) enum MachineEvent {
     Message { from: OperatorId, bytes: Rc<[u8]> },
     RunJob(Job<Completion>),
+    Completion(Box<Completion>),
     Poll,
+    TaskEnd,
+    Readable(LinkKey),
+    Writable(LinkKey),
 }
 
 pub(super) enum Event {
@@ -25,6 +34,12 @@ pub(super) enum Event {
     CopyDisks(usize),
     StartDisturbance(usize),
     EndDisturbance(usize),
+    Write(WriteEvent),
+    /// A copy of a request arrives, whose sender does not wait for the answer.
+    Submit {
+        index: usize,
+        bytes: Rc<[u8]>,
+    },
     /// Clients act and checkers look at every operator.
     Tick,
 }
@@ -34,7 +49,7 @@ pub(super) enum Event {
 pub(super) struct EventQueue {
     /// Simulated Unix time.
     pub now_ms: u64,
-    events: BTreeMap<(u64, u64), Event>,
+    events: BTreeMap<u64, VecDeque<Event>>,
     pub event_count: u64,
 }
 
@@ -42,13 +57,19 @@ impl EventQueue {
     pub fn schedule_event(&mut self, at_ms: u64, event: Event) {
         self.event_count += 1;
         self.events
-            .insert((at_ms.max(self.now_ms), self.event_count), event);
+            .entry(at_ms.max(self.now_ms))
+            .or_default()
+            .push_back(event);
     }
 
     /// Moves the clock to the next event and returns it. A `Tick` is always pending.
     pub fn pop_event(&mut self) -> Event {
-        let ((at_ms, _), event) = self.events.pop_first().expect("a tick is pending");
-        self.now_ms = at_ms;
+        let mut entry = self.events.first_entry().expect("a tick is pending");
+        self.now_ms = *entry.key();
+        let event = entry.get_mut().pop_front().expect("no entry is empty");
+        if entry.get().is_empty() {
+            entry.remove();
+        }
         event
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_replica::{Core, Frontend, Settings};
 use vidalia_storage::{FileSystem, MemoryFileSystem};
-use vidalia_types::{Now, OperatorId, Queue};
+use vidalia_types::{Now, OperatorId, Period, Queue};
 
 use super::events::MachineEvent;
 use crate::{ByzantineCore, OperatorSet, PowerLossTrigger};
@@ -94,6 +94,8 @@ pub(super) struct Machine {
     pub trigger: Option<PowerLossTrigger>,
     /// Marks the second instance of an operator.
     pub is_twin: bool,
+    /// When each checkpoint became the latest one.
+    pub checkpoint_times_ms: BTreeMap<Period, u64>,
 }
 
 impl Machine {
@@ -109,7 +111,12 @@ impl Machine {
             pause_count: 0,
             trigger: None,
             is_twin: false,
+            checkpoint_times_ms: BTreeMap::new(),
         }
+    }
+
+    pub fn get_process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the process runs")
     }
 
     /// Ends the process until `stop_count` is decremented.

@@ -6,12 +6,15 @@ mod driver;
 mod events;
 mod founding;
 mod injection;
+mod load;
 mod machine;
 mod membership;
 mod network;
+mod resources;
 mod script;
 mod settling;
 mod verifiers;
+mod writes;
 
 use std::{
     collections::BTreeMap,
@@ -33,16 +36,21 @@ use self::{
     founding::{Image, load_image},
     machine::Machine,
     membership::MembershipChange,
+    resources::Resources,
     script::MessageFilter,
+    writes::Writes,
 };
 pub use self::{
+    load::run_load_test,
     machine::Disks,
     network::get_delay_ms,
     script::{Delivery, Envelope},
+    writes::CallCounts,
 };
 use crate::{
     FaultPlan, Property, Scenario, Violation,
     checker::{Checker, Timeliness},
+    cost::CostMeter,
 };
 
 const TICK_INTERVAL_MS: u64 = 100;
@@ -123,6 +131,10 @@ pub struct Cluster<'a> {
     followed_step_ms: u64,
     requests: Vec<PendingRequest>,
     live_fetch: Option<verifiers::LiveFetch>,
+    writes: Writes,
+    /// Set if the scenario has `hardware`.
+    resources: Option<Resources>,
+    meter: Arc<CostMeter>,
     checker: Checker,
     trace: DefaultHasher,
     report: RunReport,
@@ -134,8 +146,14 @@ impl<'a> Cluster<'a> {
         let machines = (0..)
             .zip(&image.disks)
             .map(|(id, disks)| Machine::new(OperatorId(id), disks.copy_files()));
+        let meter = Arc::new(CostMeter::new(scenario.setup));
         let mut cluster = Self {
-            checker: Checker::new(scenario, &image.genesis),
+            checker: Checker::new(scenario, &image.genesis, meter.clone()),
+            meter,
+            resources: scenario
+                .hardware
+                .map(|hardware| Resources::new(hardware, image.disks.len())),
+            writes: Writes::default(),
             scenario,
             plan: Arc::new(scenario.plan.clone()),
             genesis: image.genesis.clone(),
@@ -226,6 +244,8 @@ impl<'a> Cluster<'a> {
         loop {
             let event = self.queue.pop_event();
             self.trace.write_u64(self.queue.now_ms);
+            // The checker verifies with the operators' scheme, which must cost them nothing.
+            self.meter.take_total_ns();
             match event {
                 Event::Machine {
                     index,
@@ -237,6 +257,8 @@ impl<'a> Cluster<'a> {
                 Event::CopyDisks(index) => self.copy_disks(index),
                 Event::StartDisturbance(index) => self.start_disturbance(index)?,
                 Event::EndDisturbance(index) => self.end_disturbance(index)?,
+                Event::Write(event) => self.handle_write_event(event)?,
+                Event::Submit { index, bytes } => _ = self.submit_request(index, &bytes)?,
                 Event::Tick => break,
             }
         }
@@ -249,7 +271,7 @@ impl<'a> Cluster<'a> {
                 self.checker.observe_operator(machine.operator, &frontend)?;
             }
         }
-        Ok(())
+        (0..self.machines.len()).try_for_each(|index| self.serve_calls(index))
     }
 
     /// Returns the current leader and its successors, as operator 0 knows them.

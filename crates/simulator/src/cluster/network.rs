@@ -147,6 +147,10 @@ impl Cluster<'_> {
             }
         }
         for _ in 0..copy_count {
+            if self.resources.is_some() {
+                self.queue_frames((from.0.into(), receiver), message, bytes.clone());
+                continue;
+            }
             let delay_ms = extra_delay_ms
                 + get_delay_ms(from, self.machines[receiver].operator)
                 + self.rng.random_range(1..=max_jitter_ms);

@@ -1,0 +1,109 @@
+//! Measures latency and throughput in simulated time, under open-loop load on simulated hardware.
+
+use std::{
+    process::ExitCode,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
+
+use clap::Parser;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use vidalia_simulator::{LoadTest, run_load_test};
+
+/// Each option without a default overrides the case's value.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(value_parser = LoadTest::CASE_NAMES, default_values = LoadTest::CASE_NAMES)]
+    cases: Vec<String>,
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(4..=128))]
+    operator_count: u16,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+    #[arg(long, default_value_t = 4)]
+    thread_count: usize,
+    #[arg(long)]
+    requests_per_second: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    request_weight: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
+    load_ms: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..4))]
+    copy_count: Option<u16>,
+    #[arg(long)]
+    cpu_millicores: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    megabits_per_second: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=2_000))]
+    loss_basis_points: Option<u32>,
+    /// Also prints one line for each interval of this length.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
+    timeline_ms: Option<u64>,
+}
+
+fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
+    let mut test =
+        LoadTest::find_case(name, arguments.operator_count).expect("clap checks the name");
+    for (field, value) in [
+        (&mut test.seed, Some(seed)),
+        (&mut test.requests_per_second, arguments.requests_per_second),
+        (&mut test.request_weight, arguments.request_weight),
+        (&mut test.load_ms, arguments.load_ms),
+        (&mut test.hardware.cpu_millicores, arguments.cpu_millicores),
+        (
+            &mut test.hardware.megabits_per_second,
+            arguments.megabits_per_second,
+        ),
+    ] {
+        *field = value.unwrap_or(*field);
+    }
+    test.copy_count = arguments.copy_count.map_or(test.copy_count, usize::from);
+    test.hardware.loss_basis_points = arguments
+        .loss_basis_points
+        .unwrap_or(test.hardware.loss_basis_points);
+    test
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::OFF.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .without_time()
+        .with_ansi(false)
+        .init();
+    let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
+    let runs = Vec::from_iter(
+        arguments
+            .cases
+            .iter()
+            .flat_map(|name| seeds.clone().map(move |seed| (name, seed))),
+    );
+    let (next_index, has_failure) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let run_tests = || {
+        while let Some((name, seed)) = runs.get(next_index.fetch_add(1, Relaxed)) {
+            let start = Instant::now();
+            match run_load_test(&build_test(&arguments, name, *seed)) {
+                Ok(report) => {
+                    let timeline = arguments
+                        .timeline_ms
+                        .map(|step_ms| report.format_timeline(step_ms));
+                    println!(
+                        "{}{name}, seed {seed}: {report} ({:.1?})",
+                        timeline.unwrap_or_default(),
+                        start.elapsed()
+                    );
+                }
+                Err(error) => {
+                    has_failure.store(true, Relaxed);
+                    println!("{name}, {error}");
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..arguments.thread_count).for_each(|_| _ = scope.spawn(run_tests))
+    });
+    ExitCode::from(u8::from(has_failure.into_inner()))
+}

@@ -1,0 +1,360 @@
+//! A run under open-loop load. The safety checks apply; deadlines are the caller's to check.
+
+use std::{cell::RefCell, collections::BTreeMap};
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IteratorRandom, index},
+};
+use rand_chacha::ChaCha8Rng;
+use vidalia_consensus::Body;
+use vidalia_replica::Message;
+use vidalia_types::{
+    AccountId, Height, Operation, OperatorId, Period, ReceiptId, VersionedReceipt, View,
+    get_fault_limit,
+};
+
+use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, founding::LOAD_TEST_STATE};
+use crate::{
+    BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
+    Setup, SimulationError, ViewSample, Violation,
+};
+
+/// One in each region.
+const CLIENT_COUNT: usize = 5;
+const EXPIRY_MS: u64 = 20_000;
+const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
+/// The mean round trip, in which a client fetches a proof.
+const PROOF_FETCH_MS: u64 = 35;
+
+struct LoadRun<'a> {
+    test: &'a LoadTest,
+    cluster: Cluster<'a>,
+    faulty: OperatorSet,
+    start_ms: u64,
+    request_count: u64,
+    /// For each of `report.requests`, the period of its block.
+    periods: Vec<Option<Period>>,
+    start_height: Height,
+    report: LoadReport,
+}
+
+fn split_committee(test: &LoadTest) -> [OperatorSet; 2] {
+    let middle = test.operator_count / 2;
+    [0..middle, middle..test.operator_count].map(|ids| ids.map(OperatorId).collect())
+}
+
+fn build_scenario(test: &LoadTest) -> Scenario {
+    let setup = Setup {
+        request_weight: Some(test.request_weight),
+        ..Setup::new(test.operator_count)
+    };
+    let is_partition = |fault: &LoadFault| matches!(fault, LoadFault::Partition { .. });
+    let faulty_count = usize::from(!test.faults.iter().all(is_partition))
+        * get_fault_limit(test.operator_count.into());
+    let operators = (0..test.operator_count).map(OperatorId);
+    let faulty = OperatorSet::from_iter(
+        operators.sample(&mut ChaCha8Rng::seed_from_u64(test.seed), faulty_count),
+    );
+    let mut scenario = Scenario {
+        hardware: Some(test.hardware),
+        load_ms: 0,
+        ..Scenario::new(test.seed, setup)
+    };
+    for fault in &test.faults {
+        let kind = match fault {
+            LoadFault::Byzantine(kind) => kind.clone(),
+            LoadFault::Equivocation => FaultKind::Equivocation {
+                recipients: split_committee(test),
+            },
+            _ => continue,
+        };
+        scenario.add_fault(&faulty, test.onset_ms, None, kind);
+    }
+    Scenario { faulty, ..scenario }
+}
+
+/// Runs `test` until every request has a proof or has timed out.
+pub fn run_load_test(test: &LoadTest) -> Result<LoadReport, SimulationError> {
+    let build_error = |time_ms, violation| SimulationError {
+        seed: test.seed,
+        time_ms,
+        violation,
+    };
+    let (scenario, openings) = (build_scenario(test), RefCell::new(BTreeMap::new()));
+    let mut cluster = Cluster::open(&scenario).map_err(|violation| build_error(None, violation))?;
+    cluster.set_filter(|envelope| {
+        if let Message::Consensus(message) = envelope.message
+            && let Body::Proposal(proposal) = &message.body
+        {
+            (openings.borrow_mut().entry(proposal.block.round.view))
+                .or_insert((envelope.unix_ms, envelope.from));
+        }
+        Delivery::Deliver
+    });
+    let mut run = LoadRun {
+        test,
+        faulty: scenario.faulty.clone(),
+        start_ms: cluster.get_unix_ms(),
+        cluster,
+        request_count: 0,
+        periods: Vec::new(),
+        start_height: Height(0),
+        report: LoadReport::default(),
+    };
+    run.run_load()
+        .map_err(|violation| build_error(run.cluster.get_elapsed_ms(), violation))?;
+    Ok(run.into_report(&openings.take()))
+}
+
+impl LoadRun<'_> {
+    fn get_elapsed_ms(&self) -> u64 {
+        self.cluster.get_unix_ms() - self.start_ms
+    }
+
+    fn run_load(&mut self) -> Result<(), Violation> {
+        let machines = Vec::from_iter(0..self.cluster.machines.len());
+        let clients = [(); CLIENT_COUNT].map(|()| self.cluster.create_client(machines.clone()));
+        self.cluster.get_resources().reset_usage();
+        self.start_height = self.find_median_height();
+        while let elapsed_ms = self.get_elapsed_ms()
+            && elapsed_ms <= self.test.load_ms + TIMEOUT_MS
+            && (elapsed_ms < self.test.load_ms || !self.has_every_proof())
+        {
+            if (elapsed_ms..elapsed_ms + TICK_INTERVAL_MS).contains(&self.test.onset_ms) {
+                self.start_faults();
+            }
+            if elapsed_ms < self.test.load_ms {
+                self.create_requests(&clients);
+            }
+            self.cluster.run_until_tick()?;
+            self.record_blocks();
+            self.record_requests()?;
+            if elapsed_ms < self.test.load_ms {
+                self.record_usage();
+            }
+        }
+        self.cluster.check_history()
+    }
+
+    fn has_every_proof(&self) -> bool {
+        let last_period = self.periods.iter().flatten().max();
+        self.cluster.writes.pending.is_empty()
+            && last_period.is_none_or(|period| self.find_checkpoint_ms(*period).is_some())
+    }
+
+    /// Byzantine leaders are steered to the lead. Otherwise the leader becomes one of the faulty.
+    fn start_faults(&mut self) {
+        if self.cluster.scenario.plan.faults.is_empty()
+            && let Some(&[leader, ..]) = self.cluster.list_leaders().as_deref()
+            && !self.faulty.contains(&leader)
+            && self.faulty.pop_first().is_some()
+        {
+            self.faulty.insert(leader);
+        }
+        tracing::warn!(faulty = ?self.faulty, "faults start");
+        for fault in &self.test.faults {
+            let (cluster, indices) = (
+                &mut self.cluster,
+                self.faulty.iter().map(|id| usize::from(id.0)),
+            );
+            match *fault {
+                LoadFault::Frozen => {
+                    indices.for_each(|index| cluster.machines[index].pause_count += 1)
+                }
+                LoadFault::Slow {
+                    competing_thread_count,
+                } => indices.for_each(|index| {
+                    cluster
+                        .get_resources()
+                        .set_competing_threads(index, competing_thread_count)
+                }),
+                LoadFault::DroppedRequests => {
+                    cluster.writes.dropping_operators = self.faulty.clone()
+                }
+                LoadFault::Partition { duration_ms } => {
+                    cluster.cut_links(&split_committee(self.test)[0], duration_ms)
+                }
+                LoadFault::Equivocation | LoadFault::Byzantine(_) => {}
+            }
+        }
+    }
+
+    /// Schedules the requests of the next tick at random times. Each transfers the next receipt.
+    fn create_requests(&mut self, clients: &[usize]) {
+        let due_count = (self.get_elapsed_ms() + TICK_INTERVAL_MS) * self.test.requests_per_second
+            / (1_000 * self.test.request_weight);
+        let cluster = &mut self.cluster;
+        for request_index in std::mem::replace(&mut self.request_count, due_count)..due_count {
+            let id = ReceiptId(request_index % LOAD_TEST_STATE.receipt_count);
+            let holding = cluster
+                .checker
+                .get_model()
+                .get_holding(id, Height(u64::MAX))
+                .expect("the receipt exists");
+            let operation = Operation::Transfer {
+                receipt: VersionedReceipt {
+                    id,
+                    version: holding.version,
+                },
+                to: AccountId(cluster.rng.random_range(0..LOAD_TEST_STATE.account_count)),
+            };
+            let created_ms = cluster.queue.now_ms + cluster.rng.random_range(0..TICK_INTERVAL_MS);
+            let request =
+                cluster.sign_operation((holding.holder, operation), created_ms, EXPIRY_MS);
+            for index in index::sample(
+                &mut cluster.rng,
+                cluster.machines.len(),
+                self.test.copy_count,
+            ) {
+                let delay_ms = cluster.rng.random_range(0..PROOF_FETCH_MS);
+                let bytes = request.bytes.clone();
+                cluster
+                    .queue
+                    .schedule_event(created_ms + delay_ms, Event::Submit { index, bytes });
+            }
+            cluster.start_write(
+                clients[request_index as usize % clients.len()],
+                request,
+                None,
+            );
+        }
+    }
+
+    fn iterate_honest_operators(&self) -> impl Iterator<Item = OperatorId> {
+        (0..self.test.operator_count)
+            .map(OperatorId)
+            .filter(|operator| !self.faulty.contains(operator))
+    }
+
+    fn find_median<T: Ord>(&self, get_value: impl Fn(OperatorId) -> T) -> T {
+        let mut values = Vec::from_iter(self.iterate_honest_operators().map(get_value));
+        values.sort_unstable();
+        values.swap_remove(values.len() / 2)
+    }
+
+    fn find_median_height(&self) -> Height {
+        self.find_median(|operator| {
+            let ledger = self
+                .cluster
+                .get_frontend(operator)
+                .and_then(|frontend| frontend.get_ledger());
+            let digest = ledger.and_then(|ledger| ledger.get_recent_digests().pop());
+            digest.map_or(Height(0), |digest| digest.record.height)
+        })
+    }
+
+    /// Returns when the median honest operator had the checkpoint of `period` or a later one.
+    fn find_checkpoint_ms(&self, period: Period) -> Option<u64> {
+        let median_ms = self.find_median(|operator| {
+            let times_ms = &self.cluster.machines[usize::from(operator.0)].checkpoint_times_ms;
+            times_ms
+                .range(period..)
+                .next()
+                .map_or(u64::MAX, |(_, time_ms)| *time_ms)
+        });
+        (median_ms < u64::MAX).then_some(median_ms)
+    }
+
+    /// The request counts follow in `into_report`, when the checker has seen every block.
+    fn record_blocks(&mut self) {
+        let block_count = self
+            .find_median_height()
+            .0
+            .saturating_sub(self.start_height.0) as usize;
+        let sample = BlockSample {
+            executed_ms: self.get_elapsed_ms() - 1,
+            request_count: 0,
+        };
+        self.report
+            .blocks
+            .resize(block_count.max(self.report.blocks.len()), sample);
+    }
+
+    fn record_requests(&mut self) -> Result<(), Violation> {
+        let (cluster, mut results) = (&mut self.cluster, Vec::new());
+        for (write, time_ms, acknowledgment) in std::mem::take(&mut cluster.writes.acknowledged) {
+            let period = Period::from_timestamp(acknowledgment.block.record.timestamp_ms);
+            cluster.check_acknowledgment(&write.request.id, *acknowledgment)?;
+            results.push((write.request.created_ms, time_ms, Some(period)));
+        }
+        while let Some((key, write)) = cluster.writes.pending.first_key_value()
+            && let (key, created_ms) = (*key, write.request.created_ms)
+            && cluster.queue.now_ms >= created_ms + TIMEOUT_MS
+        {
+            cluster.writes.remove_write(key);
+            results.push((created_ms, created_ms + TIMEOUT_MS, None));
+        }
+        for (created_ms, end_ms, period) in results {
+            self.periods.push(period);
+            self.report.requests.push(RequestSample {
+                created_ms: created_ms - self.start_ms,
+                acknowledgment_ms: end_ms - created_ms,
+                proof_ms: TIMEOUT_MS,
+                is_unknown: period.is_none(),
+            });
+        }
+        Ok(())
+    }
+
+    fn record_usage(&mut self) {
+        let (mut used_ns, mut sent_bytes, mut duration_ms) = (0, 0, 0);
+        for operator in Vec::from_iter(self.iterate_honest_operators()) {
+            let usage = self.cluster.get_resources().get_usage(operator.0.into());
+            (used_ns, sent_bytes) = (used_ns + usage.0, sent_bytes + usage.1);
+            duration_ms += self.get_elapsed_ms();
+        }
+        self.report.used_millicores = used_ns / (duration_ms * 1_000);
+        self.report.sent_megabits_per_second = 8 * sent_bytes / (duration_ms * 1_000);
+    }
+
+    /// `openings` has the time and the sender of each view's first proposal.
+    fn into_report(mut self, openings: &BTreeMap<View, (u64, OperatorId)>) -> LoadReport {
+        let mut report = std::mem::take(&mut self.report);
+        let (start_ms, end_ms) = (self.start_ms, self.start_ms + self.test.load_ms);
+        let now_ms = self.cluster.get_unix_ms();
+        let periods =
+            (Period::from_timestamp(start_ms).0..=Period::from_timestamp(now_ms).0).map(Period);
+        let checkpoint_times_ms = BTreeMap::from_iter(
+            periods.map(|period| (period, self.find_checkpoint_ms(period).unwrap_or(now_ms))),
+        );
+        for (request, period) in report.requests.iter_mut().zip(&self.periods) {
+            if let Some(period) = period {
+                let checkpoint_ms = checkpoint_times_ms[period] - start_ms - request.created_ms;
+                request.proof_ms = checkpoint_ms.max(request.acknowledgment_ms) + PROOF_FETCH_MS;
+            }
+        }
+        let ended = checkpoint_times_ms
+            .iter()
+            .filter(|(period, _)| period.get_end_ms() < end_ms);
+        report.lags_ms = ended
+            .map(|(period, time_ms)| {
+                (
+                    period.get_end_ms() - start_ms,
+                    time_ms - period.get_end_ms(),
+                )
+            })
+            .collect();
+        for (block, height) in report.blocks.iter_mut().zip(self.start_height.0 + 1..) {
+            let digest = self.cluster.checker.find_digest(Height(height));
+            block.request_count =
+                digest.map_or(0, |digest| digest.record.results.size) * self.test.request_weight;
+        }
+        for (view, (opened_ms, leader)) in openings
+            .iter()
+            .filter(|(_, (opened_ms, _))| *opened_ms < end_ms)
+        {
+            let sample = ViewSample {
+                opened_ms: opened_ms - start_ms,
+                leader: *leader,
+                is_leader_faulty: self.faulty.contains(leader),
+            };
+            report.views.insert(*view, sample);
+        }
+        LoadReport {
+            load_ms: self.test.load_ms,
+            call_counts: self.cluster.writes.call_counts,
+            ..report
+        }
+    }
+}

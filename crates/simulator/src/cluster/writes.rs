@@ -1,0 +1,289 @@
+//! Clients' writes: the production failover policy, over a model of the HTTP API.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use rand::RngExt;
+use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic};
+use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
+use vidalia_types::{Acknowledgment, OperatorId, RequestId};
+
+use super::{Cluster, events::Event, get_delay_ms};
+use crate::{OperatorSet, Violation};
+
+/// Time after which an operator answers that a request is still pending.
+const WAIT_MS: u64 = 10_000;
+/// Time after which a client ends a call without an answer.
+const CALL_TIMEOUT_MS: u64 = WAIT_MS + 2_000;
+/// Time for which a block may stay unsigned before an operator with a waiting call asks for shares.
+const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
+const RETRY_AFTER_MS: u64 = 1_000;
+
+pub(super) struct Client {
+    pool: Pool,
+    /// The index of the machine behind each operator of `pool`.
+    machines: Vec<usize>,
+    /// An operator in the client's region.
+    neighbor: OperatorId,
+}
+
+/// A signed request.
+#[derive(Clone)]
+pub(super) struct Request {
+    pub id: RequestId,
+    pub bytes: Rc<[u8]>,
+    pub created_ms: u64,
+}
+
+/// A request that waits for its acknowledgment.
+pub(super) struct Write {
+    pub request: Request,
+    pub client: usize,
+    attempts: Attempts,
+    /// The time of the one `WriteEvent::Poll` that is not stale.
+    next_poll_ms: u64,
+}
+
+/// The machine that is called, the write, and the operator's index in the client's pool.
+type CallKey = (usize, u64, usize);
+
+/// A call that has reached its machine and has no answer yet.
+struct OpenCall {
+    arrival_ms: u64,
+    boot_count: u64,
+    is_admitted: bool,
+    /// When the operator asks for the signature of the request's block.
+    signature_due_ms: Option<u64>,
+}
+
+pub(super) enum WriteEvent {
+    Poll(u64),
+    Call(CallKey),
+    Head(CallKey),
+    Failure(CallKey, CallResult),
+    Acknowledgment(CallKey, Box<Acknowledgment>),
+}
+
+/// Counts of the calls of all clients.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallCounts {
+    pub total: u64,
+    pub refused: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Writes {
+    clients: Vec<Client>,
+    pub pending: BTreeMap<u64, Write>,
+    write_count: u64,
+    calls: BTreeMap<CallKey, OpenCall>,
+    /// Each with the time of its acknowledgment.
+    pub acknowledged: Vec<(Write, u64, Box<Acknowledgment>)>,
+    /// Operators that accept requests and do not submit them.
+    pub dropping_operators: OperatorSet,
+    pub call_counts: CallCounts,
+}
+
+impl Writes {
+    /// Ends the write `key`. Operators notice that its calls are closed when they next serve them.
+    pub fn remove_write(&mut self, key: u64) -> Option<Write> {
+        let mut write = self.pending.remove(&key)?;
+        write
+            .attempts
+            .close_calls(&mut self.clients[write.client].pool);
+        Some(write)
+    }
+
+    fn find_policy(&mut self, key: u64) -> Option<(&mut Attempts, &mut Pool)> {
+        let write = self.pending.get_mut(&key)?;
+        Some((&mut write.attempts, &mut self.clients[write.client].pool))
+    }
+}
+
+impl Cluster<'_> {
+    /// Returns the index of a new client that knows `machines`.
+    pub(super) fn create_client(&mut self, machines: Vec<usize>) -> usize {
+        let index = self.writes.clients.len();
+        self.writes.clients.push(Client {
+            pool: Pool::new(machines.len(), usize::MAX, self.rng.random()),
+            machines,
+            neighbor: OperatorId(index as u16),
+        });
+        index
+    }
+
+    /// Makes `client` submit `request` at its `created_ms`, until it is acknowledged or removed.
+    pub(super) fn start_write(
+        &mut self,
+        client: usize,
+        request: Request,
+        first_operator: Option<usize>,
+    ) {
+        let (key, next_poll_ms) = (
+            self.writes.write_count,
+            request.created_ms.max(self.queue.now_ms),
+        );
+        let attempts = Attempts::new(Plan {
+            traffic: Traffic::Write,
+            needs_agreement: false,
+            ready_at_ms: 0,
+            period: None,
+            first_operator,
+        });
+        self.writes.write_count += 1;
+        self.writes.pending.insert(
+            key,
+            Write {
+                request,
+                client,
+                attempts,
+                next_poll_ms,
+            },
+        );
+        self.queue
+            .schedule_event(next_poll_ms, Event::Write(WriteEvent::Poll(key)));
+    }
+
+    /// Schedules `event` after the one-way delay between the two ends of `call`.
+    fn transmit_event(&mut self, (machine, key, _): CallKey, event: WriteEvent) {
+        let client = &self.writes.clients[self.writes.pending[&key].client];
+        let delay_ms = 1 + get_delay_ms(client.neighbor, self.machines[machine].operator);
+        self.queue
+            .schedule_event(self.queue.now_ms + delay_ms, Event::Write(event));
+    }
+
+    fn poll_write(&mut self, key: u64) {
+        let Some(write) = self.writes.pending.get_mut(&key) else {
+            return;
+        };
+        let client = &mut self.writes.clients[write.client];
+        let (operators, wake_at_ms) = write
+            .attempts
+            .poll_calls(&mut client.pool, self.queue.now_ms);
+        write.next_poll_ms = wake_at_ms.max(self.queue.now_ms + 1);
+        self.queue
+            .schedule_event(write.next_poll_ms, Event::Write(WriteEvent::Poll(key)));
+        let calls = Vec::from_iter(
+            operators
+                .into_iter()
+                .map(|operator| (client.machines[operator], key, operator)),
+        );
+        for call in calls {
+            self.writes.call_counts.total += 1;
+            self.transmit_event(call, WriteEvent::Call(call));
+        }
+    }
+
+    pub(super) fn handle_write_event(&mut self, event: WriteEvent) -> Result<(), Violation> {
+        let now_ms = self.queue.now_ms;
+        match event {
+            WriteEvent::Poll(key) => {
+                if self
+                    .writes
+                    .pending
+                    .get(&key)
+                    .is_some_and(|write| write.next_poll_ms == now_ms)
+                {
+                    self.poll_write(key);
+                }
+            }
+            WriteEvent::Call(key @ (machine, ..)) => {
+                let call = OpenCall {
+                    arrival_ms: now_ms,
+                    boot_count: self.machines[machine].boot_count,
+                    is_admitted: false,
+                    signature_due_ms: None,
+                };
+                self.serve_call(key, call)?;
+            }
+            WriteEvent::Head((_, key, operator)) => {
+                if let Some((attempts, pool)) = self.writes.find_policy(key) {
+                    attempts.record_head(pool, now_ms, operator);
+                }
+            }
+            WriteEvent::Failure((_, key, operator), result) => {
+                if let Some((attempts, pool)) = self.writes.find_policy(key) {
+                    attempts.finish_call(pool, now_ms, operator, result);
+                    self.poll_write(key);
+                }
+            }
+            WriteEvent::Acknowledgment((_, key, operator), acknowledgment) => {
+                if let Some((attempts, pool)) = self.writes.find_policy(key) {
+                    attempts.finish_call(pool, now_ms, operator, CallResult::Accepted);
+                }
+                let write = self.writes.remove_write(key);
+                self.writes
+                    .acknowledged
+                    .extend(write.map(|write| (write, now_ms, acknowledgment)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the open calls of the machine at `index` that it can answer now.
+    pub(super) fn serve_calls(&mut self, index: usize) -> Result<(), Violation> {
+        let range = (index, 0, 0)..(index + 1, 0, 0);
+        let calls = Vec::from_iter(self.writes.calls.extract_if(range, |_, _| true));
+        calls
+            .into_iter()
+            .try_for_each(|(key, call)| self.serve_call(key, call))
+    }
+
+    /// Answers `call`, or else stores it.
+    fn serve_call(&mut self, key: CallKey, mut call: OpenCall) -> Result<(), Violation> {
+        if !self.writes.pending.contains_key(&key.1) {
+            return Ok(());
+        }
+        let (machine, age_ms) = (&self.machines[key.0], self.queue.now_ms - call.arrival_ms);
+        let is_reset = machine.process.is_none() || machine.boot_count != call.boot_count;
+        let answer = match machine.get_frontend() {
+            _ if is_reset || age_ms >= CALL_TIMEOUT_MS => {
+                Some(WriteEvent::Failure(key, CallResult::Failed))
+            }
+            Some(frontend) => self.find_answer(&frontend, key, &mut call)?,
+            None => None,
+        };
+        match answer {
+            Some(event) => self.transmit_event(key, event),
+            None => drop(self.writes.calls.insert(key, call)),
+        }
+        Ok(())
+    }
+
+    fn find_answer(
+        &mut self,
+        frontend: &Frontend,
+        key: CallKey,
+        call: &mut OpenCall,
+    ) -> Result<Option<WriteEvent>, Violation> {
+        let (index, now_ms) = (key.0, self.queue.now_ms);
+        let request = self.writes.pending[&key.1].request.clone();
+        let lookup = self.find_acknowledgment(frontend, &request.id);
+        if !call.is_admitted {
+            call.is_admitted = self.submit_request(index, &request.bytes)?
+                || !matches!(lookup, AcknowledgmentLookup::Unknown);
+            self.transmit_event(key, WriteEvent::Head(key));
+        }
+        match lookup {
+            AcknowledgmentLookup::Ready(acknowledgment) => {
+                return Ok(Some(WriteEvent::Acknowledgment(key, acknowledgment)));
+            }
+            AcknowledgmentLookup::Unsigned(height) => {
+                let next_due_ms = now_ms + SIGNATURE_REQUEST_DELAY_MS;
+                if now_ms >= *call.signature_due_ms.get_or_insert(next_due_ms) {
+                    call.signature_due_ms = Some(next_due_ms);
+                    self.deliver_input(index, Input::RequestBlockSignature(height))?;
+                }
+            }
+            AcknowledgmentLookup::Unknown if !call.is_admitted => {
+                self.writes.call_counts.refused += 1;
+                return Ok(Some(WriteEvent::Failure(
+                    key,
+                    CallResult::RetryAfter(RETRY_AFTER_MS),
+                )));
+            }
+            AcknowledgmentLookup::Unknown => {}
+        }
+        Ok((now_ms >= call.arrival_ms + WAIT_MS)
+            .then_some(WriteEvent::Failure(key, CallResult::Pending)))
+    }
+}

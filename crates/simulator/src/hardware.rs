@@ -1,0 +1,46 @@
+//! The machines and links of a run in which work and bytes take time.
+
+/// Operators of the reference cluster. A smaller committee pays for each message as if it had as many.
+pub(crate) const REFERENCE_OPERATOR_COUNT: u64 = 100;
+
+/// What each operator has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hardware {
+    /// CPU time that the operator's threads share; 1,000 is one core.
+    pub cpu_millicores: u64,
+    /// The rate of the network interface in each direction.
+    pub megabits_per_second: u64,
+    /// Packets that are lost, of each 10,000.
+    pub loss_basis_points: u32,
+    /// Largest random addition to a one-way delay.
+    pub jitter_ms: u64,
+    /// Mean duration of a write with `fsync`, without its payload.
+    pub sync_ms: u64,
+    pub disk_megabytes_per_second: u64,
+}
+
+impl Hardware {
+    /// Two cores, and a network without loss.
+    pub const REFERENCE: Self = Self {
+        cpu_millicores: 2_000,
+        megabits_per_second: 1_000,
+        loss_basis_points: 0,
+        jitter_ms: 2,
+        sync_ms: 2,
+        disk_megabytes_per_second: 500,
+    };
+    /// Just enough CPU time for 30,000 requests a second.
+    pub const SATURATED: Self = Self {
+        cpu_millicores: 800,
+        ..Self::REFERENCE
+    };
+    /// 1% packet loss, slow links and a slow disk.
+    pub const DEGRADED: Self = Self {
+        megabits_per_second: 200,
+        loss_basis_points: 100,
+        jitter_ms: 10,
+        sync_ms: 4,
+        disk_megabytes_per_second: 125,
+        ..Self::REFERENCE
+    };
+}

@@ -1,0 +1,109 @@
+//! The description of a run under open-loop load.
+
+use crate::{FaultKind, Hardware, LaneMode, LeaderMode};
+
+/// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum LoadFault {
+    /// Suspends the processes for good, with their connections open.
+    Frozen,
+    /// Starts this many busy threads on each machine.
+    Slow {
+        competing_thread_count: u64,
+    },
+    /// Accepts clients' requests and does not submit them.
+    DroppedRequests,
+    /// Sends conflicting messages to the two halves of the committee.
+    Equivocation,
+    Byzantine(FaultKind),
+    /// Splits the committee in halves.
+    Partition {
+        duration_ms: u64,
+    },
+}
+
+/// Everything that determines a run of `run_load_test`. Rates count real requests.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoadTest {
+    pub seed: u64,
+    pub operator_count: u16,
+    /// The real requests for which each simulated one stands, in CPU time, bytes and ordering rate.
+    pub request_weight: u64,
+    pub hardware: Hardware,
+    pub requests_per_second: u64,
+    /// Further operators to which a client sends each request at once.
+    pub copy_count: usize,
+    pub faults: Vec<LoadFault>,
+    pub onset_ms: u64,
+    pub load_ms: u64,
+}
+
+impl LoadTest {
+    pub const CASE_NAMES: [&str; 11] = [
+        "healthy",
+        "frozen",
+        "degraded",
+        "saturated",
+        "slow",
+        "slow-saturated",
+        "copies",
+        "overload",
+        "overload-frozen",
+        "partition",
+        "flood",
+    ];
+
+    /// Returns the case with `name`, one of `CASE_NAMES`.
+    pub fn find_case(name: &str, operator_count: u16) -> Option<Self> {
+        use LoadFault::*;
+        let slow = Slow {
+            competing_thread_count: 16,
+        };
+        let subset = LeaderMode::SendToSubset {
+            honest_recipient_count: None,
+        };
+        let (hardware, faults) = match name {
+            "healthy" => (Hardware::REFERENCE, vec![]),
+            "frozen" => (Hardware::REFERENCE, vec![Frozen]),
+            "degraded" => (Hardware::DEGRADED, vec![Frozen]),
+            "saturated" | "overload-frozen" => (Hardware::SATURATED, vec![Frozen]),
+            "slow" => (Hardware::REFERENCE, vec![slow]),
+            "slow-saturated" => (Hardware::SATURATED, vec![slow]),
+            "copies" => (
+                Hardware::REFERENCE,
+                vec![DroppedRequests, Byzantine(FaultKind::SilentLeader(subset))],
+            ),
+            "overload" => (Hardware::SATURATED, vec![]),
+            "partition" => (
+                Hardware::REFERENCE,
+                vec![
+                    Equivocation,
+                    Partition {
+                        duration_ms: 12_000,
+                    },
+                ],
+            ),
+            "flood" => (
+                Hardware::REFERENCE,
+                vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
+            ),
+            _ => return None,
+        };
+        Some(Self {
+            seed: 0,
+            operator_count,
+            // Each lane then carries about one request in a round.
+            request_weight: 3_000 / u64::from(operator_count),
+            hardware,
+            requests_per_second: if name.starts_with("overload") {
+                80_000
+            } else {
+                30_000
+            },
+            copy_count: if name == "copies" { 2 } else { 0 },
+            faults,
+            onset_ms: 3_000,
+            load_ms: if name == "partition" { 35_000 } else { 15_000 },
+        })
+    }
+}
