@@ -175,6 +175,7 @@ impl Client {
             ready_at_ms: self.shared.driver.get_now_ms() + wait.as_millis() as u64,
             period: read.period.map(|period| period.0),
             first_operator: self.first_operator,
+            prefers_mirrors: read.period.is_some() && !read.needs_agreement,
         };
         let mut exchange = ReadExchange {
             read,

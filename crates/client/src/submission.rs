@@ -21,10 +21,10 @@ use crate::{
     Client, SignedRequest, SubmitError,
     agreement::Tally,
     failover::{
-        Plan, Traffic,
+        Plan, Traffic, WRITE_WAIT_MS,
         driver::{Exchange, Verdict},
     },
-    transport::{Call, Reply, WAIT_MS, parse_binary},
+    transport::{Call, Reply, parse_binary},
 };
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
@@ -145,7 +145,10 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, F> {
             append_request(&mut payload, &self.requests[*index].bytes);
         }
         self.calls.insert(operator, indexes);
-        Call::build_post(format!("/v1/requests/batch?wait_ms={WAIT_MS}"), payload)
+        Call::build_post(
+            format!("/v1/requests/batch?wait_ms={WRITE_WAIT_MS}"),
+            payload,
+        )
     }
 
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
@@ -247,6 +250,7 @@ impl Client {
             ready_at_ms: 0,
             period: None,
             first_operator: self.first_operator,
+            prefers_mirrors: false,
         };
         let mut submission = Submission {
             client: self,

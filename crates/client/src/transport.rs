@@ -8,18 +8,17 @@ use reqwest::{NoProxy, Proxy, Url, header, redirect};
 use rustls::crypto::aws_lc_rs;
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, ErrorResponse},
     limits::MAX_OPERATORS,
 };
 
-use crate::ConfigurationError;
+use crate::{ConfigurationError, failover::WRITE_WAIT_MS};
 
-/// The `wait_ms` of every long poll.
+/// The `wait_ms` of a read.
 pub(crate) const WAIT_MS: u64 = 5_000;
 /// Longest silence of a call.
-const READ_TIMEOUT: Duration = Duration::from_millis(WAIT_MS + 2_000);
+const READ_TIMEOUT: Duration = Duration::from_millis(WRITE_WAIT_MS + 2_000);
 /// Holds the largest valid response: `MAX_PROOF_RECEIPTS` proofs with the longest terms.
 const MAX_RESPONSE_BYTES: usize = 8 * 1024 * 1024;
 /// A response above this size may fill a slow link.
@@ -73,9 +72,6 @@ pub(crate) fn parse_binary<T: borsh::BorshDeserialize>(body: &[u8]) -> Result<T,
 pub(crate) struct Transport {
     http: reqwest::Client,
     api_urls: RwLock<Vec<String>>,
-    /// Each operator's equal share of `MAX_CONNECTIONS`. A common limit would not bound the idle
-    /// connections that remain when the load moves between operators.
-    connection_permits: Vec<Semaphore>,
 }
 
 impl Transport {
@@ -89,12 +85,11 @@ impl Transport {
         if !(1..=MAX_OPERATORS).contains(&api_urls.len()) {
             return Err(ConfigurationError::OperatorCount(api_urls.len()));
         }
-        let permit_count = MAX_CONNECTIONS / api_urls.len();
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(permit_count)
+            .pool_max_idle_per_host(MAX_CONNECTIONS / api_urls.len())
             .read_timeout(READ_TIMEOUT);
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
@@ -107,9 +102,6 @@ impl Transport {
         }
         Ok(Self {
             http: builder.build()?,
-            connection_permits: Vec::from_iter(
-                api_urls.iter().map(|_| Semaphore::new(permit_count)),
-            ),
             api_urls: RwLock::new(api_urls),
         })
     }
@@ -140,7 +132,6 @@ impl Transport {
         call: Call,
         record_progress: impl Fn(Progress),
     ) -> Result<Reply, String> {
-        let _permit = self.connection_permits[operator].acquire().await;
         let url = self.get_url(operator) + &call.path;
         let request = match call.body {
             Some(body) => {
@@ -218,35 +209,4 @@ fn describe_error(error: reqwest::Error) -> String {
         cause = source;
     }
     cause.to_string()
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::future::join_all;
-    use tokio::{net::TcpListener, time::timeout};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn limit_connections_to_a_silent_operator_to_its_share() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
-        let urls = (0..MAX_OPERATORS).map(|index| format!("http://{address}/{index}"));
-        let transport = Transport::new(urls).unwrap();
-        let calls = (0..120).map(|_| transport.send_call(0, Call::build_get("/".to_owned())));
-        let accept_connections = async {
-            let mut connections = Vec::new();
-            for _ in 0..100 {
-                connections.push(listener.accept().await.unwrap());
-            }
-            let surplus = timeout(Duration::from_millis(300), listener.accept()).await;
-            assert!(surplus.is_err(), "the client opened connection 101");
-            connections.pop();
-            listener.accept().await.unwrap();
-        };
-        tokio::select! {
-            _ = join_all(calls) => panic!("the calls ended without a response"),
-            () = accept_connections => {}
-        }
-    }
 }

@@ -1,10 +1,10 @@
 //! The failover policy against modelled operators, in simulated time. It also records
 //! `packages/vectors/failover.json`, which the packages replay.
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use serde_json::{Value, json};
-use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic};
+use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic, WRITE_WAIT_MS};
 
 const ROUND_TRIP_MS: u64 = 80;
 const COMMIT_MS: u64 = 350;
@@ -37,6 +37,7 @@ fn build_plan(traffic: Traffic, ready_at_ms: u64) -> Plan {
         ready_at_ms,
         period: None,
         first_operator: None,
+        prefers_mirrors: false,
     }
 }
 
@@ -84,7 +85,7 @@ fn run_exchanges(mut pool: Pool, plans: &[Plan], model: Model) -> Report {
         let duration_ms = now_ms - plans[index].ready_at_ms;
         let is_complete = matches!(event, Event::Finish(_, CallResult::Accepted));
         if is_complete || duration_ms > TIMEOUT_MS {
-            attempts.close_calls(&mut pool);
+            attempts.close_calls(&mut pool, now_ms);
             record("close", json!([]));
             report
                 .durations_ms
@@ -110,15 +111,19 @@ fn run_exchanges(mut pool: Pool, plans: &[Plan], model: Model) -> Report {
     report
 }
 
-/// 1,000 writes a second for 6 s, to each of 100 operators in turn.
 fn run_busy_client(model: Model) -> Report {
+    run_writes(6_000, model)
+}
+
+/// 1,000 writes a second, to each of 100 operators in turn.
+fn run_writes(write_count: u64, model: Model) -> Report {
     let build = |time_ms| Plan {
         first_operator: Some(time_ms as usize % 100),
         ..build_plan(Traffic::Write, time_ms)
     };
     run_exchanges(
         Pool::new(100, 12_800, 1),
-        &Vec::from_iter((0..6_000).map(build)),
+        &Vec::from_iter((0..write_count).map(build)),
         model,
     )
 }
@@ -183,6 +188,106 @@ fn send_few_copies_while_registry_stalls_or_latencies_vary() {
     assert!(report.calls.len() <= 6_300, "{}", report.calls.len());
 }
 
+/// 1,000 writes a second for 30 s. Each operator serves its calls in order, one in
+/// `get_service_ms(operator, now_ms)`, or drops them for `None`. It refuses a backlog above 7 s.
+fn run_queueing_operators(get_service_ms: impl Fn(usize, u64) -> Option<u64>) -> (Report, usize) {
+    // The end of each operator's backlog, the commit time of each write, and the count of copies.
+    let state = RefCell::new(([0u64; 100], BTreeMap::new(), 0));
+    let report = run_writes(30_000, &|operator, now_ms, plan| {
+        let (backlogs, commits, copy_count) = &mut *state.borrow_mut();
+        let Some(service_ms) = get_service_ms(operator, now_ms) else {
+            return vec![(ROUND_TRIP_MS, Event::Head(operator))];
+        };
+        if backlogs[operator] > now_ms + 7_000 {
+            return answer_after(operator, ROUND_TRIP_MS, CallResult::RetryAfter(1_000));
+        }
+        backlogs[operator] = backlogs[operator].max(now_ms) + service_ms;
+        *copy_count += usize::from(commits.contains_key(&plan.ready_at_ms));
+        let commit_ms = commits.entry(plan.ready_at_ms).or_insert(u64::MAX);
+        *commit_ms = (backlogs[operator] + COMMIT_MS).min(*commit_ms);
+        let delay_ms = commit_ms.saturating_sub(now_ms).max(ROUND_TRIP_MS);
+        match delay_ms {
+            ..WRITE_WAIT_MS => answer_after(operator, delay_ms, CallResult::Accepted),
+            _ => answer_after(operator, WRITE_WAIT_MS, CallResult::Pending),
+        }
+    });
+    (report, state.into_inner().2)
+}
+
+/// Returns the p99 of submit-to-proof, if a proof arrives 150 ms after a uniform wait for the period.
+fn compute_proof_p99_ms(report: &Report) -> u64 {
+    let add_waits = |duration_ms: &u64| (duration_ms + 160..duration_ms + 2_150).step_by(20);
+    let mut samples_ms = Vec::from_iter(report.durations_ms.iter().flat_map(add_waits));
+    let index = samples_ms.len() * 99 / 100;
+    *samples_ms.select_nth_unstable(index).1
+}
+
+#[test]
+fn copy_few_writes_while_the_registry_is_saturated() {
+    // The operators differ in speed, and together serve about 88% of the offered rate.
+    for (dropping_count, min_service_ms) in [(0, 70), (33, 40)] {
+        let (_, copy_count) = run_queueing_operators(|operator, now_ms| {
+            let variation_ms = (operator as u64 * 37 + now_ms / 4_000 * 53) % 100;
+            (operator >= dropping_count || now_ms < 10_000).then_some(min_service_ms + variation_ms)
+        });
+        assert!(copy_count <= 1_200, "{copy_count} copies of 30,000 writes");
+    }
+}
+
+#[test]
+fn bound_proof_latency_when_a_third_drops_writes_or_becomes_slow() {
+    // A backlog that grows gradually is detected later.
+    for (faulty_service_ms, limit_ms) in [
+        (None, 2_600),
+        (Some(600), 2_600),
+        (Some(300), 3_000),
+        (Some(150), 3_050),
+    ] {
+        let (report, _) = run_queueing_operators(|operator, now_ms| match (operator, now_ms) {
+            (0..33, 5_000..) => faulty_service_ms,
+            _ => Some(5),
+        });
+        let p99_ms = compute_proof_p99_ms(&report);
+        assert!(p99_ms <= limit_ms, "{faulty_service_ms:?}: {p99_ms} ms");
+    }
+}
+
+#[test]
+fn copy_no_write_whose_packet_is_retransmitted() {
+    let report = run_busy_client(&|operator, now_ms, _| {
+        let delay_ms = if (1_000..5_500).contains(&now_ms) && now_ms % 31 == 0 {
+            250
+        } else {
+            0
+        };
+        let events = answer_after(operator, COMMIT_MS, CallResult::Accepted);
+        Vec::from_iter(
+            events
+                .iter()
+                .map(|(time_ms, event)| (time_ms + delay_ms, *event)),
+        )
+    });
+    assert_eq!(report.calls.len(), 6_000);
+}
+
+#[test]
+fn hedge_checkpoint_read_while_writes_stall() {
+    let mut plans = vec![build_plan(Traffic::Write, 0); 20];
+    plans.push(Plan {
+        first_operator: Some(0),
+        ..build_plan(Traffic::Checkpoint, 2_000)
+    });
+    let report = run_exchanges(Pool::new(100, 12_800, 1), &plans, &|operator, _, plan| {
+        let is_prompt = plan.traffic == Traffic::Checkpoint && operator != 0;
+        answer_after(
+            operator,
+            if is_prompt { 100 } else { 9_000 },
+            CallResult::Accepted,
+        )
+    });
+    assert!(report.durations_ms[0] <= 1_000, "{:?}", report.durations_ms);
+}
+
 #[test]
 fn avoid_frozen_third_after_all_others_fail_briefly() {
     let report = run_busy_client(&|operator, now_ms, _| match (operator, now_ms) {
@@ -210,7 +315,75 @@ fn hedge_one_page_at_most_while_own_link_is_full() {
 }
 
 #[test]
-fn match_shared_vectors() {
+fn limit_open_calls_to_a_silent_operator_to_its_share() {
+    let plans = [Plan {
+        first_operator: Some(0),
+        ..build_plan(Traffic::Write, 0)
+    }; 120];
+    let report = run_exchanges(
+        Pool::new(4, 40, 1),
+        &plans,
+        &|operator, _, _| match operator {
+            0 => Vec::new(),
+            _ => answer_after(operator, COMMIT_MS, CallResult::Accepted),
+        },
+    );
+    assert_eq!(
+        report
+            .calls
+            .iter()
+            .filter(|operator| **operator == 0)
+            .count(),
+        10
+    );
+    assert_eq!(
+        report.durations_ms.partition_point(|ms| *ms == COMMIT_MS),
+        30
+    );
+}
+
+fn record_scenario(
+    operator_count: usize,
+    max_open_count: usize,
+    plans: &[Plan],
+    model: Model,
+) -> Value {
+    let pool = Pool::new(operator_count, max_open_count, 5).with_mirrors(3);
+    json!({
+        "operator_count": operator_count,
+        "mirror_count": 3,
+        "max_open_count": max_open_count,
+        "seed": 5,
+        "plans": plans,
+        "events": run_exchanges(pool, plans, model).trace,
+    })
+}
+
+/// Two bursts. Operator 0 drops most writes, and the others sometimes refuse them all.
+fn record_budget_scenario() -> Value {
+    let build = |index: u64| build_plan(Traffic::Write, 500 + index / 90 * 3_100 + index % 90 * 10);
+    let mut plans = Vec::from_iter((0..180).map(|index| Plan {
+        first_operator: (index % 2 == 0).then_some(0),
+        ..build(index)
+    }));
+    plans.push(Plan {
+        prefers_mirrors: true,
+        ..build_plan(Traffic::Proof, 0)
+    });
+    record_scenario(
+        4,
+        400,
+        &plans,
+        &|operator, now_ms, _| match (operator, now_ms) {
+            (0, _) if now_ms % 7 > 1 => answer_after(0, 4_000, CallResult::Pending),
+            (_, 1_300..1_320) => answer_after(operator, 90, CallResult::RetryAfter(300)),
+            (_, 4_460..4_500) => answer_after(operator, 900, CallResult::Accepted),
+            _ => answer_after(operator, 100, CallResult::Accepted),
+        },
+    )
+}
+
+fn record_mixed_scenario() -> Value {
     let traffic = [
         Traffic::Read,
         Traffic::Write,
@@ -218,16 +391,17 @@ fn match_shared_vectors() {
         Traffic::Write,
         Traffic::Checkpoint,
     ];
-    let plans = Vec::from_iter((0..70u64).map(|index| Plan {
+    let plans = Vec::from_iter((0..150u64).map(|index| Plan {
         needs_agreement: index % 10 == 5,
+        prefers_mirrors: index % 5 == 2,
         period: (index % 5 == 2).then_some(index / 20),
         first_operator: (index % 4 == 3).then_some(index as usize % 7),
         ..build_plan(
             traffic[index as usize % 5],
-            90 * index + index / 60 * 20_000,
+            90 * index.min(70) + 15 * index.saturating_sub(70) + u64::from(index >= 60) * 20_000,
         )
     }));
-    let report = run_exchanges(Pool::new(7, 6, 5), &plans, &|operator, now_ms, _| {
+    record_scenario(7, 40, &plans, &|operator, now_ms, _| {
         let answer = |delay_ms, result| answer_after(operator, delay_ms, result);
         match (now_ms * 31 + operator as u64 * 17) % 13 {
             0 | 1 => vec![(7_000, Event::Finish(operator, CallResult::Failed))],
@@ -243,8 +417,12 @@ fn match_shared_vectors() {
             .concat(),
             _ => answer(COMMIT_MS, CallResult::Accepted),
         }
-    });
-    let vectors = json!({"operator_count": 7, "max_open_count": 6, "seed": 5, "plans": plans, "events": report.trace});
+    })
+}
+
+#[test]
+fn match_shared_vectors() {
+    let vectors = json!([record_mixed_scenario(), record_budget_scenario()]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../packages/vectors/failover.json"

@@ -7,8 +7,8 @@ import {
   TRANSIENT_CODES,
   Tally,
   UnconfirmedError,
-  WAIT_MS,
 } from "./failover/driver.js";
+import { WRITE_WAIT_MS } from "./failover/policy.js";
 import type { Acknowledgment } from "./formats.js";
 import { getField, isObject } from "./json.js";
 import type { SignedRequest } from "./requests.js";
@@ -97,7 +97,7 @@ export async function submitPage(
   let failure: PageResult = new UnavailableError("no answer");
   try {
     await pool.runExchange({
-      path: `/v1/requests/batch?wait_ms=${WAIT_MS}`,
+      path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
       traffic: "write",
       buildBody,
       acceptResponse,

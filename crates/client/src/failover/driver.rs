@@ -9,9 +9,6 @@ use tokio::time::{Instant, sleep_until};
 use super::{Attempts, CallResult, Plan, Pool, Traffic};
 use crate::transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport};
 
-/// A write with an open call starts no other in this last part of its timeout, or in the second half
-/// if that is shorter. In a stall, each write would otherwise inherit the hedge budget of the last.
-const MIN_HEDGE_LIFETIME: Duration = Duration::from_secs(1);
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An exchange outlasts its deadline while a large response arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
@@ -107,7 +104,7 @@ impl ExchangeState<'_> {
 
 impl Drop for ExchangeState<'_> {
     fn drop(&mut self) {
-        self.update_policy(|attempts, pool, _| attempts.close_calls(pool));
+        self.update_policy(Attempts::close_calls);
     }
 }
 
@@ -157,14 +154,8 @@ impl Driver {
             (Instant::now() + timeout, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
-            let is_ending = Instant::now() + MIN_HEDGE_LIFETIME.min(timeout / 2) >= deadline;
-            let (operators, wake_at) =
-                if is_ending && plan.traffic == Traffic::Write && !calls.is_empty() {
-                    (Vec::new(), state.extend_deadline(deadline))
-                } else {
-                    let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);
-                    (operators, self.origin + Duration::from_millis(wake_at_ms))
-                };
+            let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);
+            let wake_at = self.origin + Duration::from_millis(wake_at_ms);
             self.count_calls(operators.len(), !calls.is_empty());
             for operator in operators {
                 start_times.push((operator, Instant::now()));

@@ -7,5 +7,5 @@ pub(crate) mod driver;
 mod policy;
 mod pool;
 
-pub use policy::{Attempts, CallResult, Plan};
+pub use policy::{Attempts, CallResult, Plan, WRITE_WAIT_MS};
 pub use pool::{Pool, Traffic};

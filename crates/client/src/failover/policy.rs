@@ -4,12 +4,17 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::pool::{Phase, Pool, Traffic, retain_if_any};
+use super::pool::{Operator, Phase, Pool, Traffic, retain_if_any};
 
 /// Operators that a client without connections asks its first question.
 const COLD_CALL_COUNT: usize = 3;
-/// Open hedges that a client may have without evidence against the late operators.
+/// Calls of one exchange that may go to mirrors.
+const MAX_MIRROR_CALLS: usize = 2;
+/// The hedge budget without evidence against the late operator.
 const MAX_SPECULATIVE_HEDGES: usize = 8;
+/// With evidence, the budget grows by the open calls times this duration over their timeout. That
+/// covers a third of the operators becoming slow at once, and a backlog does not enlarge it.
+const BUDGET_DURATION_MS: u64 = 500;
 /// A response that is still arriving becomes late after this time.
 const MAX_TRANSFER_MS: u64 = 5_000;
 /// Time for which a part of a large response marks the client's link as busy.
@@ -23,6 +28,10 @@ const MAX_BACKOFF_MS: u64 = 1_000;
 /// A faulty operator can send any `Retry-After`.
 const MAX_RETRY_AFTER_MS: u64 = 5_000;
 
+/// The `wait_ms` of a write. One that is still pending then goes to another operator outside the
+/// hedge budget, so this exceeds the latency of a saturated registry.
+pub const WRITE_WAIT_MS: u64 = 10_000;
+
 /// One logical request, which any operator can answer.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Plan {
@@ -35,6 +44,8 @@ pub struct Plan {
     /// call's start time. An honest operator answers lower ranks first.
     pub period: Option<u64>,
     pub first_operator: Option<usize>,
+    /// Whether the client verifies the answer, so that a mirror may give it.
+    pub prefers_mirrors: bool,
 }
 
 /// How a call ended.
@@ -63,7 +74,8 @@ struct OpenCall {
     late_at_ms: u64,
     /// Until then the call does not count as overtaken.
     grace_end_ms: u64,
-    is_hedge: bool,
+    /// Whether the call counts against the hedge budget.
+    is_budgeted: bool,
     /// Whether a hedge has replaced the call. It stays open, and may still win.
     is_replaced: bool,
 }
@@ -96,7 +108,8 @@ impl Attempts {
         let is_cold = self.tried.is_empty()
             && self.plan.traffic != Traffic::Write
             && self.plan.first_operator.is_none()
-            && pool.is_cold(now_ms);
+            && pool.is_cold(now_ms)
+            && self.list_mirrors(pool, now_ms).is_empty();
         let missing_count =
             self.count_missing_calls(pool)
                 .max(if is_cold { COLD_CALL_COUNT } else { 0 });
@@ -107,7 +120,8 @@ impl Attempts {
                 // An operator that lagged may answer differently now.
                 self.unconfirmed.clear();
             }
-            let delay_ms = if pool.is_full() {
+            let is_full = |entry: &Operator| entry.open_count >= pool.max_open_count;
+            let delay_ms = if pool.operators.iter().any(is_full) {
                 MIN_BACKOFF_MS
             } else {
                 MAX_BACKOFF_MS
@@ -147,14 +161,48 @@ impl Attempts {
         self.retry_at_ms = now_ms + mean_ms / 2 + pool.draw_number(mean_ms);
     }
 
-    fn try_start_call(&mut self, pool: &mut Pool, now_ms: u64, is_hedge: bool) -> Option<usize> {
-        let is_available = |index: &usize| {
-            pool.operators[*index].retry_at_ms[self.plan.traffic as usize] <= now_ms
-                && !self.unconfirmed.contains(index)
-                && self.calls.iter().all(|call| call.operator != *index)
+    fn is_available(&self, pool: &Pool, now_ms: u64, index: usize) -> bool {
+        let entry = &pool.operators[index];
+        entry.retry_at_ms[self.plan.traffic as usize] <= now_ms
+            && entry.open_count < pool.max_open_count
+            && !self.unconfirmed.contains(&index)
+            && self.calls.iter().all(|call| call.operator != index)
+    }
+
+    fn list_mirrors(&self, pool: &Pool, now_ms: u64) -> Vec<usize> {
+        let is_candidate = |index: &usize| {
+            self.plan.prefers_mirrors
+                && self.tried.len() < MAX_MIRROR_CALLS
+                && !self.tried.contains(index)
+                && pool.operators[*index].is_trusted(now_ms)
+                && self.is_available(pool, now_ms, *index)
         };
-        let mut candidates = Vec::from_iter((0..pool.operators.len()).filter(is_available));
-        if candidates.is_empty() || (pool.is_full() && !is_hedge) {
+        Vec::from_iter((pool.operator_count..pool.operators.len()).filter(is_candidate))
+    }
+
+    /// An exchange that needs only one honest operator waits for a trusted one.
+    fn list_operators(&self, pool: &Pool, now_ms: u64) -> Vec<usize> {
+        let needs_trust = !self.plan.needs_agreement
+            && self.unconfirmed.is_empty()
+            && pool.has_enough_trusted(now_ms);
+        let is_candidate = |index: &usize| {
+            (!needs_trust || pool.operators[*index].is_trusted(now_ms))
+                && self.is_available(pool, now_ms, *index)
+        };
+        Vec::from_iter((0..pool.operator_count).filter(is_candidate))
+    }
+
+    fn try_start_call(
+        &mut self,
+        pool: &mut Pool,
+        now_ms: u64,
+        is_hedge: bool,
+    ) -> Option<&mut OpenCall> {
+        let mut candidates = self.list_mirrors(pool, now_ms);
+        if candidates.is_empty() {
+            candidates = self.list_operators(pool, now_ms);
+        }
+        if candidates.is_empty() {
             return None;
         }
         retain_if_any(&mut candidates, |index| !self.tried.contains(index));
@@ -170,57 +218,65 @@ impl Attempts {
             timeout_ms,
             late_at_ms: started_at_ms + timeout_ms,
             grace_end_ms: 0,
-            is_hedge,
+            is_budgeted: false,
             is_replaced: false,
         });
         pool.operators[operator].open_count += 1;
-        pool.open_count += 1;
-        pool.hedge_count += usize::from(is_hedge);
-        Some(operator)
+        self.calls.last_mut()
+    }
+
+    /// Returns the hedge budget for the late call at `index`, or `None` if it needs none. Records a
+    /// failure of its operator if the call is overtaken.
+    fn assess_late_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) -> Option<usize> {
+        let (traffic, call) = (self.plan.traffic, &mut self.calls[index]);
+        let (stage, operator) = ((traffic, call.phase), &pool.operators[call.operator]);
+        let is_responsive = operator.has_passed(stage, now_ms.saturating_sub(call.timeout_ms));
+        if is_responsive
+            && call.phase == Phase::Head
+            && now_ms < call.started_at_ms + pool.get_timeout_ms((traffic, Phase::Answer))
+        {
+            // A lost packet is retransmitted sooner than a hedge is answered.
+            return Some(0);
+        }
+        // Honest lanes differ, so only a much later write is evidence.
+        let margin_ms = u64::from(traffic == Traffic::Write) * call.timeout_ms / 2;
+        let since_ms = call.started_at_ms + margin_ms;
+        let is_overtaken = pool.is_overtaken(stage, since_ms, self.plan.period.unwrap_or(since_ms));
+        if !is_overtaken && call.phase == Phase::Answer {
+            // The registry is stalled, and will not answer its backlog in order.
+            call.grace_end_ms = now_ms + margin_ms;
+        }
+        if !(is_overtaken && now_ms >= call.grace_end_ms) && operator.avoided_until_ms <= now_ms {
+            let is_busy = now_ms < pool.busy_until_ms;
+            return Some(if is_busy { 1 } else { MAX_SPECULATIVE_HEDGES });
+        }
+        pool.record_failure(now_ms, call.operator);
+        let open_count: usize = pool.operators.iter().map(|entry| entry.open_count).sum();
+        let burst_count = open_count as u64 * BUDGET_DURATION_MS / call.timeout_ms;
+        is_responsive.then_some(MAX_SPECULATIVE_HEDGES + burst_count as usize)
     }
 
     fn try_hedge_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) {
-        let call = self.calls[index];
-        if call.is_replaced || now_ms < call.late_at_ms {
+        if self.calls[index].is_replaced || now_ms < self.calls[index].late_at_ms {
             return;
         }
-        // Honest lanes differ, so only a much later write is evidence.
-        let margin_ms = if self.plan.traffic == Traffic::Write {
-            call.timeout_ms / 2
-        } else {
-            0
-        };
-        let since_ms = call.started_at_ms + margin_ms;
-        let is_overtaken = pool.is_overtaken(
-            (self.plan.traffic, call.phase),
-            since_ms,
-            self.plan.period.unwrap_or(since_ms),
+        let (budget, traffic) = (
+            self.assess_late_call(pool, now_ms, index),
+            self.plan.traffic as usize,
         );
-        if !is_overtaken && call.phase == Phase::Answer {
-            // The registry is stalled, and will not answer its backlog in order.
-            self.calls[index].grace_end_ms = now_ms + margin_ms;
-        }
-        let is_overtaken = (is_overtaken && now_ms >= call.grace_end_ms)
-            || now_ms < pool.operators[call.operator].avoided_until_ms;
-        let budget = match (is_overtaken, call.phase) {
-            // An operator that sent no head has probably not received the call.
-            (true, Phase::Head) => usize::MAX,
-            (true, Phase::Answer) => MAX_SPECULATIVE_HEDGES + pool.open_count / 3,
-            (false, _) if now_ms < pool.busy_until_ms => 1,
-            (false, _) => MAX_SPECULATIVE_HEDGES,
-        };
-        if is_overtaken {
-            pool.record_failure(now_ms, call.operator);
-        }
         // A third of the unknown operators may be silent too, so a hedge to one gets a second one.
         for _ in 0..2 {
-            let hedge =
-                (pool.hedge_count < budget).then(|| self.try_start_call(pool, now_ms, true));
-            let Some(operator) = hedge.flatten() else {
+            if budget.is_some_and(|budget| pool.budgets[traffic].count_hedges(now_ms) >= budget) {
+                return;
+            }
+            let Some(hedge) = self.try_start_call(pool, now_ms, true) else {
                 return;
             };
+            hedge.is_budgeted = budget.is_some();
+            pool.budgets[traffic].open_count += usize::from(hedge.is_budgeted);
+            let is_connected = pool.operators[hedge.operator].is_connected(now_ms);
             self.calls[index].is_replaced = true;
-            if pool.operators[operator].is_connected(now_ms) {
+            if is_connected {
                 return;
             }
         }
@@ -267,10 +323,15 @@ impl Attempts {
         operator: usize,
         result: CallResult,
     ) {
-        let call = self.calls.remove(self.find_call(operator));
-        release_call(pool, call);
+        let mut call = self.calls.remove(self.find_call(operator));
+        self.release_call(pool, now_ms, call);
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
+                if self.plan.traffic == Traffic::Write && !self.calls.is_empty() {
+                    // Another call may have committed the write, so this one proves no speed.
+                    let latest_start_ms = now_ms.saturating_sub(call.timeout_ms / 2);
+                    call.started_at_ms = call.started_at_ms.min(latest_start_ms);
+                }
                 self.record_latency(pool, now_ms, call);
                 match result {
                     CallResult::Unconfirmed => drop(self.unconfirmed.insert(operator)),
@@ -306,17 +367,22 @@ impl Attempts {
     }
 
     /// Ends the exchange. The driver cancels the open calls.
-    pub fn close_calls(&mut self, pool: &mut Pool) {
-        for call in self.calls.drain(..) {
-            release_call(pool, call);
+    pub fn close_calls(&mut self, pool: &mut Pool, now_ms: u64) {
+        for call in std::mem::take(&mut self.calls) {
+            self.release_call(pool, now_ms, call);
             // Cancelling a call closes its connection.
             pool.operators[call.operator].connected_until_ms = 0;
+            if call.is_replaced && call.operator >= pool.operator_count {
+                // Otherwise the next exchange would prefer this mirror again.
+                pool.record_failure(now_ms, call.operator);
+            }
         }
     }
-}
 
-fn release_call(pool: &mut Pool, call: OpenCall) {
-    pool.operators[call.operator].open_count -= 1;
-    pool.open_count -= 1;
-    pool.hedge_count -= usize::from(call.is_hedge);
+    fn release_call(&self, pool: &mut Pool, now_ms: u64, call: OpenCall) {
+        pool.operators[call.operator].open_count -= 1;
+        if call.is_budgeted {
+            pool.budgets[self.plan.traffic as usize].finish_hedge(now_ms);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! What all exchanges of a client know about the operators.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use serde::Serialize;
 use vidalia_types::get_fault_limit;
@@ -8,6 +8,9 @@ use vidalia_types::get_fault_limit;
 /// A failed operator is avoided for this long; each further failure doubles it, up to 64 s.
 const FIRST_AVOIDANCE_MS: u64 = 2_000;
 const MAX_FAILURE_COUNT: u32 = 6;
+/// A failure this soon after an avoidance doubles it despite successes, which a slow operator has
+/// until its backlog returns.
+const RECURRENCE_MS: u64 = 4_000;
 /// An operator that sent a response head within this time probably has an open connection.
 const CONNECTION_LIFETIME_MS: u64 = 10_000;
 /// A hedge prefers operators that responded within this time, because others may have failed too.
@@ -16,6 +19,8 @@ const ALIVE_DURATION_MS: u64 = 100;
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
 const INITIAL_TIMEOUTS_MS: [u64; 2] = [300, 800];
 const MAX_TIMEOUT_MS: u64 = 3_000;
+/// Time after its end for which a hedge still counts against the budget.
+const BUDGET_HOLD_MS: u64 = 4_000;
 
 /// Calls whose latencies are comparable, and which operators limit together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -45,6 +50,8 @@ struct Estimate {
 #[derive(Clone, Default)]
 pub(super) struct Operator {
     failure_count: u32,
+    /// Whether no call has succeeded since the last avoidance.
+    is_half_open: bool,
     pub avoided_until_ms: u64,
     pub connected_until_ms: u64,
     pub open_count: usize,
@@ -56,36 +63,73 @@ pub(super) struct Operator {
 
 impl Operator {
     /// After a failure, an operator gets one call at a time.
-    fn is_trusted(&self, now_ms: u64) -> bool {
-        self.avoided_until_ms <= now_ms && (self.failure_count == 0 || self.open_count == 0)
+    pub fn is_trusted(&self, now_ms: u64) -> bool {
+        self.avoided_until_ms <= now_ms && (!self.is_half_open || self.open_count == 0)
     }
 
     pub fn is_connected(&self, now_ms: u64) -> bool {
         now_ms < self.connected_until_ms
     }
+
+    pub fn has_passed(&self, (traffic, phase): (Traffic, Phase), after_ms: u64) -> bool {
+        self.estimates[traffic as usize][phase as usize]
+            .is_some_and(|estimate| estimate.passed_at_ms > after_ms)
+    }
 }
 
-/// A circuit breaker and latency estimates for each operator, and the count of open hedges.
+/// The hedges of one kind of traffic that count against its budget.
+#[derive(Default)]
+pub(super) struct HedgeBudget {
+    pub open_count: usize,
+    expiries_ms: VecDeque<u64>,
+}
+
+impl HedgeBudget {
+    pub fn finish_hedge(&mut self, now_ms: u64) {
+        self.open_count -= 1;
+        self.expiries_ms.push_back(now_ms + BUDGET_HOLD_MS);
+    }
+
+    pub fn count_hedges(&mut self, now_ms: u64) -> usize {
+        let expired_count = self.expiries_ms.partition_point(|time| *time <= now_ms);
+        self.expiries_ms.drain(..expired_count);
+        self.open_count + self.expiries_ms.len()
+    }
+}
+
+/// A circuit breaker and latency estimates for each operator, and the hedge budgets.
 pub struct Pool {
+    /// The operators, followed by the mirrors.
     pub(super) operators: Vec<Operator>,
-    pub(super) open_count: usize,
-    pub(super) hedge_count: usize,
+    pub(super) operator_count: usize,
+    /// Indexed by `Traffic`.
+    pub(super) budgets: [HedgeBudget; 4],
     /// Until this time, a large response counts as occupying the client's link.
     pub(super) busy_until_ms: u64,
-    max_open_count: usize,
+    /// Of each operator. A common limit would not bound the idle connections that remain when the
+    /// load moves between operators.
+    pub(super) max_open_count: usize,
     random_state: u32,
 }
 
 impl Pool {
+    /// Each operator gets an equal share of `max_open_count` calls.
     pub fn new(operator_count: usize, max_open_count: usize, seed: u32) -> Self {
         Self {
             operators: vec![Operator::default(); operator_count],
-            open_count: 0,
-            hedge_count: 0,
+            operator_count,
+            budgets: Default::default(),
             busy_until_ms: 0,
-            max_open_count,
+            max_open_count: max_open_count.div_ceil(operator_count),
             random_state: seed,
         }
+    }
+
+    /// Adds mirrors, whose indexes follow those of the operators.
+    #[must_use]
+    pub fn with_mirrors(mut self, mirror_count: usize) -> Self {
+        (self.operators).resize(self.operator_count + mirror_count, Operator::default());
+        self
     }
 
     /// Returns a number below `bound`, from a generator that every language can reproduce.
@@ -95,19 +139,18 @@ impl Pool {
     }
 
     pub(super) fn get_agreement_count(&self) -> usize {
-        get_fault_limit(self.operators.len()) + 1
+        get_fault_limit(self.operator_count) + 1
     }
 
     pub(super) fn is_cold(&self, now_ms: u64) -> bool {
-        self.open_count == 0
-            && !self
-                .operators
-                .iter()
-                .any(|entry| entry.is_connected(now_ms))
+        (self.operators[..self.operator_count].iter())
+            .all(|entry| entry.open_count == 0 && !entry.is_connected(now_ms))
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.open_count - self.hedge_count >= self.max_open_count
+    /// Returns whether the trusted operators include an honest one.
+    pub(super) fn has_enough_trusted(&self, now_ms: u64) -> bool {
+        let operators = self.operators[..self.operator_count].iter();
+        operators.filter(|entry| entry.is_trusted(now_ms)).count() >= self.get_agreement_count()
     }
 
     /// Opens the circuit breaker of `operator`. Calls that fail together count once.
@@ -115,6 +158,10 @@ impl Pool {
         let entry = &mut self.operators[operator];
         entry.connected_until_ms = 0;
         if entry.avoided_until_ms <= now_ms {
+            if !entry.is_half_open && entry.avoided_until_ms + RECURRENCE_MS <= now_ms {
+                entry.failure_count = 0;
+            }
+            entry.is_half_open = true;
             entry.failure_count = MAX_FAILURE_COUNT.min(entry.failure_count + 1);
             entry.avoided_until_ms = now_ms + (FIRST_AVOIDANCE_MS << (entry.failure_count - 1));
         }
@@ -124,7 +171,7 @@ impl Pool {
     pub(super) fn record_success(&mut self, now_ms: u64, operator: usize) {
         let entry = &mut self.operators[operator];
         if entry.avoided_until_ms <= now_ms {
-            entry.failure_count = entry.failure_count.saturating_sub(1);
+            entry.is_half_open = false;
         }
     }
 
@@ -195,7 +242,7 @@ impl Pool {
             return index;
         }
         // False suspicions must not concentrate the load on a few operators.
-        if (0..operators.len()).filter(is_trusted).count() >= self.get_agreement_count() {
+        if self.has_enough_trusted(now_ms) {
             retain_if_any(&mut candidates, is_trusted);
         } else {
             candidates.sort_by_key(|index| Reverse(operators[*index].connected_until_ms));

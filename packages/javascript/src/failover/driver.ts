@@ -3,13 +3,13 @@
 import { RefusedError, UnavailableError } from "../errors.js";
 import { formatJson } from "../json.js";
 import { OperatorError, fetchJson } from "../transport.js";
-import { Attempts, type CallResult } from "./policy.js";
+import { Attempts, type CallResult, WRITE_WAIT_MS } from "./policy.js";
 import { Pool, type Traffic } from "./pool.js";
 
-/** Longest time for which an operator holds a call until it can answer. */
+/** Longest time for which an operator holds a read until it can answer. */
 export const WAIT_MS = 5_000;
 /** Longest silence of a call. */
-const READ_TIMEOUT_MS = WAIT_MS + 3_000;
+const READ_TIMEOUT_MS = WRITE_WAIT_MS + 2_000;
 const MAX_OPEN_CALLS = 512;
 /** The API's `Retry-After`. */
 const RETRY_AFTER_MS = 1_000;
@@ -148,7 +148,7 @@ export class OperatorPool {
       }
     } finally {
       for (const controller of controllers) controller.abort();
-      attempts.closeCalls();
+      attempts.closeCalls(getMonotonicMs());
     }
     throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
   }

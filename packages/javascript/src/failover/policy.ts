@@ -4,6 +4,8 @@ import { type Operator, type Phase, type Pool, type Traffic, filterIfAny } from 
 
 const COLD_CALL_COUNT = 3;
 const MAX_SPECULATIVE_HEDGES = 8;
+const MAX_MIRROR_CALLS = 2;
+const BUDGET_DURATION_MS = 500;
 const MAX_TRANSFER_MS = 5_000;
 const BUSY_DURATION_MS = 1_000;
 const CHECK_INTERVAL_MS = 50;
@@ -12,12 +14,16 @@ const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1_000;
 const MAX_RETRY_AFTER_MS = 5_000;
 
+/** The `wait_ms` of a write, which exceeds the latency of a saturated registry. */
+export const WRITE_WAIT_MS = 10_000;
+
 export interface Plan {
   readonly traffic: Traffic;
   readonly needsAgreement: boolean;
   readonly readyAtMs: number;
   readonly period?: number;
   readonly firstOperator?: number;
+  readonly prefersMirrors?: boolean;
 }
 
 /** A number is the `Retry-After` of a transient refusal, in milliseconds. */
@@ -25,8 +31,8 @@ export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | num
 
 interface OpenCall {
   readonly operator: Operator;
-  readonly startedAtMs: number;
-  readonly isHedge: boolean;
+  startedAtMs: number;
+  isBudgeted: boolean;
   phase: Phase;
   timeoutMs: number;
   lateAtMs: number;
@@ -55,12 +61,14 @@ export class Attempts {
       this.#tried.size === 0 &&
       plan.traffic !== "write" &&
       plan.firstOperator === undefined &&
-      pool.isCold(nowMs);
+      pool.isCold(nowMs) &&
+      this.#listMirrors(nowMs).length === 0;
     const missingCount = Math.max(this.#countMissingCalls(), isCold ? COLD_CALL_COUNT : 0);
     for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
       if (this.#tryStartCall(nowMs, false)) continue;
       if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();
-      this.#delayRetry(nowMs, pool.isFull() ? MIN_BACKOFF_MS : MAX_BACKOFF_MS);
+      const isFull = pool.listOpenCounts().includes(pool.maxOpenCount);
+      this.#delayRetry(nowMs, isFull ? MIN_BACKOFF_MS : MAX_BACKOFF_MS);
     }
     for (const call of previous) this.#tryHedgeCall(nowMs, call);
     const wakeAtMs = Math.min(
@@ -89,8 +97,10 @@ export class Attempts {
 
   finishCall(nowMs: number, operator: number, result: CallResult): void {
     const call = this.#findCall(operator);
-    this.#releaseCall(call);
+    this.#releaseCall(nowMs, call);
     if (result === "accepted" || result === "unconfirmed") {
+      if (this.plan.traffic === "write" && this.#calls.length > 0)
+        call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - call.timeoutMs / 2, 0));
       this.#recordLatency(nowMs, call);
       if (result === "unconfirmed") this.#unconfirmed.add(call.operator);
       else if (!call.isReplaced) call.operator.recordSuccess(nowMs);
@@ -107,10 +117,12 @@ export class Attempts {
   }
 
   /** Ends the exchange. The driver cancels the open calls, which closes their connections. */
-  closeCalls(): void {
+  closeCalls(nowMs: number): void {
     for (const call of this.#calls) {
-      this.#releaseCall(call);
+      this.#releaseCall(nowMs, call);
       call.operator.connectedUntilMs = 0;
+      if (call.isReplaced && this.pool.mirrors.includes(call.operator))
+        call.operator.recordFailure(nowMs);
     }
   }
 
@@ -132,15 +144,38 @@ export class Attempts {
     this.#retryAtMs = nowMs + meanMs / 2 + this.pool.drawNumber(meanMs);
   }
 
-  #tryStartCall(nowMs: number, isHedge: boolean): Operator | undefined {
-    const { pool, plan } = this;
-    if (pool.isFull() && !isHedge) return undefined;
-    const available = pool.operators.filter(
-      (operator) =>
-        operator.retryAtMs[plan.traffic] <= nowMs &&
-        !this.#unconfirmed.has(operator) &&
-        this.#calls.every((call) => call.operator !== operator),
+  #isAvailable(nowMs: number, operator: Operator): boolean {
+    return (
+      operator.retryAtMs[this.plan.traffic] <= nowMs &&
+      operator.openCount < this.pool.maxOpenCount &&
+      !this.#unconfirmed.has(operator) &&
+      this.#calls.every((call) => call.operator !== operator)
     );
+  }
+
+  #listMirrors(nowMs: number): Operator[] {
+    if (!this.plan.prefersMirrors || this.#tried.size >= MAX_MIRROR_CALLS) return [];
+    return this.pool.mirrors.filter(
+      (mirror) =>
+        !this.#tried.has(mirror) && mirror.isTrusted(nowMs) && this.#isAvailable(nowMs, mirror),
+    );
+  }
+
+  #listOperators(nowMs: number): Operator[] {
+    const needsTrust =
+      !this.plan.needsAgreement &&
+      this.#unconfirmed.size === 0 &&
+      this.pool.hasEnoughTrusted(nowMs);
+    return this.pool.operators.filter(
+      (operator) =>
+        (!needsTrust || operator.isTrusted(nowMs)) && this.#isAvailable(nowMs, operator),
+    );
+  }
+
+  #tryStartCall(nowMs: number, isHedge: boolean): OpenCall | undefined {
+    const { pool, plan } = this;
+    const mirrors = this.#listMirrors(nowMs);
+    const available = mirrors.length > 0 ? mirrors : this.#listOperators(nowMs);
     if (available.length === 0) return undefined;
     const candidates = filterIfAny(available, (operator) => !this.#tried.has(operator));
     const preferred = this.#tried.size === 0 ? plan.firstOperator : undefined;
@@ -149,32 +184,51 @@ export class Attempts {
     const startedAtMs = Math.max(nowMs, plan.readyAtMs);
     const timeoutMs = pool.getTimeoutMs(plan.traffic, "head");
     const times = { startedAtMs, timeoutMs, lateAtMs: startedAtMs + timeoutMs, graceEndMs: 0 };
-    this.#calls.push({ operator, isHedge, phase: "head", isReplaced: false, ...times });
+    this.#calls.push({ operator, isBudgeted: false, phase: "head", isReplaced: false, ...times });
     this.#tried.add(operator);
     operator.openCount++;
-    pool.openCount++;
-    pool.hedgeCount += Number(isHedge);
-    return operator;
+    return this.#calls.at(-1);
+  }
+
+  /** Returns the hedge budget for `call`. Records a failure of its operator if it is overtaken. */
+  #assessLateCall(nowMs: number, call: OpenCall): number {
+    const [pool, { traffic, period }, { operator, phase, timeoutMs }] = [
+      this.pool,
+      this.plan,
+      call,
+    ];
+    const isResponsive = pool.hasPassed(operator, traffic, phase, nowMs - timeoutMs);
+    if (
+      isResponsive &&
+      phase === "head" &&
+      nowMs < call.startedAtMs + pool.getTimeoutMs(traffic, "answer")
+    )
+      return 0;
+    const marginMs = traffic === "write" ? timeoutMs / 2 : 0;
+    const sinceMs = call.startedAtMs + marginMs;
+    const isOvertaken = pool.isOvertaken(traffic, phase, sinceMs, period ?? sinceMs);
+    if (!isOvertaken && phase === "answer") call.graceEndMs = nowMs + marginMs;
+    if (!(isOvertaken && nowMs >= call.graceEndMs) && operator.avoidedUntilMs <= nowMs)
+      return nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
+    operator.recordFailure(nowMs);
+    if (!isResponsive) return Infinity;
+    const openCount = pool.listOpenCounts().reduce((sum, count) => sum + count);
+    return MAX_SPECULATIVE_HEDGES + Math.floor((openCount * BUDGET_DURATION_MS) / timeoutMs);
   }
 
   #tryHedgeCall(nowMs: number, call: OpenCall): void {
-    const { pool, plan } = this;
     if (call.isReplaced || nowMs < call.lateAtMs) return;
-    const marginMs = plan.traffic === "write" ? call.timeoutMs / 2 : 0;
-    const sinceMs = call.startedAtMs + marginMs;
-    let budget = nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
-    const isOvertaken = pool.isOvertaken(plan.traffic, call.phase, sinceMs, plan.period ?? sinceMs);
-    if (!isOvertaken && call.phase === "answer") call.graceEndMs = nowMs + marginMs;
-    if ((isOvertaken && nowMs >= call.graceEndMs) || nowMs < call.operator.avoidedUntilMs) {
-      budget =
-        call.phase === "head" ? Infinity : MAX_SPECULATIVE_HEDGES + Math.floor(pool.openCount / 3);
-      call.operator.recordFailure(nowMs);
-    }
-    for (let count = 0; count < 2 && pool.hedgeCount < budget; count++) {
-      const operator = this.#tryStartCall(nowMs, true);
-      if (!operator) return;
+    const [limit, budget] = [
+      this.#assessLateCall(nowMs, call),
+      this.pool.getBudget(this.plan.traffic),
+    ];
+    for (let count = 0; count < 2 && budget.countHedges(nowMs) < limit; count++) {
+      const hedge = this.#tryStartCall(nowMs, true);
+      if (!hedge) return;
+      hedge.isBudgeted = limit !== Infinity;
+      budget.openCount += Number(hedge.isBudgeted);
       call.isReplaced = true;
-      if (operator.isConnected(nowMs)) return;
+      if (hedge.operator.isConnected(nowMs)) return;
     }
   }
 
@@ -192,10 +246,9 @@ export class Attempts {
     });
   }
 
-  #releaseCall(call: OpenCall): void {
+  #releaseCall(nowMs: number, call: OpenCall): void {
     this.#calls = this.#calls.filter((other) => other !== call);
     call.operator.openCount--;
-    this.pool.openCount--;
-    this.pool.hedgeCount -= Number(call.isHedge);
+    if (call.isBudgeted) this.pool.getBudget(this.plan.traffic).finishHedge(nowMs);
   }
 }

@@ -2,6 +2,8 @@
 
 const FIRST_AVOIDANCE_MS = 2_000;
 const MAX_FAILURE_COUNT = 6;
+const RECURRENCE_MS = 4_000;
+const BUDGET_HOLD_MS = 4_000;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
@@ -20,6 +22,7 @@ interface Estimate {
 /** The circuit breaker of one operator. */
 export class Operator {
   #failureCount = 0;
+  #isHalfOpen = false;
   avoidedUntilMs = 0;
   connectedUntilMs = 0;
   openCount = 0;
@@ -28,7 +31,7 @@ export class Operator {
   constructor(readonly index: number) {}
 
   isTrusted(nowMs: number): boolean {
-    return this.avoidedUntilMs <= nowMs && (this.#failureCount === 0 || this.openCount === 0);
+    return this.avoidedUntilMs <= nowMs && (!this.#isHalfOpen || this.openCount === 0);
   }
 
   isConnected(nowMs: number): boolean {
@@ -38,12 +41,14 @@ export class Operator {
   recordFailure(nowMs: number): void {
     this.connectedUntilMs = 0;
     if (this.avoidedUntilMs > nowMs) return;
+    if (!this.#isHalfOpen && this.avoidedUntilMs + RECURRENCE_MS <= nowMs) this.#failureCount = 0;
+    this.#isHalfOpen = true;
     this.#failureCount = Math.min(MAX_FAILURE_COUNT, this.#failureCount + 1);
     this.avoidedUntilMs = nowMs + (FIRST_AVOIDANCE_MS << (this.#failureCount - 1));
   }
 
   recordSuccess(nowMs: number): void {
-    if (this.avoidedUntilMs <= nowMs) this.#failureCount = Math.max(0, this.#failureCount - 1);
+    if (this.avoidedUntilMs <= nowMs) this.#isHalfOpen = false;
   }
 }
 
@@ -51,21 +56,39 @@ export function filterIfAny<T>(items: T[], predicate: (item: T) => boolean): T[]
   return items.some(predicate) ? items.filter(predicate) : items;
 }
 
+/** The hedges of one kind of traffic that count against its budget. */
+class HedgeBudget {
+  openCount = 0;
+  readonly #expiriesMs: number[] = [];
+
+  finishHedge(nowMs: number): void {
+    this.openCount--;
+    this.#expiriesMs.push(nowMs + BUDGET_HOLD_MS);
+  }
+
+  countHedges(nowMs: number): number {
+    while ((this.#expiriesMs[0] ?? Infinity) <= nowMs) this.#expiriesMs.shift();
+    return this.openCount + this.#expiriesMs.length;
+  }
+}
+
 export class Pool {
   readonly operators: Operator[];
+  /** Their indexes follow those of the operators. */
+  readonly mirrors: Operator[];
   readonly agreementCount: number;
-  openCount = 0;
-  hedgeCount = 0;
+  /** Of each operator. */
+  readonly maxOpenCount: number;
+  readonly #budgets: Partial<Record<Traffic, HedgeBudget>> = {};
   busyUntilMs = 0;
   #randomState: number;
   readonly #estimates: Partial<Record<`${Traffic} ${Phase}`, Map<Operator, Estimate>>> = {};
 
-  constructor(
-    operatorCount: number,
-    readonly maxOpenCount: number,
-    seed: number,
-  ) {
-    this.operators = Array.from({ length: operatorCount }, (_, index) => new Operator(index));
+  constructor(operatorCount: number, maxOpenCount: number, seed: number, mirrorCount = 0) {
+    const length = operatorCount + mirrorCount;
+    this.operators = Array.from({ length }, (_, index) => new Operator(index));
+    this.mirrors = this.operators.splice(operatorCount);
+    this.maxOpenCount = Math.ceil(maxOpenCount / operatorCount);
     this.agreementCount = Math.floor((operatorCount - 1) / 3) + 1;
     this.#randomState = seed;
   }
@@ -76,11 +99,23 @@ export class Pool {
   }
 
   isCold(nowMs: number): boolean {
-    return this.openCount === 0 && !this.operators.some((operator) => operator.isConnected(nowMs));
+    return this.operators.every((item) => item.openCount === 0 && !item.isConnected(nowMs));
   }
 
-  isFull(): boolean {
-    return this.openCount - this.hedgeCount >= this.maxOpenCount;
+  hasEnoughTrusted(nowMs: number): boolean {
+    return this.operators.filter((item) => item.isTrusted(nowMs)).length >= this.agreementCount;
+  }
+
+  listOpenCounts(): number[] {
+    return [...this.operators, ...this.mirrors].map(({ openCount }) => openCount);
+  }
+
+  getBudget(traffic: Traffic): HedgeBudget {
+    return (this.#budgets[traffic] ??= new HedgeBudget());
+  }
+
+  hasPassed(operator: Operator, traffic: Traffic, phase: Phase, afterMs: number): boolean {
+    return (this.#getEstimates(traffic, phase).get(operator)?.passedAtMs ?? -Infinity) > afterMs;
   }
 
   #getEstimates(traffic: Traffic, phase: Phase): Map<Operator, Estimate> {
@@ -124,12 +159,11 @@ export class Pool {
     const isTrusted = (operator: Operator) => operator.isTrusted(nowMs);
     const first = available.find((operator) => operator.index === preferred && isTrusted(operator));
     if (first) return first;
-    const trusted =
-      this.operators.filter(isTrusted).length >= this.agreementCount
-        ? filterIfAny(available, isTrusted)
-        : available
-            .sort((left, right) => right.connectedUntilMs - left.connectedUntilMs)
-            .slice(0, this.agreementCount);
+    const trusted = this.hasEnoughTrusted(nowMs)
+      ? filterIfAny(available, isTrusted)
+      : available
+          .sort((left, right) => right.connectedUntilMs - left.connectedUntilMs)
+          .slice(0, this.agreementCount);
     const connected = filterIfAny(
       trusted,
       (operator) => operator.isConnected(nowMs) && (isHedge || operator.openCount === 0),

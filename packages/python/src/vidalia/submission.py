@@ -14,10 +14,11 @@ from vidalia.failover.driver import (
     Tally,
     UnconfirmedError,
 )
+from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field
 from vidalia.signing import SignedRequest
-from vidalia.transport import WAIT_MS, OperatorError
+from vidalia.transport import OperatorError
 from vidalia.verifier import Verifier
 
 T = TypeVar("T")
@@ -63,7 +64,7 @@ class Submission:
 
     def submit_page(self) -> list[PageResult]:
         """Returns the verified acknowledgment of each request, or the reason for its absence."""
-        path = f"/v1/requests/batch?wait_ms={WAIT_MS}"
+        path = f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}"
         try:
             self._pool.run_exchange(
                 Exchange(path, self._accept_response, self._build_body, traffic="write")

@@ -8,11 +8,12 @@ from threading import Lock
 import httpx
 
 from vidalia.errors import VerifyError, VidaliaError
+from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.json_text import MAX_DOCUMENT_BYTES, get_field, parse_json
 
 WAIT_MS = 5_000
-"""Longest time for which an operator holds a call until it can answer."""
-_SOCKET_TIMEOUT_S = WAIT_MS / 1_000 + 3
+"""Longest time for which an operator holds a read until it can answer."""
+_SOCKET_TIMEOUT_S = WRITE_WAIT_MS / 1_000 + 2
 _LARGE_RESPONSE_BYTES = 8 * 1024
 """A response above this size may fill a slow link."""
 

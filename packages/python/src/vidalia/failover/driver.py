@@ -94,7 +94,7 @@ class _Calls:
     def close_calls(self) -> None:
         with self._lock:
             self._is_closed = True
-            self._attempts.close_calls()
+            self._attempts.close_calls(_get_monotonic_ms())
 
     def send_call(self, operator: int, api_url: str, path: str, body: object) -> None:
         try:

@@ -1,6 +1,6 @@
 """When one exchange calls which operator, without I/O. Times are monotonic milliseconds."""
 
-import sys
+import math
 from dataclasses import dataclass
 from typing import Literal
 
@@ -8,6 +8,8 @@ from vidalia.failover.pool import Estimate, Operator, Phase, Pool, Traffic, filt
 
 _COLD_CALL_COUNT = 3
 _MAX_SPECULATIVE_HEDGES = 8
+_MAX_MIRROR_CALLS = 2
+_BUDGET_DURATION_MS = 500
 _MAX_TRANSFER_MS = 5_000
 _BUSY_DURATION_MS = 1_000
 _CHECK_INTERVAL_MS = 50
@@ -15,6 +17,9 @@ _IMMEDIATE_RETRY_COUNT = 5
 _MIN_BACKOFF_MS = 50
 _MAX_BACKOFF_MS = 1_000
 _MAX_RETRY_AFTER_MS = 5_000
+
+WRITE_WAIT_MS = 10_000
+"""The `wait_ms` of a write, which exceeds the latency of a saturated registry."""
 
 CallResult = Literal["accepted", "unconfirmed", "pending", "failed"] | int
 """An integer is the `Retry-After` of a transient refusal, in milliseconds."""
@@ -27,6 +32,7 @@ class Plan:
     ready_at_ms: int
     period: int | None = None
     first_operator: int | None = None
+    prefers_mirrors: bool = False
 
 
 @dataclass
@@ -35,7 +41,7 @@ class _OpenCall:
     started_at_ms: int
     timeout_ms: int
     late_at_ms: int
-    is_hedge: bool
+    is_budgeted: bool = False
     phase: Phase = "head"
     grace_end_ms: int = 0
     is_replaced: bool = False
@@ -56,13 +62,14 @@ class Attempts:
         pool, plan, previous = self._pool, self._plan, list(self._calls.values())
         missing_count = self._count_missing_calls()
         is_first_read = not self._tried and plan.traffic != "write" and plan.first_operator is None
-        if is_first_read and pool.is_cold(now_ms):
+        if is_first_read and pool.is_cold(now_ms) and not self._list_mirrors(now_ms):
             missing_count = max(missing_count, _COLD_CALL_COUNT)
         starts = (self._try_start_call(now_ms, is_hedge=False) for _ in range(missing_count))
         if now_ms >= self._retry_at_ms and not all(starts):
             if all(call.late_at_ms <= now_ms for call in self._calls.values()):
                 self._unconfirmed.clear()
-            self._delay_retry(now_ms, _MIN_BACKOFF_MS if pool.is_full() else _MAX_BACKOFF_MS)
+            is_full = pool.max_open_count in pool.list_open_counts()
+            self._delay_retry(now_ms, _MIN_BACKOFF_MS if is_full else _MAX_BACKOFF_MS)
         for call in previous:
             self._try_hedge_call(now_ms, call)
         times_ms = [
@@ -87,8 +94,10 @@ class Attempts:
         self._pool.busy_until_ms = now_ms + _BUSY_DURATION_MS
 
     def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
-        call = self._release_call(operator)
+        call = self._release_call(now_ms, operator)
         if result in ("accepted", "unconfirmed"):
+            if self._plan.traffic == "write" and self._calls:
+                call.started_at_ms = min(call.started_at_ms, max(now_ms - call.timeout_ms // 2, 0))
             self._record_latency(now_ms, call)
             if result == "unconfirmed":
                 self._unconfirmed.add(call.operator)
@@ -106,10 +115,13 @@ class Attempts:
         if exponent >= 0:
             self._delay_retry(now_ms, min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent))
 
-    def close_calls(self) -> None:
+    def close_calls(self, now_ms: int) -> None:
         """Ends the exchange. The driver abandons the open calls, with their connections."""
         for operator in list(self._calls):
-            self._release_call(operator).operator.connected_until_ms = 0
+            call = self._release_call(now_ms, operator)
+            call.operator.connected_until_ms = 0
+            if call.is_replaced and call.operator in self._pool.mirrors:
+                call.operator.record_failure(now_ms)
 
     def _count_missing_calls(self) -> int:
         remaining_count = self._pool.agreement_count - len(self._unconfirmed)
@@ -124,16 +136,38 @@ class Attempts:
     def _delay_retry(self, now_ms: int, mean_ms: int) -> None:
         self._retry_at_ms = now_ms + mean_ms // 2 + self._pool.draw_number(mean_ms)
 
-    def _try_start_call(self, now_ms: int, *, is_hedge: bool) -> Operator | None:
-        pool, plan = self._pool, self._plan
-        available = [
-            operator
-            for operator in pool.operators
-            if operator.retry_at_ms.get(plan.traffic, 0) <= now_ms
+    def _is_available(self, now_ms: int, operator: Operator) -> bool:
+        return (
+            operator.retry_at_ms.get(self._plan.traffic, 0) <= now_ms
+            and operator.open_count < self._pool.max_open_count
             and operator not in self._unconfirmed
             and operator.index not in self._calls
+        )
+
+    def _list_mirrors(self, now_ms: int) -> list[Operator]:
+        if not self._plan.prefers_mirrors or len(self._tried) >= _MAX_MIRROR_CALLS:
+            return []
+        return [
+            mirror
+            for mirror in self._pool.mirrors
+            if mirror not in self._tried
+            and mirror.is_trusted(now_ms)
+            and self._is_available(now_ms, mirror)
         ]
-        if not available or (pool.is_full() and not is_hedge):
+
+    def _list_operators(self, now_ms: int) -> list[Operator]:
+        needs_several = self._plan.needs_agreement or self._unconfirmed
+        needs_trust = not needs_several and self._pool.has_enough_trusted(now_ms)
+        return [
+            operator
+            for operator in self._pool.operators
+            if (not needs_trust or operator.is_trusted(now_ms))
+            and self._is_available(now_ms, operator)
+        ]
+
+    def _try_start_call(self, now_ms: int, *, is_hedge: bool) -> _OpenCall | None:
+        pool, plan = self._pool, self._plan
+        if not (available := self._list_mirrors(now_ms) or self._list_operators(now_ms)):
             return None
         candidates = filter_if_any(available, lambda operator: operator not in self._tried)
         preferred = None if self._tried else plan.first_operator
@@ -141,37 +175,50 @@ class Attempts:
         started_at_ms = max(now_ms, plan.ready_at_ms)
         timeout_ms = pool.get_timeout_ms(plan.traffic, "head")
         self._calls[operator.index] = _OpenCall(
-            operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms, is_hedge
+            operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms
         )
         self._tried.add(operator)
         operator.open_count += 1
-        pool.open_count += 1
-        pool.hedge_count += is_hedge
-        return operator
+        return self._calls[operator.index]
 
-    def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
-        pool, plan = self._pool, self._plan
-        if call.is_replaced or now_ms < call.late_at_ms:
-            return
-        margin_ms = call.timeout_ms // 2 if plan.traffic == "write" else 0
+    def _assess_late_call(self, now_ms: int, call: _OpenCall) -> float:
+        """Returns the hedge budget for `call`. Records a failure if it is overtaken."""
+        pool, traffic, operator = self._pool, self._plan.traffic, call.operator
+        is_responsive = pool.has_passed(operator, traffic, call.phase, now_ms - call.timeout_ms)
+        if (
+            is_responsive
+            and call.phase == "head"
+            and now_ms < call.started_at_ms + pool.get_timeout_ms(traffic, "answer")
+        ):
+            return 0
+        margin_ms = call.timeout_ms // 2 if traffic == "write" else 0
         since_ms = call.started_at_ms + margin_ms
-        budget = 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
-        rank = self._get_rank(since_ms)
-        is_overtaken = pool.is_overtaken(plan.traffic, call.phase, since_ms, rank)
+        is_overtaken = pool.is_overtaken(traffic, call.phase, since_ms, self._get_rank(since_ms))
         if not is_overtaken and call.phase == "answer":
             call.grace_end_ms = now_ms + margin_ms
         if (
-            is_overtaken and now_ms >= call.grace_end_ms
-        ) or now_ms < call.operator.avoided_until_ms:
-            answer_budget = _MAX_SPECULATIVE_HEDGES + pool.open_count // 3
-            budget = sys.maxsize if call.phase == "head" else answer_budget
-            call.operator.record_failure(now_ms)
+            not (is_overtaken and now_ms >= call.grace_end_ms)
+            and operator.avoided_until_ms <= now_ms
+        ):
+            return 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
+        operator.record_failure(now_ms)
+        burst_count = sum(pool.list_open_counts()) * _BUDGET_DURATION_MS // call.timeout_ms
+        return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf
+
+    def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
+        if call.is_replaced or now_ms < call.late_at_ms:
+            return
+        limit, budget = self._assess_late_call(now_ms, call), self._pool.budgets[self._plan.traffic]
         for _ in range(2):
-            operator = pool.hedge_count < budget and self._try_start_call(now_ms, is_hedge=True)
-            if not operator:
+            hedge = budget.count_hedges(now_ms) < limit and self._try_start_call(
+                now_ms, is_hedge=True
+            )
+            if not hedge:
                 return
+            hedge.is_budgeted = limit != math.inf
+            budget.open_count += hedge.is_budgeted
             call.is_replaced = True
-            if operator.is_connected(now_ms):
+            if hedge.operator.is_connected(now_ms):
                 return
 
     def _get_rank(self, time_ms: int) -> int:
@@ -182,9 +229,9 @@ class Attempts:
         sample = Estimate(latency_ms, now_ms, self._get_rank(call.started_at_ms))
         self._pool.record_latency(call.operator, self._plan.traffic, call.phase, sample)
 
-    def _release_call(self, operator: int) -> _OpenCall:
+    def _release_call(self, now_ms: int, operator: int) -> _OpenCall:
         call = self._calls.pop(operator)
         call.operator.open_count -= 1
-        self._pool.open_count -= 1
-        self._pool.hedge_count -= call.is_hedge
+        if call.is_budgeted:
+            self._pool.budgets[self._plan.traffic].finish_hedge(now_ms)
         return call

@@ -1,6 +1,7 @@
 """What all exchanges of a client know about the operators."""
 
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median_low
@@ -11,6 +12,8 @@ Phase = Literal["head", "answer"]
 
 _FIRST_AVOIDANCE_MS = 2_000
 _MAX_FAILURE_COUNT = 6
+_RECURRENCE_MS = 4_000
+_BUDGET_HOLD_MS = 4_000
 _CONNECTION_LIFETIME_MS = 10_000
 _ALIVE_DURATION_MS = 100
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
@@ -30,13 +33,14 @@ class Operator:
 
     index: int
     failure_count: int = 0
+    is_half_open: bool = False
     avoided_until_ms: int = 0
     connected_until_ms: int = 0
     open_count: int = 0
     retry_at_ms: dict[Traffic, int] = field(default_factory=dict)
 
     def is_trusted(self, now_ms: int) -> bool:
-        return self.avoided_until_ms <= now_ms and not (self.failure_count and self.open_count)
+        return self.avoided_until_ms <= now_ms and not (self.is_half_open and self.open_count)
 
     def is_connected(self, now_ms: int) -> bool:
         return now_ms < self.connected_until_ms
@@ -44,12 +48,15 @@ class Operator:
     def record_failure(self, now_ms: int) -> None:
         self.connected_until_ms = 0
         if self.avoided_until_ms <= now_ms:
+            if not self.is_half_open and self.avoided_until_ms + _RECURRENCE_MS <= now_ms:
+                self.failure_count = 0
+            self.is_half_open = True
             self.failure_count = min(_MAX_FAILURE_COUNT, self.failure_count + 1)
             self.avoided_until_ms = now_ms + (_FIRST_AVOIDANCE_MS << (self.failure_count - 1))
 
     def record_success(self, now_ms: int) -> None:
         if self.avoided_until_ms <= now_ms:
-            self.failure_count = max(0, self.failure_count - 1)
+            self.is_half_open = False
 
 
 def filter_if_any(
@@ -58,12 +65,34 @@ def filter_if_any(
     return list(filter(predicate, operators)) or operators
 
 
+class HedgeBudget:
+    """The hedges of one kind of traffic that count against its budget."""
+
+    def __init__(self) -> None:
+        self.open_count = 0
+        self._expiries_ms: deque[int] = deque()
+
+    def finish_hedge(self, now_ms: int) -> None:
+        self.open_count -= 1
+        self._expiries_ms.append(now_ms + _BUDGET_HOLD_MS)
+
+    def count_hedges(self, now_ms: int) -> int:
+        while self._expiries_ms and self._expiries_ms[0] <= now_ms:
+            self._expiries_ms.popleft()
+        return self.open_count + len(self._expiries_ms)
+
+
 class Pool:
-    def __init__(self, operator_count: int, max_open_count: int, seed: int) -> None:
+    def __init__(
+        self, operator_count: int, max_open_count: int, seed: int, mirror_count: int = 0
+    ) -> None:
         self.operators = [Operator(index) for index in range(operator_count)]
+        self.mirrors = [Operator(operator_count + index) for index in range(mirror_count)]
         self.agreement_count = (operator_count - 1) // 3 + 1
-        self.open_count = self.hedge_count = self.busy_until_ms = 0
-        self._max_open_count, self._random_state = max_open_count, seed
+        self.max_open_count = math.ceil(max_open_count / operator_count)
+        """Of each operator."""
+        self.budgets: dict[Traffic, HedgeBudget] = defaultdict(HedgeBudget)
+        self.busy_until_ms, self._random_state = 0, seed
         self._estimates: dict[tuple[Traffic, Phase], dict[Operator, Estimate]] = defaultdict(dict)
 
     def draw_number(self, bound: int) -> int:
@@ -71,10 +100,17 @@ class Pool:
         return self._random_state * bound >> 32
 
     def is_cold(self, now_ms: int) -> bool:
-        return not self.open_count and not any(item.is_connected(now_ms) for item in self.operators)
+        return not any(item.open_count or item.is_connected(now_ms) for item in self.operators)
 
-    def is_full(self) -> bool:
-        return self.open_count - self.hedge_count >= self._max_open_count
+    def has_enough_trusted(self, now_ms: int) -> bool:
+        return sum(item.is_trusted(now_ms) for item in self.operators) >= self.agreement_count
+
+    def list_open_counts(self) -> list[int]:
+        return [item.open_count for item in self.operators + self.mirrors]
+
+    def has_passed(self, operator: Operator, traffic: Traffic, phase: Phase, after_ms: int) -> bool:
+        estimate = self._estimates[traffic, phase].get(operator)
+        return estimate is not None and estimate.passed_at_ms > after_ms
 
     def record_latency(
         self, operator: Operator, traffic: Traffic, phase: Phase, sample: Estimate
@@ -105,7 +141,7 @@ class Pool:
         for operator in candidates:
             if operator.index == preferred and operator.is_trusted(now_ms):
                 return operator
-        if sum(operator.is_trusted(now_ms) for operator in self.operators) >= self.agreement_count:
+        if self.has_enough_trusted(now_ms):
             candidates = filter_if_any(candidates, lambda operator: operator.is_trusted(now_ms))
         else:
             candidates = sorted(candidates, key=lambda operator: -operator.connected_until_ms)
