@@ -78,8 +78,8 @@ def _reserve_ports(stack: ExitStack) -> int:
 
 
 @contextmanager
-def start_devnet(directory: Path) -> Iterator[Devnet]:
-    devnet = Devnet(_build_binary(), directory / "cluster")
+def start_devnet(directory: Path, binary: str | None = None, **sizes: int) -> Iterator[Devnet]:
+    devnet = Devnet(binary or _build_binary(), directory / "cluster")
     with ExitStack() as stack:
         options = {
             "directory": devnet.directory,
@@ -87,6 +87,7 @@ def start_devnet(directory: Path) -> Iterator[Devnet]:
             "receipts": RECEIPT_COUNT,
             "accounts": ACCOUNT_COUNT,
             "base-port": _reserve_ports(stack),
+            **sizes,
         }
         command = [
             devnet.binary,
