@@ -282,7 +282,7 @@ impl LoadRun<'_> {
             && let (key, created_ms) = (*key, write.request.created_ms)
             && cluster.queue.now_ms >= created_ms + TIMEOUT_MS
         {
-            cluster.writes.remove_write(key);
+            cluster.writes.remove_write(key, cluster.queue.now_ms);
             results.push((created_ms, created_ms + TIMEOUT_MS, None));
         }
         for (created_ms, end_ms, period) in results {

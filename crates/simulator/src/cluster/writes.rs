@@ -85,11 +85,11 @@ pub(super) struct Writes {
 
 impl Writes {
     /// Ends the write `key`. Operators notice that its calls are closed when they next serve them.
-    pub fn remove_write(&mut self, key: u64) -> Option<Write> {
+    pub fn remove_write(&mut self, key: u64, now_ms: u64) -> Option<Write> {
         let mut write = self.pending.remove(&key)?;
         write
             .attempts
-            .close_calls(&mut self.clients[write.client].pool);
+            .close_calls(&mut self.clients[write.client].pool, now_ms);
         Some(write)
     }
 
@@ -128,6 +128,7 @@ impl Cluster<'_> {
             ready_at_ms: 0,
             period: None,
             first_operator,
+            prefers_mirrors: false,
         });
         self.writes.write_count += 1;
         self.writes.pending.insert(
@@ -210,7 +211,7 @@ impl Cluster<'_> {
                 if let Some((attempts, pool)) = self.writes.find_policy(key) {
                     attempts.finish_call(pool, now_ms, operator, CallResult::Accepted);
                 }
-                let write = self.writes.remove_write(key);
+                let write = self.writes.remove_write(key, now_ms);
                 self.writes
                     .acknowledged
                     .extend(write.map(|write| (write, now_ms, acknowledgment)));
