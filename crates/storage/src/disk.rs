@@ -114,17 +114,29 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn list_files(&self) -> StorageResult<Vec<String>> {
+        self.list_files_with_prefix("")
+    }
+
+    fn list_files_with_prefix(&self, prefix: &str) -> StorageResult<Vec<String>> {
         self.access_path("list", "", |path| {
             let mut names = Vec::new();
             for entry in fs::read_dir(path)? {
                 let entry = entry?;
-                if !entry.file_type()?.is_dir() {
-                    names.extend(entry.file_name().into_string());
+                if let Ok(name) = entry.file_name().into_string()
+                    && name.starts_with(prefix)
+                    && !entry.file_type()?.is_dir()
+                {
+                    names.push(name);
                 }
             }
             names.sort_unstable();
             Ok(names)
         })
+    }
+
+    fn get_free_bytes(&self) -> StorageResult<u64> {
+        let statistics = self.access_path("stat", "", |path| Ok(rustix::fs::statvfs(path)?))?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> StorageResult<()> {

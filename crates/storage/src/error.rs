@@ -7,7 +7,8 @@ use rustix::io::Errno;
 /// The result of a storage operation.
 pub type StorageResult<T> = Result<T, StorageError>;
 
-/// A failed storage operation. Only `Corrupt` is recoverable, by fetching the data from peers.
+/// A failed storage operation. `Corrupt` data can be fetched from peers, and `Unavailable` data
+/// can be read later. The other errors are fatal.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     /// The operating system reported an error.
@@ -20,6 +21,9 @@ pub enum StorageError {
     /// Stored bytes are missing or differ from those written.
     #[error("{name} is corrupt: {reason}")]
     Corrupt { name: String, reason: String },
+    /// The archive does not answer, which says nothing about its content.
+    #[error("the archive is unavailable: {reason}")]
+    Unavailable { reason: String },
     /// An intact file has a format version that this program does not read.
     #[error("{name} has format version {actual}, expected {expected}")]
     Version {
@@ -56,15 +60,26 @@ impl StorageError {
         }
     }
 
+    pub fn from_unavailability(reason: impl ToString) -> Self {
+        Self::Unavailable {
+            reason: reason.to_string(),
+        }
+    }
+
+    pub fn is_recoverable(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Unavailable { .. })
+    }
+
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
     }
 }
 
-/// Maps a `Corrupt` error in `result` to `None`, for data that can be fetched or rebuilt.
+/// Maps a `Corrupt` or `Unavailable` error in `result` to `None`, for data that can be fetched,
+/// rebuilt or read later.
 pub fn ignore_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
     match result {
-        Err(error) if error.is_corruption() => Ok(None),
+        Err(error) if error.is_recoverable() => Ok(None),
         result => result.map(Some),
     }
 }

@@ -30,6 +30,18 @@ pub trait FileSystem: Send + Sync {
     /// Returns the names of all files in ascending order.
     fn list_files(&self) -> StorageResult<Vec<String>>;
 
+    /// Returns those of `list_files` that start with `prefix`.
+    fn list_files_with_prefix(&self, prefix: &str) -> StorageResult<Vec<String>> {
+        let mut names = self.list_files()?;
+        names.retain(|name| name.starts_with(prefix));
+        Ok(names)
+    }
+
+    /// Returns the number of bytes that can still be written.
+    fn get_free_bytes(&self) -> StorageResult<u64> {
+        Ok(u64::MAX)
+    }
+
     /// Atomically renames `from` to `to`, replacing `to`.
     fn rename_file(&self, from: &str, to: &str) -> StorageResult<()>;
 
@@ -95,6 +107,21 @@ pub fn replace_file(
     file.sync()?;
     directory.rename_file(&temporary_name, name)?;
     directory.sync_directory()
+}
+
+/// Moves the file `name`, if it exists, to another directory. It is removed from `source` only
+/// after it is durable in `destination`.
+pub fn move_file(
+    source: &dyn FileSystem,
+    destination: &dyn FileSystem,
+    name: &str,
+) -> StorageResult<()> {
+    if let Some(file) = source.open_file(name)? {
+        replace_file(destination, name, |copy| {
+            copy_range(&*file, 0..file.get_length()?, copy)
+        })?;
+    }
+    source.remove_file(name)
 }
 
 /// Returns the bytes `range` of `file` with zeros for each unreadable sector, which the checksums of

@@ -9,6 +9,7 @@
     clippy::unwrap_used
 )]
 
+mod archive;
 mod atomic_file;
 mod cache;
 mod disk;
@@ -20,6 +21,7 @@ mod log;
 mod memory;
 mod terms;
 
+pub use archive::ArchiveStore;
 pub use atomic_file::*;
 pub use disk::*;
 pub use error::*;

@@ -6,10 +6,12 @@ use vidalia_types::{Height, RegistryId};
 
 use super::{
     LogArchive, LogReader, Record, Recovered,
+    catalog::Catalog,
     frame::{Entry, FrameBuffer},
     index::{Index, Table, format_active_name},
     record::{BlockWithBatches, Summary},
-    recovery::{Listing, ScannedSegment, open_active_file},
+    recovery::{ScannedSegment, open_active_file},
+    sealed::Shared,
     segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
 };
 use crate::{File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file};
@@ -99,13 +101,21 @@ impl BlockLog {
     ) -> StorageResult<(Self, Recovered)> {
         // A killed process may have left a rename that is visible but not durable.
         data.sync_directory()?;
-        let mut listing = Listing::read(&*data, &*bulk)?;
-        let (active, index, summary, is_damaged) = recover_active(&*data, &listing, &registry_id)?;
+        let (mut shared, active_numbers) = Shared::open(data.clone(), bulk)?;
+        let catalog = shared.catalog.get_mut();
+        let (active, index, summary, is_damaged) = recover_active(
+            &*data,
+            catalog,
+            active_numbers.last().copied(),
+            &registry_id,
+        )?;
         let mut damaged_names = Vec::new();
-        for number in listing.active_numbers.range(..active.number) {
+        for number in active_numbers.range(..active.number) {
             let scanned = ScannedSegment::read(&*data, *number)?;
             let (is_damaged, name) = (scanned.is_damaged, scanned.seal(&*data)?);
-            listing.sealed.extend(name);
+            if let Some(name) = name {
+                catalog.set_local(name, true);
+            }
             damaged_names.extend(name.filter(|_| is_damaged));
         }
         let recovered = Recovered {
@@ -116,8 +126,9 @@ impl BlockLog {
             checkpoints: summary.checkpoints.values().copied().collect(),
             is_damaged,
         };
+        catalog.active_file = Some(active.file.clone());
         let log = Self {
-            reader: LogReader::new(data.clone(), bulk, listing.sealed, active.file.clone()),
+            reader: LogReader::new(shared),
             data,
             active,
             summary,
@@ -274,12 +285,12 @@ impl BlockLog {
 /// Returns the segment to append to, its index, the log's summary and whether records were lost.
 fn recover_active(
     data: &dyn FileSystem,
-    listing: &Listing,
+    catalog: &Catalog,
+    active_number: Option<u64>,
     registry_id: &RegistryId,
 ) -> StorageResult<(ActiveSegment, Index, Summary, bool)> {
-    let active_number = listing.active_numbers.last().copied();
-    let sealed_number = listing.sealed.last().map(|name| name.number);
-    let sealed_height = listing.get_last_height(Table::Commits);
+    let sealed_number = catalog.get_last_sealed_number();
+    let sealed_height = catalog.get_last_sealed_height(Table::Commits);
     let (mut summary, mut blocks, mut has_last_vote) = (Summary::default(), Vec::new(), false);
     if let Some(number) = active_number {
         let mut scanned = ScannedSegment::read(data, number)?;
@@ -301,7 +312,7 @@ fn recover_active(
     if let Some(number) = last_number {
         summary.last_height = summary.last_height.max(sealed_height);
         summary.last_executed_height =
-            (summary.last_executed_height).max(listing.get_last_height(Table::Executions));
+            (summary.last_executed_height).max(catalog.get_last_sealed_height(Table::Executions));
         blocks.retain(|(block, _)| block.height > summary.last_height);
         has_last_vote &= summary.safety.is_some_and(|safety| {
             let height = safety.last_vote.height;

@@ -1,22 +1,82 @@
-//! Which records the log holds, according to its segment names and to what reads have found.
+//! Which records the log holds, according to its segment names, its manifest files and what reads
+//! have found.
+//!
+//! Segments are in groups of thousands: the local ones by height, and the archived ones by manifest
+//! file. A search skips a group by its coverage, so it stays short with millions of segments.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use vidalia_types::Height;
 
-use super::index::{Index, SealedName, Table};
-use crate::File;
+use super::{
+    coverage::{Coverage, Ranges, has_overlap, subtract_ranges},
+    index::{Index, SealedName, Table},
+    manifest::{ManifestEntry, compute_coverage},
+};
+use crate::{File, archive::ObjectDigest};
+
+/// A local group has the segments that end within this many heights, about 3.6 hours of blocks.
+const GROUP_HEIGHTS: u64 = 1 << 17;
+
+/// One stored copy of a sealed segment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SegmentCopy {
+    pub(super) name: SealedName,
+    pub(super) location: Location,
+}
+
+/// Reads prefer a greater value.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Location {
+    /// The archive, with the number of the manifest file that has the digest.
+    Archive(u64, ObjectDigest),
+    Local,
+}
+
+impl SegmentCopy {
+    pub(super) fn from_local(name: SealedName) -> Self {
+        Self {
+            name,
+            location: Location::Local,
+        }
+    }
+
+    pub(super) fn from_entry(manifest_number: u64, entry: &ManifestEntry) -> Self {
+        Self {
+            name: entry.name,
+            location: Location::Archive(manifest_number, entry.digest),
+        }
+    }
+}
+
+/// The keys of a group of segments.
+#[derive(Default)]
+pub(super) struct Group {
+    pub(super) listed: Coverage,
+    /// Without the corrupt segments.
+    pub(super) intact: Coverage,
+}
 
 /// The segments that readers see.
+#[derive(Default)]
 pub(super) struct Catalog {
-    pub(super) sealed: BTreeSet<SealedName>,
+    /// The ascending names of each group of local segments.
+    local: BTreeMap<u64, (Vec<SealedName>, Group)>,
+    /// By the number of the manifest file. A corrupt file has an empty group.
+    pub(super) archived: BTreeMap<u64, Group>,
     /// Sealed segments that are missing, or whose index is corrupt or that of another segment.
-    pub(super) corrupt: BTreeSet<SealedName>,
+    pub(super) corrupt: BTreeSet<SegmentCopy>,
     /// Records within the range of another segment, of which a read found no intact copy.
     pub(super) lost: BTreeSet<(Table, u64)>,
     /// The number of times that checkpoints were found to be lost.
     pub(super) checkpoint_loss_count: u64,
-    pub(super) active_file: Arc<dyn File>,
+    /// `None` if only the sealed segments were opened.
+    pub(super) active_file: Option<Arc<dyn File>>,
     pub(super) active_index: Index,
     pub(super) last_height: Height,
     /// At most `last_height`.
@@ -24,33 +84,140 @@ pub(super) struct Catalog {
     pub(super) diverged: Vec<Range<Height>>,
 }
 
+fn get_group_number(name: &SealedName) -> u64 {
+    name.get_end_height().0 / GROUP_HEIGHTS
+}
+
 impl Catalog {
-    pub(super) fn new(sealed: BTreeSet<SealedName>, active_file: Arc<dyn File>) -> Self {
-        Self {
-            sealed,
-            corrupt: BTreeSet::new(),
-            lost: BTreeSet::new(),
-            checkpoint_loss_count: 0,
-            active_file,
-            active_index: Index::default(),
-            last_height: Height(0),
-            executed_height: Height(0),
-            diverged: Vec::new(),
+    pub(super) fn from_local(names: Vec<SealedName>) -> Self {
+        let mut catalog = Self::default();
+        for name in names {
+            catalog
+                .local
+                .entry(get_group_number(&name))
+                .or_default()
+                .0
+                .push(name);
         }
+        for number in Vec::from_iter(catalog.local.keys().copied()) {
+            catalog.edit_local_group(number, Vec::shrink_to_fit);
+        }
+        catalog
+    }
+
+    fn edit_local_group(&mut self, number: u64, edit_names: impl FnOnce(&mut Vec<SealedName>)) {
+        let (names, group) = self.local.entry(number).or_default();
+        edit_names(names);
+        names.sort();
+        names.dedup();
+        let is_intact =
+            |name: &&SealedName| !self.corrupt.contains(&SegmentCopy::from_local(**name));
+        group.listed = Coverage::from_names(names.iter());
+        group.intact = Coverage::from_names(names.iter().filter(is_intact));
+        if names.is_empty() {
+            self.local.remove(&number);
+        }
+    }
+
+    pub(super) fn has_local(&self, name: SealedName) -> bool {
+        (self.local.get(&get_group_number(&name)))
+            .is_some_and(|(names, _)| names.binary_search(&name).is_ok())
+    }
+
+    /// Records that the local file `name` has been written, or with `is_present` false, removed.
+    pub(super) fn set_local(&mut self, name: SealedName, is_present: bool) {
+        self.corrupt.remove(&SegmentCopy::from_local(name));
+        self.edit_local_group(get_group_number(&name), |names| {
+            names.retain(|other| *other != name);
+            names.extend(is_present.then_some(name));
+        });
+    }
+
+    /// Records that the manifest file `number` has `entries`.
+    pub(super) fn set_archived(&mut self, number: u64, entries: &[ManifestEntry]) {
+        let is_intact = |entry: &&ManifestEntry| {
+            !self
+                .corrupt
+                .contains(&SegmentCopy::from_entry(number, entry))
+        };
+        let group = Group {
+            listed: compute_coverage(entries.iter()),
+            intact: compute_coverage(entries.iter().filter(is_intact)),
+        };
+        self.archived.insert(number, group);
+    }
+
+    /// Records whether `copy` could be opened. An archived one needs `set_archived` afterwards.
+    pub(super) fn set_corrupt(&mut self, copy: SegmentCopy, is_corrupt: bool) {
+        if !is_corrupt {
+            self.corrupt.remove(&copy);
+        } else if self.corrupt.insert(copy) {
+            self.checkpoint_loss_count += 1;
+        }
+        self.edit_local_group(get_group_number(&copy.name), |_| {});
+    }
+
+    /// Iterates over the local segments that hold only heights below `height`.
+    pub(super) fn iterate_local_below(&self, height: Height) -> impl Iterator<Item = SealedName> {
+        let groups = self.local.range(..=height.0 / GROUP_HEIGHTS);
+        (groups.flat_map(|(_, (names, _))| names).copied())
+            .filter(move |name| name.get_end_height() <= height)
+    }
+
+    /// Returns the local segments whose range of `table` overlaps `keys`.
+    pub(super) fn find_local(&self, table: Table, keys: &Range<u64>) -> Vec<SegmentCopy> {
+        let groups = self
+            .local
+            .values()
+            .filter(|(_, group)| group.listed.has_any_key(table, keys));
+        (groups.flat_map(|(names, _)| names).copied())
+            .filter(|name| has_overlap(&[name.get_range(table)], keys))
+            .map(SegmentCopy::from_local)
+            .collect()
+    }
+
+    /// Returns the start of the highest of `periods` that a local group covers, and the local
+    /// segments with periods from there on, by descending last period.
+    pub(super) fn find_last_local_checkpoints(
+        &self,
+        periods: Range<u64>,
+    ) -> Option<(u64, Vec<SegmentCopy>)> {
+        let ranges = self
+            .local
+            .values()
+            .flat_map(|(_, group)| &group.listed.checkpoints);
+        let parts = ranges.map(|range| range.start.max(periods.start)..range.end.min(periods.end));
+        let start = parts
+            .filter(|part| !part.is_empty())
+            .map(|part| part.start)
+            .max()?;
+        let mut copies = self.find_local(Table::Checkpoints, &(start..periods.end));
+        copies.sort_by_key(|copy| Reverse(copy.name.get_range(Table::Checkpoints).end));
+        Some((start, copies))
+    }
+
+    fn iterate_groups(&self) -> impl Iterator<Item = &Group> {
+        self.archived
+            .values()
+            .chain(self.local.values().map(|(_, group)| group))
+    }
+
+    pub(super) fn get_last_sealed_number(&self) -> Option<u64> {
+        self.iterate_groups()
+            .filter_map(|group| group.listed.last_number)
+            .max()
+    }
+
+    /// Returns the highest height in `table` of any sealed segment.
+    pub(super) fn get_last_sealed_height(&self, table: Table) -> Height {
+        let keys = self
+            .iterate_groups()
+            .map(|group| group.listed.get_last_key(table));
+        Height(keys.max().unwrap_or(0))
     }
 
     pub(super) fn get_active_name(&self) -> SealedName {
         self.active_index.build_name(u64::MAX)
-    }
-
-    /// Records that segment `name` is corrupt. Returns false if it has been pruned instead.
-    pub(super) fn mark_corrupt(&mut self, name: SealedName) -> bool {
-        let is_listed = self.sealed.contains(&name);
-        if is_listed && self.corrupt.insert(name) {
-            tracing::warn!("log segment {name} is corrupt or missing");
-            self.checkpoint_loss_count += 1;
-        }
-        is_listed
     }
 
     pub(super) fn mark_lost(&mut self, table: Table, key: u64) {
@@ -66,45 +233,29 @@ impl Catalog {
     }
 
     /// Returns the ascending, maximal ranges of heights that lack a block or an execution record.
-    pub(super) fn list_gaps(&self) -> Vec<Range<u64>> {
-        let active_name = self.get_active_name();
-        let names = || self.sealed.difference(&self.corrupt).chain([&active_name]);
-        let list_executions = |is_backfilled: bool| {
-            let names = names().filter(move |name| name.is_backfilled() == is_backfilled);
-            names.map(|name| name.get_range(Table::Executions))
+    pub(super) fn list_gaps(&self) -> Ranges {
+        let active = Coverage::from_names([self.get_active_name()].iter());
+        let iterate_intact = |select: fn(&Coverage) -> &Ranges| {
+            let sealed = self.iterate_groups().map(|group| &group.intact);
+            sealed.chain([&active]).flat_map(select).cloned()
         };
         let committed = 1..self.last_height.get_next().0;
         let executed = 1..self.executed_height.get_next().0;
-        let commits = names().map(|name| name.get_range(Table::Commits));
-        let mut missing = subtract_ranges(committed.clone(), commits);
+        let mut missing = subtract_ranges(committed.clone(), iterate_intact(|keys| &keys.commits));
 
-        let mut not_appended = subtract_ranges(executed.clone(), list_executions(false));
+        let mut not_appended = subtract_ranges(
+            executed.clone(),
+            iterate_intact(|keys| &keys.appended_executions),
+        );
         not_appended.extend((self.diverged.iter()).map(|heights| heights.start.0..heights.end.0));
         let appended = subtract_ranges(executed.clone(), not_appended);
         missing.extend(subtract_ranges(
             executed,
-            list_executions(true).chain(appended),
+            iterate_intact(|keys| &keys.backfilled_executions).chain(appended),
         ));
 
         let lost = self.lost.range(..(Table::Checkpoints, 0));
         missing.extend(lost.map(|(_, height)| *height..height + 1));
         subtract_ranges(committed.clone(), subtract_ranges(committed, missing))
     }
-}
-
-/// Returns the ascending, maximal parts of `whole` that none of `ranges` covers.
-fn subtract_ranges(
-    whole: Range<u64>,
-    ranges: impl IntoIterator<Item = Range<u64>>,
-) -> Vec<Range<u64>> {
-    let mut ranges = Vec::from_iter(ranges.into_iter().filter(|range| !range.is_empty()));
-    ranges.sort_unstable_by_key(|range| range.start);
-    let (mut parts, mut start) = (Vec::new(), whole.start);
-    for range in ranges {
-        parts.push(start..range.start.min(whole.end));
-        start = start.max(range.end);
-    }
-    parts.push(start..whole.end);
-    parts.retain(|part| !part.is_empty());
-    parts
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_types::Height;
 
 use crate::parse_file_number;
 
@@ -76,7 +77,7 @@ impl Index {
 
 /// The file name of a sealed segment. It holds the key range of each table, so a directory
 /// listing is the catalog of the history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct SealedName {
     pub(super) number: u64,
     bounds: [[u64; 2]; 3],
@@ -96,6 +97,15 @@ impl SealedName {
 
     pub(super) fn is_backfilled(&self) -> bool {
         self.number == BACKFILL_NUMBER
+    }
+
+    /// Returns the height above all of its blocks and execution records.
+    pub(super) fn get_end_height(&self) -> Height {
+        Height(
+            self.get_range(Table::Commits)
+                .end
+                .max(self.get_range(Table::Executions).end),
+        )
     }
 
     pub(super) fn get_range(&self, table: Table) -> Range<u64> {

@@ -4,18 +4,23 @@
 //! holds the batches of all its blocks, so recovery reads only the active segment, and a sealed
 //! one can be moved or removed by itself. A segment's blocks have consecutive heights.
 
-mod archive;
 mod block_log;
 mod catalog;
+mod coverage;
 mod frame;
 mod index;
+mod maintenance;
+mod manifest;
 mod reader;
 mod record;
 mod recovery;
 mod scan;
+mod sealed;
 mod segment;
 
-pub use archive::LogArchive;
 pub use block_log::*;
+pub use maintenance::LogArchive;
+pub use manifest::MANIFEST_PREFIX;
 pub use reader::LogReader;
 pub use record::{Record, Recovered};
+pub use recovery::{LogInspection, inspect_log};

@@ -3,36 +3,20 @@
 //! A read that finds no intact copy of a record that the catalog lists adds it to the gaps, so
 //! every kind of damage leads to the same repair.
 
-use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use parking_lot::{Mutex, RwLock};
 use vidalia_types::{Batch, Block, Checkpoint, ExecutionRecord, Height, Period, QuorumCertificate};
 
 use super::{
     LogArchive,
-    catalog::Catalog,
+    catalog::{Catalog, SegmentCopy},
+    coverage::merge_ranges,
     frame::{BlockEntry, CommitEntry, Entry, read_entry, read_indexed_entry},
     index::{Index, SealedName, Table},
     record::Summary,
-    segment::read_index,
+    sealed::Shared,
 };
-use crate::{
-    File, FileSystem, StorageError, StorageResult, cache::SegmentCache, ignore_corruption,
-};
-
-/// Most sealed segments that are open, with their indexes in memory.
-const MAX_OPEN_SEGMENTS: usize = 16;
-
-type OpenSegment = (Arc<dyn File>, Arc<Index>);
-
-pub(super) struct Shared {
-    pub(super) data: Arc<dyn FileSystem>,
-    pub(super) bulk: Arc<dyn FileSystem>,
-    pub(super) catalog: RwLock<Catalog>,
-    pub(super) open_segments: SegmentCache<SealedName, OpenSegment>,
-    /// Serializes the operations of `LogArchive`.
-    pub(super) maintenance: Mutex<()>,
-}
+use crate::{File, StorageResult, ignore_corruption};
 
 /// Reads the log concurrently with appends. It also sees records that are not yet synced.
 #[derive(Clone)]
@@ -41,20 +25,27 @@ pub struct LogReader {
 }
 
 impl LogReader {
-    pub(super) fn new(
-        data: Arc<dyn FileSystem>,
-        bulk: Arc<dyn FileSystem>,
-        sealed: BTreeSet<SealedName>,
-        active_file: Arc<dyn File>,
-    ) -> Self {
-        let shared = Arc::new(Shared {
-            data,
-            bulk,
-            catalog: RwLock::new(Catalog::new(sealed, active_file)),
-            open_segments: SegmentCache::new(MAX_OPEN_SEGMENTS),
-            maintenance: Mutex::new(()),
-        });
-        Self { shared }
+    pub(super) fn new(shared: Shared) -> Self {
+        Self {
+            shared: Arc::new(shared),
+        }
+    }
+
+    /// Returns whether a read of `height` may have to wait for the archive.
+    pub fn is_height_archived(&self, height: Height) -> bool {
+        self.is_key_archived(Table::Commits, height.0)
+            || self.is_key_archived(Table::Executions, height.0)
+    }
+
+    /// Returns whether a read of the checkpoint of `period` may have to wait for the archive.
+    pub fn is_period_archived(&self, period: Period) -> bool {
+        self.is_key_archived(Table::Checkpoints, period.0)
+    }
+
+    fn is_key_archived(&self, table: Table, key: u64) -> bool {
+        let keys = key..key.saturating_add(1);
+        (self.shared.catalog.read().archived.values())
+            .any(|group| group.listed.has_any_key(table, &keys))
     }
 
     /// Returns a handle for slow maintenance, which runs beside appends.
@@ -101,7 +92,7 @@ impl LogReader {
     }
 
     /// Returns the highest `max_count` of `periods` that have a checkpoint, in descending order.
-    /// It reads only indexes, so it omits a corrupt checkpoint once that has been read.
+    /// It reads only local indexes, so it omits a corrupt checkpoint once that has been read.
     pub fn list_signed_periods(
         &self,
         periods: Range<Period>,
@@ -122,16 +113,46 @@ impl LogReader {
         let catalog = self.shared.catalog.read();
         let mut signed = BTreeSet::from_iter(list_keys(&catalog, &catalog.active_index));
         drop(catalog);
-        let mut names = self.find_segments(table, keys.clone());
-        names.sort_by_key(|name| Reverse(name.get_range(table).end));
-        for name in names {
-            if signed.range(name.get_range(table).end..).count() >= max_count {
+        let mut end = keys.end;
+        while signed.range(end..).count() < max_count {
+            let Some((start, copies)) = self
+                .shared
+                .catalog
+                .read()
+                .find_last_local_checkpoints(keys.start..end)
+            else {
                 break;
+            };
+            for copy in copies {
+                if signed.range(copy.name.get_range(table).end..).count() >= max_count {
+                    break;
+                }
+                if let Some((_, index)) =
+                    ignore_corruption(self.shared.open_segment(copy))?.flatten()
+                {
+                    signed.extend(list_keys(&self.shared.catalog.read(), &index));
+                }
             }
-            if let Some((_, index)) = ignore_corruption(self.open_segment(name))?.flatten() {
-                signed.extend(list_keys(&self.shared.catalog.read(), &index));
-            }
+            end = start;
         }
+        // Last, so that it includes a segment that has been archived meanwhile.
+        let catalog = self.shared.catalog.read();
+        let archived = catalog
+            .archived
+            .values()
+            .flat_map(|group| &group.intact.checkpoints);
+        let archived = merge_ranges(
+            archived.map(|range| range.start.max(keys.start)..range.end.min(keys.end)),
+        );
+        let is_intact = |key: &u64| !catalog.lost.contains(&(table, *key));
+        signed.extend(
+            archived
+                .into_iter()
+                .flatten()
+                .rev()
+                .filter(is_intact)
+                .take(max_count),
+        );
         Ok(Vec::from_iter(
             signed.into_iter().rev().take(max_count).map(Period),
         ))
@@ -193,25 +214,37 @@ impl LogReader {
         let catalog = self.shared.catalog.read();
         let is_diverged = table == Table::Executions
             && (catalog.diverged.iter()).any(|heights| heights.contains(&Height(key)));
-        let (active_name, active_file) = (catalog.get_active_name(), catalog.active_file.clone());
-        let active_span = catalog.active_index.find_span(table, key);
+        let active = SegmentCopy::from_local(catalog.get_active_name());
+        let (active_file, active_span) = (
+            catalog.active_file.clone(),
+            catalog.active_index.find_span(table, key),
+        );
         drop(catalog);
-        let mut names = self.find_segments(table, key..key.saturating_add(1));
-        names.extend(Some(active_name).filter(|name| name.get_range(table).contains(&key)));
-        names.retain(|name| !is_diverged || name.is_backfilled());
-        names.sort_by_key(|name| table == Table::Executions && name.is_backfilled());
+        let (keys, mut corruption) = (key..key.saturating_add(1), None);
+        let mut copies = loop {
+            // Each such error removes one manifest file from the search.
+            match self.shared.find_copies(table, &keys) {
+                Err(error) if error.is_corruption() => corruption = Some(error),
+                result => break result?,
+            }
+        };
+        copies.extend(Some(active).filter(|copy| copy.name.get_range(table).contains(&key)));
+        copies.retain(|copy| !is_diverged || copy.name.is_backfilled());
+        copies.sort_by_key(|copy| table == Table::Executions && copy.name.is_backfilled());
 
-        let (mut corruption, mut is_lost) = (None, false);
-        for name in names.into_iter().rev() {
-            let (file, span) = match (name != active_name).then(|| self.open_segment(name)) {
-                None => (active_file.clone(), active_span),
-                Some(Ok(Some((file, index)))) => (file, index.find_span(table, key)),
-                Some(Ok(None)) => continue,
-                Some(Err(error)) if error.is_corruption() => {
-                    corruption = Some(error);
-                    continue;
-                }
-                Some(Err(error)) => return Err(error),
+        let mut is_lost = false;
+        for copy in copies.into_iter().rev() {
+            let (file, span) = match active_file.as_ref().filter(|_| copy == active) {
+                Some(file) => (file.clone(), active_span),
+                None => match self.shared.open_segment(copy) {
+                    Ok(Some((file, index))) => (file, index.find_span(table, key)),
+                    Ok(None) => return self.read_record(table, key, read),
+                    Err(error) if error.is_corruption() => {
+                        corruption = Some(error);
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                },
             };
             // The heights of a segment are consecutive, but not all of its periods were signed.
             is_lost |= span.is_some() || table != Table::Checkpoints;
@@ -225,35 +258,6 @@ impl LogReader {
             self.shared.catalog.write().mark_lost(table, key);
         }
         corruption.map_or(Ok(None), Err)
-    }
-
-    /// Returns the sealed segments whose range of `table` overlaps `keys`, oldest first.
-    fn find_segments(&self, table: Table, keys: Range<u64>) -> Vec<SealedName> {
-        let is_overlapping = |name: &SealedName| {
-            let range = name.get_range(table);
-            range.start < keys.end && keys.start < range.end
-        };
-        let catalog = self.shared.catalog.read();
-        Vec::from_iter(catalog.sealed.iter().copied().filter(is_overlapping))
-    }
-
-    /// Returns `None` if segment `name` was pruned during the lookup.
-    fn open_segment(&self, name: SealedName) -> StorageResult<Option<OpenSegment>> {
-        let result = self.shared.open_segments.get_or_load(name, || {
-            // A move creates the file in `bulk` before it removes the one in `data`.
-            for directory in [&self.shared.data, &self.shared.bulk] {
-                if let Some(file) = directory.open_file(&name.to_string())? {
-                    let index = read_index(&*file, name)?;
-                    return Ok((file, Arc::new(index)));
-                }
-            }
-            Err(StorageError::from_corruption(name, "the file is missing"))
-        });
-        let is_corrupt = result.as_ref().is_err_and(StorageError::is_corruption);
-        if is_corrupt && !self.shared.catalog.write().mark_corrupt(name) {
-            return Ok(None);
-        }
-        result.map(Some)
     }
 
     /// Publishes frames of the active segment, after which the log has `summary`.
@@ -273,8 +277,8 @@ impl LogReader {
     /// Publishes that the active segment is now `sealed_name`, and `active_file` follows it.
     pub(super) fn replace_active(&self, sealed_name: SealedName, active_file: Arc<dyn File>) {
         let mut catalog = self.shared.catalog.write();
-        catalog.sealed.insert(sealed_name);
-        catalog.active_file = active_file;
+        catalog.set_local(sealed_name, true);
+        catalog.active_file = Some(active_file);
         catalog.active_index = Index::default();
     }
 }

@@ -1,12 +1,12 @@
 //! Reading the segments that were active when the process ended.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use vidalia_types::{Batch, Height, ParsedBatch, RegistryId};
+use vidalia_types::{Batch, ParsedBatch, RegistryId};
 
 use super::{
     frame::{BlockEntry, Entry, read_entry},
-    index::{Index, PREFIX, SealedName, Span, Table, format_active_name, parse_active_name},
+    index::{Index, PREFIX, SealedName, Span, format_active_name, parse_active_name},
     record::Summary,
     scan::scan_frames,
     segment::{
@@ -15,39 +15,31 @@ use super::{
     },
 };
 use crate::{
-    File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX, ignore_corruption,
-    replace_file, salvage_bytes,
+    File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file, salvage_bytes,
 };
 
-/// The segments in the data and bulk directories.
-#[derive(Default)]
-pub(super) struct Listing {
-    pub(super) active_numbers: BTreeSet<u64>,
-    pub(super) sealed: BTreeSet<SealedName>,
+/// What the active segments of a log hold.
+#[derive(Debug, Default)]
+pub struct LogInspection {
+    /// `None` if they have no execution record.
+    pub registry_id: Option<RegistryId>,
+    /// Whether synced bytes are invalid. An append during the inspection can look like that.
+    pub is_damaged: bool,
 }
 
-impl Listing {
-    /// Lists the segments and removes the log's temporary files.
-    pub(super) fn read(data: &dyn FileSystem, bulk: &dyn FileSystem) -> StorageResult<Self> {
-        let mut listing = Self::default();
-        for (directory, is_data) in [(data, true), (bulk, false)] {
-            for name in directory.list_files()? {
-                if name.starts_with(PREFIX) && name.ends_with(TEMPORARY_SUFFIX) {
-                    directory.remove_file(&name)?;
-                }
-                listing.sealed.extend(SealedName::parse(&name));
-                let active_number = parse_active_name(&name).filter(|_| is_data);
-                listing.active_numbers.extend(active_number);
-            }
+/// Reads the active segments in `data` as `BlockLog::open` does, but changes nothing.
+pub fn inspect_log(data: &dyn FileSystem) -> StorageResult<LogInspection> {
+    let mut inspection = LogInspection::default();
+    for name in data.list_files_with_prefix(PREFIX)? {
+        if let Some(number) = parse_active_name(&name)
+            && let Some(file) = data.open_file(&name)?
+        {
+            let segment = ScannedSegment::from_file(file, number)?;
+            inspection.registry_id = segment.registry_id.or(inspection.registry_id);
+            inspection.is_damaged |= segment.is_damaged;
         }
-        Ok(listing)
     }
-
-    /// Returns the highest height in `table` of any sealed segment.
-    pub(super) fn get_last_height(&self, table: Table) -> Height {
-        let ends = self.sealed.iter().map(|name| name.get_range(table).end);
-        Height(ends.max().unwrap_or(0).saturating_sub(1))
-    }
+    Ok(inspection)
 }
 
 pub(super) fn open_active_file(data: &dyn FileSystem, number: u64) -> StorageResult<Arc<dyn File>> {
@@ -70,6 +62,8 @@ pub(super) struct ScannedSegment {
     pub(super) is_damaged: bool,
     /// Whether they may have held a safety state that is newer than that of `summary`.
     pub(super) may_lack_vote: bool,
+    /// That of the last execution record.
+    registry_id: Option<RegistryId>,
     uncommitted_blocks: Vec<(BlockEntry, Span)>,
     /// The first `length` bytes, as far as they exist.
     bytes: Vec<u8>,
@@ -78,7 +72,10 @@ pub(super) struct ScannedSegment {
 
 impl ScannedSegment {
     pub(super) fn read(data: &dyn FileSystem, number: u64) -> StorageResult<Self> {
-        let file = open_active_file(data, number)?;
+        Self::from_file(open_active_file(data, number)?, number)
+    }
+
+    fn from_file(file: Arc<dyn File>, number: u64) -> StorageResult<Self> {
         let (mut bytes, unreadable_end) = salvage_bytes(&*file, 0..file.get_length()?)?;
         let version = ignore_corruption(check_header(file.get_name(), &bytes))?;
         // Without a watermark, any invalid frame may have been synced.
@@ -95,6 +92,7 @@ impl ScannedSegment {
             summary: Summary::default(),
             is_damaged: scan.is_damaged || version.is_none() || unreadable_end > 0,
             may_lack_vote: scan.may_lack_vote,
+            registry_id: None,
             uncommitted_blocks: Vec::new(),
             bytes,
             synced_length,
@@ -116,7 +114,10 @@ impl ScannedSegment {
                 summary.last_height = commit.height;
                 (self.uncommitted_blocks).retain(|(entry, _)| entry.block.height > commit.height);
             }
-            Entry::Executed(record) => summary.add_execution(&record),
+            Entry::Executed(record) => {
+                summary.add_execution(&record);
+                self.registry_id = Some(record.digest.registry_id);
+            }
             Entry::Safety(safety) => summary.safety = Some(safety),
             Entry::Sealed(sealed) => _ = summary.add_sealed(sealed),
             Entry::Checkpoint(checkpoint) => _ = summary.add_checkpoint(checkpoint),

@@ -1,6 +1,9 @@
 //! A simulated directory with fault injection.
 
+mod archive;
 mod inode;
+
+pub use archive::{MemoryArchive, MemoryArchiveState};
 
 use std::{
     collections::BTreeMap,

@@ -7,7 +7,7 @@ mod store;
 
 pub use chunk::*;
 pub use segment::{
-    SEALED_TERMS_SUFFIX, SEGMENT_TERMS, SalvagedSegment, list_unsealed_segments,
+    SEALED_TERMS_SUFFIX, SEGMENT_TERMS, SalvagedSegment, TERMS_PREFIX, list_unsealed_segments,
     salvage_terms_segment, write_terms_segment,
 };
 pub use staging::StagedTerms;

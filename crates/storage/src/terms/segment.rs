@@ -17,7 +17,8 @@ pub const SEGMENT_TERMS: u64 = 1 << 16;
 /// Suffix of a full, immutable segment, which directories may share by hard links.
 pub const SEALED_TERMS_SUFFIX: &str = ".sealed";
 const TAIL_SUFFIX: &str = ".tail";
-const PREFIX: &str = "terms-";
+/// The start of the name of every terms file.
+pub const TERMS_PREFIX: &str = "terms-";
 const GROUP_TERMS: u64 = 16;
 const TABLE_BYTES: u64 = 4 * (SEGMENT_TERMS / GROUP_TERMS + 1);
 pub(super) const FORMAT: FileFormat = FileFormat {
@@ -26,11 +27,11 @@ pub(super) const FORMAT: FileFormat = FileFormat {
 };
 
 pub(super) fn format_sealed_name(segment: u64) -> String {
-    format!("{PREFIX}{segment:06}{SEALED_TERMS_SUFFIX}")
+    format!("{TERMS_PREFIX}{segment:06}{SEALED_TERMS_SUFFIX}")
 }
 
 pub(super) fn format_tail_name(segment: u64) -> String {
-    format!("{PREFIX}{segment:06}{TAIL_SUFFIX}")
+    format!("{TERMS_PREFIX}{segment:06}{TAIL_SUFFIX}")
 }
 
 /// Returns those of `segments` that have no sealed file in `directory`.
@@ -38,7 +39,7 @@ pub fn list_unsealed_segments(
     directory: &dyn FileSystem,
     segments: Range<u64>,
 ) -> StorageResult<Vec<u64>> {
-    let names = directory.list_files()?;
+    let names = directory.list_files_with_prefix(TERMS_PREFIX)?;
     let is_unsealed = |segment: &u64| names.binary_search(&format_sealed_name(*segment)).is_err();
     Ok(segments.filter(is_unsealed).collect())
 }

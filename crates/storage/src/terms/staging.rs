@@ -44,8 +44,9 @@ impl StagedTerms {
 
     /// Removes all staged files.
     pub fn remove_segments(&self) -> StorageResult<()> {
-        let names = self.directory.list_files()?;
-        (names.iter().filter(|name| name.starts_with(PREFIX)))
+        let names = self.directory.list_files_with_prefix(PREFIX)?;
+        names
+            .iter()
             .try_for_each(|name| self.directory.remove_file(name))
     }
 }

@@ -6,7 +6,8 @@ use parking_lot::{Mutex, RwLock};
 use vidalia_types::Terms;
 
 use super::segment::{
-    FORMAT, OffsetTable, format_sealed_name, format_tail_name, read_entries, read_group_offset,
+    FORMAT, OffsetTable, TERMS_PREFIX, format_sealed_name, format_tail_name, read_entries,
+    read_group_offset,
 };
 use crate::{
     File, FileSystem, SEGMENT_TERMS, StorageError, StorageResult, TermsChunk, cache::SegmentCache,
@@ -139,7 +140,7 @@ impl TermsStore {
     ) -> StorageResult<Self> {
         // A killed process may have left a file that is visible but not durable.
         directory.sync_directory()?;
-        let names = directory.list_files()?;
+        let names = directory.list_files_with_prefix(TERMS_PREFIX)?;
         while names.binary_search(&format_sealed_name(segment)).is_ok() {
             segment += 1;
         }

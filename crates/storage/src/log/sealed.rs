@@ -1,0 +1,234 @@
+//! Finding and opening sealed segments, in the local directories and in the archive.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::{Mutex, RwLock};
+use vidalia_types::Height;
+
+use super::{
+    catalog::{Catalog, Group, Location, SegmentCopy},
+    index::{Index, PREFIX, SealedName, Table, parse_active_name},
+    manifest::{
+        MANIFEST_PREFIX, MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestFile, compute_coverage,
+        write_manifest,
+    },
+    segment::read_index,
+};
+use crate::{
+    ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
+    archive::ArchivedFile, cache::SegmentCache, ignore_corruption, parse_file_number,
+};
+
+/// Most sealed segments that are open, with their indexes in memory.
+const MAX_OPEN_SEGMENTS: usize = 16;
+/// Most manifest files whose entries are in memory, at about 0.6 MB each.
+const MAX_LOADED_MANIFESTS: usize = 8;
+
+pub(super) type OpenSegment = (Arc<dyn File>, Arc<Index>);
+type ManifestCache = SegmentCache<u64, Arc<Vec<ManifestEntry>>>;
+
+/// The state of `LogArchive`.
+#[derive(Default)]
+pub(super) struct MaintenanceState {
+    /// A restart replays no block below this height.
+    pub(super) replay_start: Height,
+    /// The number of times that a backfilled segment has replaced a file of the same name.
+    pub(super) replacement_count: u64,
+    /// The segments whose upload has failed since all others were last archived.
+    pub(super) failed_uploads: BTreeSet<SealedName>,
+}
+
+/// What all handles of a log share. Locks are taken in the order of the fields.
+pub(super) struct Shared {
+    pub(super) data: Arc<dyn FileSystem>,
+    pub(super) bulk: Arc<dyn FileSystem>,
+    pub(super) archive: OnceLock<Arc<dyn ArchiveStore>>,
+    /// Held while local files of sealed segments change, and never while the archive is accessed.
+    pub(super) maintenance: Mutex<MaintenanceState>,
+    /// Held while a manifest file is read or written, so that it agrees with the catalog.
+    manifests: Mutex<ManifestCache>,
+    pub(super) catalog: RwLock<Catalog>,
+    pub(super) open_segments: SegmentCache<SegmentCopy, OpenSegment>,
+}
+
+impl Shared {
+    /// Lists the segments and removes the log's temporary files. Also returns the numbers of the
+    /// active segments.
+    pub(super) fn open(
+        data: Arc<dyn FileSystem>,
+        bulk: Arc<dyn FileSystem>,
+    ) -> StorageResult<(Self, BTreeSet<u64>)> {
+        let (mut sealed_names, mut active_numbers, mut manifest_numbers) =
+            (Vec::new(), BTreeSet::new(), Vec::new());
+        let is_separate = data.get_location() != bulk.get_location();
+        let directories = [(&data, true, !is_separate), (&bulk, false, true)];
+        for (directory, is_data, is_bulk) in
+            directories.into_iter().take(1 + usize::from(is_separate))
+        {
+            for name in directory.list_files_with_prefix(PREFIX)? {
+                if name.ends_with(TEMPORARY_SUFFIX) {
+                    directory.remove_file(&name)?;
+                }
+                sealed_names.extend(SealedName::parse(&name));
+                active_numbers.extend(parse_active_name(&name).filter(|_| is_data));
+                manifest_numbers
+                    .extend(parse_file_number(&name, MANIFEST_PREFIX, "").filter(|_| is_bulk));
+            }
+        }
+        let mut catalog = Catalog::from_local(sealed_names);
+        for number in manifest_numbers {
+            let coverage = ManifestFile::open(&*bulk, number)
+                .and_then(|file| file.read_coverage())
+                .inspect_err(|error| tracing::warn!(%error, "cannot read a manifest file"));
+            let listed = ignore_corruption(coverage)?.unwrap_or_default();
+            catalog.archived.insert(
+                number,
+                Group {
+                    intact: listed.clone(),
+                    listed,
+                },
+            );
+        }
+        let shared = Self {
+            data,
+            bulk,
+            archive: OnceLock::new(),
+            maintenance: Mutex::default(),
+            manifests: Mutex::new(SegmentCache::new(MAX_LOADED_MANIFESTS)),
+            catalog: RwLock::new(catalog),
+            open_segments: SegmentCache::new(MAX_OPEN_SEGMENTS),
+        };
+        Ok((shared, active_numbers))
+    }
+
+    pub(super) fn get_archive_store(&self) -> StorageResult<&Arc<dyn ArchiveStore>> {
+        (self.archive.get()).ok_or_else(|| StorageError::from_unavailability("none is configured"))
+    }
+
+    /// Returns the copies that may have one of `keys` of `table`, in ascending order.
+    pub(super) fn find_copies(
+        &self,
+        table: Table,
+        keys: &Range<u64>,
+    ) -> StorageResult<Vec<SegmentCopy>> {
+        let catalog = self.catalog.read();
+        let mut copies = catalog.find_local(table, keys);
+        let groups =
+            (catalog.archived.iter()).filter(|(_, group)| group.listed.has_any_key(table, keys));
+        let numbers = Vec::from_iter(groups.map(|(number, _)| *number));
+        drop(catalog);
+        for number in numbers {
+            let entries = self.load_manifest(&self.manifests.lock(), number)?;
+            let matching = entries
+                .iter()
+                .filter(|entry| entry.has_any_key(table, keys));
+            copies.extend(matching.map(|entry| SegmentCopy::from_entry(number, entry)));
+        }
+        copies.sort_unstable();
+        Ok(copies)
+    }
+
+    /// Returns the entries of the manifest file `number`. If it is corrupt, its keys become gaps.
+    fn load_manifest(
+        &self,
+        cache: &ManifestCache,
+        number: u64,
+    ) -> StorageResult<Arc<Vec<ManifestEntry>>> {
+        let result = cache.get_or_load(number, || {
+            let entries = ManifestFile::open(&*self.bulk, number)?.read_entries()?;
+            let coverage = compute_coverage(entries.iter());
+            if coverage != self.catalog.read().archived[&number].listed {
+                return Err(StorageError::from_corruption(
+                    format!("manifest file {number}"),
+                    "its key ranges have changed",
+                ));
+            }
+            Ok(Arc::new(entries))
+        });
+        if let Err(error @ StorageError::Corrupt { .. }) = &result {
+            tracing::warn!(%error, "cannot read a manifest file");
+            let mut catalog = self.catalog.write();
+            catalog.set_archived(number, &[]);
+            catalog.checkpoint_loss_count += 1;
+        }
+        result
+    }
+
+    /// Durably adds `entry` to the last manifest file, or to a new one if that is full or corrupt.
+    pub(super) fn add_manifest_entry(&self, entry: ManifestEntry) -> StorageResult<()> {
+        let cache = self.manifests.lock();
+        let last_number = self.catalog.read().archived.keys().next_back().copied();
+        let (mut number, mut entries) = (0, Vec::new());
+        if let Some(last_number) = last_number {
+            (number, entries) = match ignore_corruption(self.load_manifest(&cache, last_number))? {
+                Some(entries) if entries.len() < MAX_MANIFEST_ENTRIES => {
+                    (last_number, entries.to_vec())
+                }
+                _ => (last_number + 1, Vec::new()),
+            };
+        }
+        let copy = SegmentCopy::from_entry(number, &entry);
+        entries.retain(|other| *other != entry);
+        entries.push(entry);
+        write_manifest(&*self.bulk, number, &entries)?;
+        cache.remove(number);
+        let mut catalog = self.catalog.write();
+        catalog.corrupt.remove(&copy);
+        catalog.set_archived(number, &entries);
+        Ok(())
+    }
+
+    /// Opens `copy`, and records whether it is corrupt. Returns `None` if it has been pruned or
+    /// archived since it was found.
+    pub(super) fn open_segment(&self, copy: SegmentCopy) -> StorageResult<Option<OpenSegment>> {
+        let result = self.open_segments.get_or_load(copy, || {
+            let file = self.open_file(copy)?;
+            let index = read_index(&*file, copy.name)?;
+            Ok((file, Arc::new(index)))
+        });
+        let is_corrupt = result.as_ref().is_err_and(StorageError::is_corruption);
+        if (is_corrupt || result.is_ok())
+            && is_corrupt != self.catalog.read().corrupt.contains(&copy)
+        {
+            if let Location::Archive(number, _) = copy.location {
+                let cache = self.manifests.lock();
+                let entries = self.load_manifest(&cache, number)?;
+                let mut catalog = self.catalog.write();
+                catalog.set_corrupt(copy, is_corrupt);
+                catalog.set_archived(number, &entries);
+            } else {
+                let mut catalog = self.catalog.write();
+                if !catalog.has_local(copy.name) {
+                    return Ok(None);
+                }
+                catalog.set_corrupt(copy, is_corrupt);
+            }
+            if let Err(error) = &result {
+                tracing::warn!(%error, "log segment {} is corrupt or missing", copy.name);
+            }
+        }
+        result.map(Some)
+    }
+
+    fn open_file(&self, copy: SegmentCopy) -> StorageResult<Arc<dyn File>> {
+        let name = copy.name.to_string();
+        if let Location::Archive(_, digest) = copy.location {
+            return Ok(Arc::new(ArchivedFile::open(
+                self.get_archive_store()?.clone(),
+                &name,
+                digest,
+            )?));
+        }
+        // A move creates the file in `bulk` before it removes the one in `data`.
+        for directory in [&self.data, &self.bulk] {
+            if let Some(file) = directory.open_file(&name)? {
+                return Ok(file);
+            }
+        }
+        Err(StorageError::from_corruption(name, "the file is missing"))
+    }
+}

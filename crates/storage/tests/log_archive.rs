@@ -1,0 +1,275 @@
+//! Sealed segments in an archive that fails or returns wrong bytes.
+
+mod common;
+
+use std::sync::Arc;
+
+use common::*;
+use vidalia_storage::*;
+use vidalia_types::{Height, Period};
+
+const LAST_HEIGHT: u64 = 38;
+
+fn open_log(disks: &Disks, store: &Arc<MemoryArchive>) -> BlockLog {
+    let (log, recovered) = disks.open_log().unwrap();
+    assert!(!recovered.is_damaged);
+    log.get_archive().set_archive_store(store.clone());
+    log
+}
+
+fn archive_segments(log: &BlockLog) -> StorageResult<()> {
+    log.get_archive().move_below(Height(LAST_HEIGHT))?;
+    while log.get_archive().archive_oldest_segment()?.is_some() {}
+    Ok(())
+}
+
+fn write_local_log() -> (Disks, Arc<MemoryArchive>) {
+    let disks = Disks::default();
+    disks.write_rounds(LAST_HEIGHT + 2);
+    (disks, Arc::default())
+}
+
+fn write_archived_log() -> (Disks, Arc<MemoryArchive>) {
+    let (disks, store) = write_local_log();
+    archive_segments(&open_log(&disks, &store)).unwrap();
+    assert_eq!(disks.bulk.list_files().unwrap(), ["log-manifest-000000"]);
+    assert!(store.lock_state().objects.len() > 3);
+    (disks, store)
+}
+
+/// Reads every height, backfills those that fail, and returns their number.
+fn repair_history(log: &BlockLog) -> usize {
+    let damaged = Vec::from_iter(
+        (1..=LAST_HEIGHT)
+            .filter(|height| !read_height(log, *height).is_ok_and(|is_present| is_present)),
+    );
+    let (reader, periods) = (log.get_reader(), Period(0)..Period(99));
+    let (gaps, signed) = (
+        reader.list_gaps(),
+        reader.list_signed_periods(periods, 99).unwrap(),
+    );
+    for &height in &damaged {
+        let is_gap = gaps.iter().any(|gap| gap.contains(&Height(height)));
+        assert!(
+            is_gap || !signed.contains(&Period(height)),
+            "height {height}"
+        );
+        let records = [
+            build_commit(height),
+            Record::Executed(build_execution(height)),
+            Record::Checkpoint(build_checkpoint(height)),
+        ];
+        log.get_archive().add_history(&records).unwrap();
+    }
+    check_history(log, 1..=LAST_HEIGHT);
+    assert_eq!(reader.list_gaps(), []);
+    damaged.len()
+}
+
+#[test]
+fn list_gaps_and_signed_periods_without_reading_archive() {
+    let (disks, store) = write_archived_log();
+    let log = open_log(&disks, &store);
+    let sparse = [50, 51, 54].map(|period| Record::Checkpoint(build_checkpoint(period)));
+    log.get_archive().add_history(&sparse).unwrap();
+    archive_segments(&log).unwrap();
+    store.lock_state().read_count = 0;
+
+    let log = open_log(&disks, &store);
+    let reader = log.get_reader();
+    let expected = Vec::from_iter((2..=LAST_HEIGHT).chain([50, 51, 54]).rev().map(Period));
+    for count in [2, 7, expected.len()] {
+        assert_eq!(
+            reader
+                .list_signed_periods(Period(2)..Period(99), count)
+                .unwrap(),
+            expected[..count]
+        );
+    }
+    assert_eq!(reader.read_checkpoint(Period(52)).unwrap(), None);
+    assert_eq!(
+        (reader.list_gaps(), store.lock_state().read_count),
+        (vec![], 0)
+    );
+    check_history(&log, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn keep_history_after_power_loss_at_every_operation_of_archiving() {
+    let (original, _) = write_local_log();
+    for should_fail_bulk in [false, true] {
+        for success_count in 0.. {
+            let (disks, store) = (original.copy_files(), Arc::default());
+            let log = open_log(&disks, &store);
+            [&disks.data, &disks.bulk][usize::from(should_fail_bulk)]
+                .fail_after(Some(success_count));
+            let result = archive_segments(&log);
+            disks.lose_power(success_count);
+            let log = open_log(&disks, &store);
+            check_history(&log, 1..=LAST_HEIGHT);
+            archive_segments(&log).unwrap();
+            check_history(&open_log(&disks, &store), 1..=LAST_HEIGHT);
+            if result.is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn keep_local_segment_until_its_object_reads_back() {
+    let (disks, store) = write_local_log();
+    let log = open_log(&disks, &store);
+    store.lock_state().should_truncate_uploads = true;
+    assert!(archive_segments(&log).unwrap_err().is_corruption());
+    store.lock_state().should_truncate_uploads = false;
+    let truncated_key = store.lock_state().objects.keys().next().cloned().unwrap();
+
+    // The truncated object is never overwritten, and delays no other segment.
+    assert!(archive_segments(&log).unwrap_err().is_corruption());
+    assert_eq!(disks.bulk.list_files().unwrap().len(), 2);
+    check_history(&open_log(&disks, &store), 1..=LAST_HEIGHT);
+    store.lock_state().objects.remove(&truncated_key);
+    archive_segments(&log).unwrap();
+    assert_eq!(disks.bulk.list_files().unwrap().len(), 1);
+}
+
+#[test]
+fn report_no_gap_while_archive_is_unavailable() {
+    let (disks, store) = write_archived_log();
+    store.lock_state().is_unavailable = true;
+    let mut log = open_log(&disks, &store);
+    assert!(matches!(
+        read_height(&log, 1),
+        Err(StorageError::Unavailable { .. })
+    ));
+    append_rounds(&mut log, LAST_HEIGHT + 3..=60);
+    log.get_archive().move_below(Height(58)).unwrap();
+    assert!(log.get_archive().archive_oldest_segment().is_err());
+    check_history(&log, LAST_HEIGHT + 1..=58);
+    assert_eq!(log.get_reader().list_gaps(), []);
+    store.lock_state().is_unavailable = false;
+    check_history(&log, 1..=58);
+}
+
+#[test]
+fn close_gap_when_missing_object_returns() {
+    let (disks, store) = write_archived_log();
+    let log = open_log(&disks, &store);
+    let objects = std::mem::take(&mut store.lock_state().objects);
+    assert!(read_height(&log, 1).unwrap_err().is_corruption());
+    assert_eq!(log.get_reader().list_gaps().len(), 1);
+    store.lock_state().objects = objects;
+    assert_eq!(repair_history(&log), 0);
+}
+
+#[test]
+fn turn_every_changed_object_into_gap_that_backfill_closes() {
+    type Damage = fn(&mut Vec<u8>, Vec<u8>);
+    let damages: [Damage; 5] = [
+        |object, _| object[0] ^= 1,
+        |object, _| object[1_000] ^= 1,
+        |object, _| object.truncate(100),
+        |object, _| object.clear(),
+        |object, other| *object = other,
+    ];
+    for damage_object in damages {
+        let (disks, store) = write_archived_log();
+        let other = store.lock_state().objects.values().last().cloned().unwrap();
+        damage_object(
+            store.lock_state().objects.values_mut().next().unwrap(),
+            other,
+        );
+        let log = open_log(&disks, &store);
+        assert!((1..10).contains(&repair_history(&log)));
+        archive_segments(&log).unwrap();
+        assert_eq!(repair_history(&open_log(&disks, &store)), 0);
+    }
+}
+
+#[test]
+fn turn_damage_at_every_byte_of_manifest_into_gap_that_backfill_closes() {
+    let (original, store) = write_archived_log();
+    for offset in 0..original.bulk.get_used_bytes() {
+        let disks = original.copy_files();
+        assert!(
+            disks
+                .bulk
+                .flip_bit("log-manifest-000000", 8 * offset + offset % 8)
+        );
+        let log = open_log(&disks, &store);
+        assert!(repair_history(&log) > 20, "offset {offset}");
+        archive_segments(&log).unwrap();
+        assert_eq!(
+            repair_history(&open_log(&disks, &store)),
+            0,
+            "offset {offset}"
+        );
+    }
+}
+
+#[test]
+fn read_and_verify_only_needed_chunks_of_large_segment() {
+    let (disks, store) = (Disks::default(), Arc::default());
+    let mut log = open_log(&disks, &store);
+    log.set_segment_bytes(6_000_000);
+    let get_batch = |height| build_batch(0, height, 60_000);
+    for height in 1..=120 {
+        let batches = vec![get_batch(height)];
+        let block = build_block_of(height, 0, &batches);
+        log.append(
+            &[Record::Committed {
+                block,
+                batches,
+                certificate: None,
+            }],
+            true,
+        )
+        .unwrap();
+    }
+    log.get_archive().move_below(Height(120)).unwrap();
+    assert!(log.get_archive().archive_oldest_segment().unwrap() > Some(6_000_000));
+    store.lock_state().read_count = 0;
+    store.lock_state().objects.values_mut().next().unwrap()[3_000_000] ^= 1;
+
+    let reader = log.get_reader();
+    reader.read_batches(Height(20)).unwrap();
+    assert!(store.lock_state().read_count <= 5);
+    let is_corrupt = |height: &u64| match reader.read_batches(Height(*height)) {
+        Ok(batches) => {
+            assert_eq!(batches, Some(vec![get_batch(*height).get_batch().clone()]));
+            false
+        }
+        Err(error) => error.is_corruption(),
+    };
+    assert!((4..=6).contains(&(1..=120).filter(is_corrupt).count()));
+}
+
+#[test]
+fn find_every_record_while_its_segment_is_being_archived() {
+    for _ in 0..20 {
+        let (disks, store) = write_local_log();
+        let log = open_log(&disks, &store);
+        std::thread::scope(|scope| {
+            let archiver = scope.spawn(|| archive_segments(&log).unwrap());
+            while !archiver.is_finished() {
+                check_history(&log, 1..=LAST_HEIGHT);
+                let signed = log
+                    .get_reader()
+                    .list_signed_periods(Period(0)..Period(99), 99);
+                assert_eq!(signed.unwrap().len() as u64, LAST_HEIGHT);
+            }
+        });
+    }
+}
+
+#[test]
+fn report_lost_votes_if_only_manifest_is_left() {
+    let (disks, _) = write_archived_log();
+    let disks = Disks {
+        data: MemoryFileSystem::new(),
+        ..disks
+    };
+    let (_, recovered) = disks.open_log().unwrap();
+    assert!(recovered.safety.unwrap().is_vote_log_incomplete && recovered.last_height > Height(20));
+}
