@@ -37,6 +37,8 @@ pub enum LedgerError {
     },
     #[error("{part} of the snapshot does not match its state root")]
     InvalidSnapshot { part: &'static str },
+    #[error("the logged block {height} is missing or does not apply to the snapshot")]
+    InvalidLog { height: Height },
     #[error("the snapshot lacks {missing_count} chunks")]
     IncompleteSnapshot { missing_count: usize },
     /// The checkpoint is too old, or this operator has not executed up to it.
@@ -63,6 +65,7 @@ impl LedgerError {
         match self {
             Self::Storage(error) => error.is_corruption(),
             Self::InvalidSnapshot { .. }
+            | Self::InvalidLog { .. }
             | Self::CorruptTerms { .. }
             | Self::CorruptMemory { .. } => true,
             _ => false,

@@ -20,7 +20,7 @@ use crate::{
 
 /// Number of requests that are decoded, and whose records are prefetched, before the first of them
 /// is applied.
-const PREFETCH_REQUESTS: usize = 32;
+pub(crate) const PREFETCH_REQUESTS: usize = 32;
 
 /// A request that is decodable and within its validity interval.
 struct Request<'a> {
@@ -211,7 +211,7 @@ fn count_checked_keys(operations: &[Operation], (index, outcome): Rejection) -> 
 
 /// Returns the existing receipt that `operation` changes.
 #[inline]
-fn find_receipt(operation: &Operation) -> Option<ReceiptId> {
+pub(crate) fn find_receipt(operation: &Operation) -> Option<ReceiptId> {
     match operation {
         Operation::Transfer { receipt, .. }
         | Operation::Pledge { receipt, .. }

@@ -16,7 +16,7 @@ use crate::{
     error::require,
     records::{AccountRecord, ReceiptRecord},
     snapshot::SnapshotWriter,
-    state::{GovernanceTree, SystemState},
+    state::{GovernanceTree, StateParts, SystemState},
     tables::Tables,
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
     window::ResultWindow,
@@ -146,7 +146,13 @@ fn write_snapshot(
     terms_store: TermsStore,
 ) -> LedgerResult<()> {
     let window = ResultWindow::new(Frontier::default());
-    let ledger = Ledger::from_parts(context, system, tables, window, terms_store, None);
+    let parts = StateParts {
+        system,
+        tables,
+        window,
+        terms_store,
+    };
+    let ledger = Ledger::from_parts(context, parts, Default::default());
     SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None)
         .write_all_steps()
         .map(drop)

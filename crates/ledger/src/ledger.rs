@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, Once, RwLock};
 use vidalia_governance::Governance;
-use vidalia_storage::{FileSystem, TermsReader, TermsStore};
+use vidalia_merkle::join_tasks;
+use vidalia_storage::{FileSystem, LogReader, TermsReader, TermsStore};
 use vidalia_types::{
     Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, CountsCommitment,
     ExecutionRecord, Genesis, Height, ParsedBatch, Period, ProtocolVersion, ResultDetails,
@@ -17,11 +18,14 @@ use crate::{
     execution::Execution,
     signer_keys::SignerKeys,
     snapshot::load_newest_snapshot,
-    state::{GovernanceTree, SystemState},
+    state::{StateParts, SystemState},
     tables::Tables,
     views::{SnapshotView, StateView, ViewList},
-    window::{ResultTree, ResultWindow, hash_block_record},
+    window::{ResultTree, ResultWindow},
 };
+
+/// Fewest receipts whose indexes are built on several threads.
+const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
 
 /// A registry and the directories of one operator's copy of its state.
 #[derive(Clone)]
@@ -57,40 +61,56 @@ pub struct Ledger {
     counts_view: Option<CountsView>,
     pending_counts: PendingCounts,
     terms_store: TermsStore,
-    snapshot_checkpoint: Option<Checkpoint>,
+    origin: Origin,
+}
+
+/// Where the first state of a `Ledger` came from. The default is that of the genesis state.
+#[derive(Default)]
+pub(crate) struct Origin {
+    /// Signs that state.
+    pub(crate) checkpoint: Option<Checkpoint>,
+    /// The periods after the snapshot's and up to that of `checkpoint`, if the log was applied.
+    pub(crate) redone_periods: Option<SealedPeriods>,
 }
 
 impl Ledger {
     /// Loads the newest snapshot that verifies, and removes the terms that were issued after it.
     /// Returns `None` if there is no such snapshot. No other `Ledger` may use the directories.
     pub fn load(context: &LedgerContext) -> LedgerResult<Option<Self>> {
-        Self::load_with_terms_from(context, 0)
+        load_newest_snapshot(context, 0, None)
     }
 
-    /// Like `load`, but terms segments below `first_terms_segment` may be missing. Execution does
-    /// not read them; the caller stores them before it serves reads.
-    pub fn load_with_terms_from(
+    /// Like `load`, and then advances to the newest checkpoint that `log` leads to, if any. The
+    /// periods before that checkpoint have no views.
+    ///
+    /// Terms segments below `first_terms_segment` may be missing. Execution does not read them; the
+    /// caller stores them before it serves reads.
+    pub fn restore_state(
         context: &LedgerContext,
         first_terms_segment: u64,
+        log: &LogReader,
     ) -> LedgerResult<Option<Self>> {
-        load_newest_snapshot(context, first_terms_segment)
+        load_newest_snapshot(context, first_terms_segment, Some(log))
     }
 
-    /// Returns the ledger with these parts and a view of its state.
-    pub(crate) fn from_parts(
-        context: &LedgerContext,
-        system: SystemState,
-        mut tables: Tables,
-        window: ResultWindow,
-        terms_store: TermsStore,
-        snapshot_checkpoint: Option<Checkpoint>,
-    ) -> Self {
+    /// Returns the ledger with the verified `parts` and a view of its state.
+    pub(crate) fn from_parts(context: &LedgerContext, parts: StateParts, origin: Origin) -> Self {
+        let summary = parts.build_summary();
+        let StateParts {
+            system,
+            mut tables,
+            window,
+            terms_store,
+        } = parts;
         tables.rules = *system.governance.state.get_rules();
-        tables.site_index.update(tables.receipts.get_records());
-        let account_count = tables.accounts.get_records().len();
-        let counts = build_counts_tree(account_count, tables.receipts.get_records());
+        let receipts = tables.receipts.get_records();
+        let (counts, ()) = join_tasks(
+            receipts.len() >= MIN_PARALLEL_RECEIPTS,
+            || build_counts_tree(summary.accounts.size as usize, receipts),
+            || tables.site_index.update(receipts),
+        );
         let ledger = Self {
-            summary: system.build_summary(&tables, window.get_recent_blocks().blocks.len()),
+            summary,
             shared: Arc::new(SharedState {
                 context: context.clone(),
                 signer_keys: RwLock::new(SignerKeys::new(tables.accounts.get_records())),
@@ -106,10 +126,14 @@ impl Ledger {
             counts_view: None,
             pending_counts: PendingCounts::default(),
             terms_store,
-            snapshot_checkpoint,
+            origin,
         };
         let view = ledger.create_view();
-        ledger.shared.views.lock().push(view, false);
+        ledger
+            .shared
+            .views
+            .lock()
+            .push(view, ledger.find_overdue_snapshot().is_some());
         ledger
     }
 
@@ -172,9 +196,7 @@ impl Ledger {
         let height = block.height;
         (self.working_governance.begin_block())
             .map_err(|cause| LedgerError::UnsupportedVersion { height, cause })?;
-        if Period::from_timestamp(block.timestamp_ms)
-            != Period::from_timestamp(self.summary.timestamp_ms)
-        {
+        if self.system.is_new_period(block) {
             self.commit_counts();
         }
         let mut tables = self.shared.tables.write();
@@ -203,12 +225,7 @@ impl Ledger {
             parent_state_root: self.summary.compute_root(),
             results: results.get_head(),
         };
-        self.working_governance.finish_block(block);
-        if self.working_governance.get_revision() != self.system.governance.state.get_revision() {
-            self.system.governance = GovernanceTree::new(self.working_governance.clone());
-        }
-        self.system.position.advance_to(block, block_hash);
-        self.system.blocks.push(hash_block_record(&record));
+        (self.system).finish_block(block, &record, &mut self.working_governance);
         (self.shared.signer_keys.write()).apply_changes(&tables.accounts);
         self.pending_counts.update(&tables.receipts);
         self.terms_store.append(&tables.commit())?;
@@ -260,9 +277,16 @@ impl Ledger {
         self.system.governance.state.clone()
     }
 
-    /// Returns the checkpoint of the loaded snapshot; `None` for the genesis state.
+    /// Returns the checkpoint of the loaded state; `None` for the genesis state.
     pub fn get_snapshot_checkpoint(&self) -> Option<Checkpoint> {
-        self.snapshot_checkpoint
+        self.origin.checkpoint
+    }
+
+    /// Returns the loaded state if it replaces a due snapshot that the last process did not finish.
+    pub fn find_overdue_snapshot(&self) -> Option<SealedPeriods> {
+        let parameters = &self.system.governance.state.get_rules().parameters;
+        (self.origin.redone_periods)
+            .filter(|periods| periods.is_snapshot_due(parameters.snapshot_interval_periods))
     }
 
     pub fn get_reader(&self) -> LedgerReader {

@@ -65,7 +65,7 @@ impl Tables {
             }
             Operation::Cancel { receipt } => {
                 let mut receipt = self.authorize_receipt(receipt, id, Role::HoldingWarehouse)?;
-                subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt);
+                subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt)?;
                 (self.active.edit_counts(receipt.site))
                     .retire_receipt(self.splits.is_part(&receipt));
                 receipt.status = ReceiptStatus::Cancelled;

@@ -137,12 +137,14 @@ pub(crate) fn add_outstanding(site: &mut Site, receipt: &Receipt) -> Result<(), 
     )
 }
 
-/// Subtracts the quantity of the active `receipt` from the totals of `site`.
-pub(crate) fn subtract_outstanding(site: &mut Site, receipt: &Receipt) {
-    let index = find_total(site, receipt).expect("the totals cover every active receipt");
+/// Subtracts the quantity of the active `receipt` from the totals of `site`. It fails only on a
+/// corrupt snapshot that is not yet verified.
+pub(crate) fn subtract_outstanding(site: &mut Site, receipt: &Receipt) -> Result<(), Outcome> {
+    let index = find_total(site, receipt).map_err(|_| Outcome::InvalidQuantity)?;
     let quantity = &mut site.totals[index].quantity;
-    *quantity = (quantity.checked_sub(receipt.quantity)).expect("a total is a sum of receipts");
+    *quantity = (quantity.checked_sub(receipt.quantity)).ok_or(Outcome::InvalidQuantity)?;
     if *quantity == 0 {
         site.totals.remove(index);
     }
+    Ok(())
 }

@@ -4,12 +4,30 @@ use std::sync::Arc;
 
 use vidalia_governance::Governance;
 use vidalia_merkle::{Frontier, compute_head, hash_leaves};
+use vidalia_storage::TermsStore;
 use vidalia_types::{
-    ChainPosition, CountsCommitment, Hash, RegistryId, StateSummary, TreeHead, encode,
-    limits::FORMAT_VERSION,
+    Block, BlockRecord, ChainPosition, CountsCommitment, Hash, Period, RegistryId, StateSummary,
+    TreeHead, encode, limits::FORMAT_VERSION,
 };
 
-use crate::tables::Tables;
+use crate::{
+    tables::Tables,
+    window::{ResultWindow, hash_block_record},
+};
+
+/// A state that is being created or loaded, and that no reader shares yet.
+pub(crate) struct StateParts {
+    pub(crate) system: SystemState,
+    pub(crate) tables: Tables,
+    pub(crate) window: ResultWindow,
+    pub(crate) terms_store: TermsStore,
+}
+
+impl StateParts {
+    pub(crate) fn build_summary(&self) -> StateSummary {
+        (self.system).build_summary(&self.tables, self.window.get_recent_blocks().blocks.len())
+    }
+}
 
 /// Returns the leaf hashes of the system tree.
 pub(crate) fn hash_system_leaves(
@@ -54,6 +72,27 @@ pub(crate) struct SystemState {
 }
 
 impl SystemState {
+    /// Returns whether `block`, the next one, starts a period.
+    pub(crate) fn is_new_period(&self, block: &Block) -> bool {
+        Period::from_timestamp(block.timestamp_ms)
+            != Period::from_timestamp(self.position.timestamp_ms)
+    }
+
+    /// Moves to `block`, whose requests have been applied to `governance`.
+    pub(crate) fn finish_block(
+        &mut self,
+        block: &Block,
+        record: &BlockRecord,
+        governance: &mut Governance,
+    ) {
+        governance.finish_block(block);
+        if governance.get_revision() != self.governance.state.get_revision() {
+            self.governance = GovernanceTree::new(governance.clone());
+        }
+        self.position.advance_to(block, record.block_hash);
+        self.blocks.push(hash_block_record(record));
+    }
+
     pub(crate) fn hash_leaves(&self, window_block_count: usize) -> Vec<Hash> {
         let (governance, counts) = (&self.governance.head, self.counts.as_ref());
         hash_system_leaves(&self.position, window_block_count, governance, counts)

@@ -137,6 +137,13 @@ impl Tables {
         Ok(id)
     }
 
+    #[inline]
+    fn begin_request(&mut self) {
+        self.sites.begin_request();
+        self.splits.begin_request();
+        self.active.begin_request();
+    }
+
     /// Runs `apply`, and reverts its changes if it fails.
     #[inline]
     pub(crate) fn apply_atomically<E>(
@@ -146,9 +153,7 @@ impl Tables {
         let receipts = self.receipts.create_savepoint();
         let accounts = self.accounts.create_savepoint();
         let new_terms_count = self.new_terms.len();
-        self.sites.begin_request();
-        self.splits.begin_request();
-        self.active.begin_request();
+        self.begin_request();
         apply(self).inspect_err(|_| {
             self.receipts.roll_back(receipts);
             self.accounts.roll_back(accounts);
@@ -165,6 +170,14 @@ impl Tables {
         self.holdings.update(&self.receipts);
         self.receipts.commit();
         self.accounts.commit();
+        self.commit_without_records()
+    }
+
+    /// Like `commit`, but leaves the receipts and accounts uncommitted and updates no index.
+    pub(crate) fn commit_without_records(&mut self) -> Vec<Terms> {
+        self.receipts.release_savepoints();
+        self.accounts.release_savepoints();
+        self.begin_request();
         self.sites.commit();
         self.terms
             .append(&hash_leaves(self.new_terms.iter().map(encode)));

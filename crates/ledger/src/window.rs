@@ -28,6 +28,14 @@ const _: () = assert!((MAX_BATCH_BYTES / MIN_REQUEST_BYTES) as u64 <= BLOCK_EXCE
 /// Keeps the sequence numbers of one `SeenIds` table within `2^32` of each other.
 const MAX_RESULTS: u64 = 1 << 30;
 
+/// Fewest results that are loaded on several threads.
+pub(crate) const MIN_PARALLEL_RESULTS: u64 = 1 << 18;
+
+/// Returns whether the window of a state with `timestamp_ms` has the block of `record`.
+pub(crate) fn is_in_window(record: &BlockRecord, timestamp_ms: u64) -> bool {
+    timestamp_ms.saturating_sub(record.timestamp_ms) < MAX_EXPIRY_MS
+}
+
 pub(crate) fn hash_block_record(record: &BlockRecord) -> Hash {
     hash_leaf(&encode(record))
 }
@@ -142,9 +150,8 @@ impl ResultWindow {
 
     /// Evicts the blocks that are at least `MAX_EXPIRY_MS` older than `timestamp_ms`.
     pub(crate) fn begin_block(&mut self, rules: &Rules, timestamp_ms: u64, request_count: usize) {
-        let is_expired = |block: &mut Arc<WindowBlock>| {
-            timestamp_ms.saturating_sub(block.digest.record.timestamp_ms) >= MAX_EXPIRY_MS
-        };
+        let is_expired =
+            |block: &mut Arc<WindowBlock>| !is_in_window(&block.digest.record, timestamp_ms);
         while let Some(block) = self.recent.blocks.pop_front_if(is_expired) {
             self.recent
                 .earlier
@@ -209,8 +216,11 @@ impl ResultWindow {
         self.recent.blocks.push_back(Arc::new(block));
     }
 
-    /// Appends a block from a snapshot.
-    pub(crate) fn restore_block(&mut self, digest: BlockDigest, results: ResultTree) {
+    /// Appends a block from a snapshot or the log. One without `results` precedes the window.
+    pub(crate) fn restore_block(&mut self, digest: BlockDigest, results: Option<ResultTree>) {
+        let Some(results) = results else {
+            return self.recent.earlier.push(hash_block_record(&digest.record));
+        };
         for (record, sequence) in results.records.iter().zip(self.pending_sequence..) {
             let id = record.get_request_id();
             self.seen_ids

@@ -52,31 +52,34 @@ pub(crate) fn append_siblings<'a>(
 impl Levels {
     /// Builds the levels above `base_nodes`, with room for a tree of `max_leaf_count` leaves.
     pub fn new(base_level: u32, base_nodes: &[Hash], max_leaf_count: usize) -> Self {
-        let mut base = Level::new(base_nodes.len(), (max_leaf_count >> base_level) + 1);
-        store_hashes(&mut base, base_nodes);
-        Self::from_base(base_level, base, max_leaf_count)
-    }
-
-    pub(crate) fn from_base(base_level: u32, base: Level, max_leaf_count: usize) -> Self {
         let mut tree = Self {
             base_level,
             max_leaf_count,
-            levels: vec![base],
+            levels: Vec::new(),
         };
-        while let Some(children) = tree.levels.last().filter(|level| level.len() > 1) {
-            let mut parents = tree.allocate_top_level(children.len().div_ceil(2));
+        let mut base = tree.allocate_level(0, base_nodes.len());
+        store_hashes(&mut base, base_nodes);
+        tree.replace_base(base);
+        tree
+    }
+
+    /// Replaces the base level and builds the levels above it.
+    pub(crate) fn replace_base(&mut self, base: Level) {
+        self.levels = vec![base];
+        while let Some(children) = self.levels.last().filter(|level| level.len() > 1) {
+            let mut parents = self.allocate_level(self.levels.len(), children.len().div_ceil(2));
             let tasks = (parents.chunks_mut(TASK_NODES)).zip(children.chunks(2 * TASK_NODES));
             let Ok(_) = try_map_tasks(tasks, |_, (parents, children)| {
                 store_hashes(parents, &hash_groups(copy_hashes(children), 1));
                 Ok::<_, Infallible>(())
             });
-            tree.levels.push(parents);
+            self.levels.push(parents);
         }
-        tree
     }
 
-    fn allocate_top_level(&self, length: usize) -> Level {
-        let level = self.base_level as usize + self.levels.len();
+    /// Returns `length` zeroed nodes for the level that is `depth` above the base level.
+    pub(crate) fn allocate_level(&self, depth: usize, length: usize) -> Level {
+        let level = self.base_level as usize + depth;
         Level::new(length, (self.max_leaf_count >> level) + 1)
     }
 
@@ -138,7 +141,7 @@ impl Levels {
         let mut depth = 0;
         while self.levels[depth].len() > 1 {
             if depth + 1 == self.levels.len() {
-                self.levels.push(self.allocate_top_level(0));
+                self.levels.push(self.allocate_level(depth + 1, 0));
             }
             indexes.iter_mut().for_each(|index| *index /= 2);
             indexes.dedup();

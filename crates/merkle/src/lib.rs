@@ -29,6 +29,6 @@ pub use hashing::{
 pub use levels::Levels;
 pub use log_tree::{LogTree, LogView};
 pub use packed_tree::PackedTree;
-pub use parallel::try_map_tasks;
+pub use parallel::{join_tasks, try_map_tasks, try_pipeline_tasks};
 pub use record_tree::{RecordTree, Savepoint};
 pub use view::{Page, TreeView};

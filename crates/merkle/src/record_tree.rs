@@ -1,6 +1,6 @@
 //! A mutable array of records under an incrementally updated tree.
 
-use std::{ops::Range, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use prefetch_index::prefetch_index;
 use vidalia_types::{Hash, TreeHead};
@@ -9,7 +9,7 @@ use crate::{
     Levels, Page, Record, TreeView, hash_groups, hash_records,
     hashing::hash_messages,
     large_array::LargeArray,
-    levels::{Level, store_hashes},
+    levels::store_hashes,
     try_map_tasks,
     undo::{UndoLog, sort_first_entries},
     view::REUSE_LEVEL,
@@ -17,6 +17,8 @@ use crate::{
 
 /// Initial limit of the base level, which limits all levels to 1.6 GB. See `journal/state-tree.md`.
 const MAX_BASE_NODES: usize = 24 << 20;
+/// One task of the first commit hashes `2^TASK_LEVEL` records.
+const TASK_LEVEL: u32 = 15;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Returns the lowest level that a tree of `size` records stores.
@@ -54,23 +56,25 @@ impl<R: Record> RecordTree<R> {
         chunk_level: u32,
         fill_chunk: impl Fn(usize, &mut [R]) -> Result<(), E> + Sync,
     ) -> Result<Self, E> {
-        let base_level = choose_base_level(record_count, MAX_BASE_NODES);
+        let mut tree = Self::fill_records(record_count, max_record_count, chunk_level, fill_chunk)?;
+        tree.commit();
+        Ok(tree)
+    }
+
+    /// Like `build`, but all records are uncommitted, so nothing is hashed yet.
+    pub fn fill_records<E: Send>(
+        record_count: usize,
+        max_record_count: usize,
+        chunk_level: u32,
+        fill_chunk: impl Fn(usize, &mut [R]) -> Result<(), E> + Sync,
+    ) -> Result<Self, E> {
         let mut records = LargeArray::new(record_count, max_record_count);
-        let base_count = record_count.div_ceil(1 << base_level);
-        let mut base = Level::new(base_count, (max_record_count >> base_level) + 1);
-        let tasks = (records.chunks_mut(1 << chunk_level))
-            .zip(base.chunks_mut(1 << (chunk_level - base_level)));
-        try_map_tasks(tasks, |chunk, (records, nodes)| {
-            fill_chunk(chunk, records)?;
-            let leaf_hashes = hash_records(chunk << chunk_level, records);
-            store_hashes(nodes, &hash_groups(leaf_hashes, base_level));
-            Ok(())
-        })?;
+        try_map_tasks(records.chunks_mut(1 << chunk_level), fill_chunk)?;
         Ok(Self {
             records,
-            levels: Levels::from_base(base_level, base, max_record_count),
+            levels: Levels::new(1, &[], max_record_count),
             max_base_nodes: MAX_BASE_NODES,
-            committed_count: record_count,
+            committed_count: 0,
             journal: Vec::new(),
             undo_log: UndoLog::new(),
             view_buffer: Vec::new(),
@@ -125,6 +129,11 @@ impl<R: Record> RecordTree<R> {
         self.records.truncate(savepoint.record_count);
     }
 
+    /// Frees what only `roll_back` needs, which invalidates all savepoints.
+    pub fn release_savepoints(&mut self) {
+        (self.journal).retain(|(index, _)| (*index as usize) < self.committed_count);
+    }
+
     /// Iterates in ascending order over the indexes that changed since the last commit, each with
     /// its committed record; `None` for an appended one.
     pub fn iterate_changes(&self) -> impl Iterator<Item = (usize, Option<&R>)> {
@@ -141,6 +150,30 @@ impl<R: Record> RecordTree<R> {
             return;
         }
         self.free_excess_levels();
+        match self.committed_count {
+            0 => self.hash_all_records(),
+            _ => self.hash_changes(),
+        }
+        self.journal.clear();
+        self.committed_count = self.records.len();
+        TreeView::prefault_buffer(self.committed_count, &mut self.view_buffer);
+    }
+
+    fn hash_all_records(&mut self) {
+        let base_level = self.levels.get_base_level();
+        let node_count = self.records.len().div_ceil(1 << base_level);
+        let mut base = self.levels.allocate_level(0, node_count);
+        let tasks = (self.records.chunks(1 << TASK_LEVEL))
+            .zip(base.chunks_mut(1 << (TASK_LEVEL - base_level)));
+        let Ok(_) = try_map_tasks(tasks, |task, (records, nodes)| {
+            let leaf_hashes = hash_records(task << TASK_LEVEL, records);
+            store_hashes(nodes, &hash_groups(leaf_hashes, base_level));
+            Ok::<_, Infallible>(())
+        });
+        self.levels.replace_base(base);
+    }
+
+    fn hash_changes(&mut self) {
         let base_level = self.levels.get_base_level();
         let mut run = Vec::with_capacity(self.journal.len());
         let mut groups = Vec::with_capacity(self.journal.len());
@@ -151,9 +184,6 @@ impl<R: Record> RecordTree<R> {
         groups.dedup();
         self.rehash_groups(groups);
         self.undo_log.add_run(run);
-        self.journal.clear();
-        self.committed_count = self.records.len();
-        TreeView::prefault_buffer(self.committed_count, &mut self.view_buffer);
     }
 
     /// Halves the memory that the levels may use. A tree above the new limit frees its lowest level,
@@ -278,8 +308,7 @@ mod tests {
 
     #[test]
     fn keep_roots_and_views_when_the_base_level_rises() {
-        let Ok(mut tree) =
-            RecordTree::<u8>::build(101, 0, 6, |_, _| Ok::<_, std::convert::Infallible>(()));
+        let Ok(mut tree) = RecordTree::<u8>::build(101, 0, 6, |_, _| Ok::<_, Infallible>(()));
         let view = tree.create_view();
         tree.max_base_nodes = 60;
         for index in 0..3 {

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
-use vidalia_storage::{BlockLog, Recovered};
+use vidalia_storage::{BlockLog, LogReader, Recovered};
 use vidalia_sync::{SyncClient, SyncServer, catch_up};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
@@ -78,10 +78,10 @@ impl Replica {
         let should_create_genesis = self.host.get_trusted_group_key().is_none()
             && self.host.frontend.get_log().get_last_height() == Height(0);
         self.state = State::Loading;
-        let context = self.host.context.clone();
+        let (context, log) = (self.host.context.clone(), self.host.frontend.get_log());
         self.host.run_job(
             Job::new(Queue::Execute, "load_snapshot", move || {
-                load_ledger(&context, first_terms_segment, should_create_genesis)
+                load_ledger(&context, &log, first_terms_segment, should_create_genesis)
             }),
             CompletionKind::Loaded,
         );
@@ -352,13 +352,15 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     Ok((host, recovered))
 }
 
-/// Loads the newest snapshot. Without one, it creates the genesis state if `should_create_genesis`.
+/// Loads the newest certified state. Without a snapshot, it creates the genesis state if
+/// `should_create_genesis`.
 fn load_ledger(
     context: &LedgerContext,
+    log: &LogReader,
     first_terms_segment: u64,
     should_create_genesis: bool,
 ) -> LedgerResult<Option<Box<Ledger>>> {
-    let mut ledger = Ledger::load_with_terms_from(context, first_terms_segment)?;
+    let mut ledger = Ledger::restore_state(context, first_terms_segment, log)?;
     if ledger.is_none() && should_create_genesis {
         ledger = match write_genesis_state(context) {
             // Such a state is fetched like any other.

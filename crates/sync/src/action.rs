@@ -18,7 +18,7 @@ pub enum Action {
     /// Operators to connect to: those of a verified state, or unknown ones that `f + 1` members report.
     AddPeers(Vec<OperatorIdentity>),
     /// The state is durable except for missing terms segments below `first_terms_segment`, which
-    /// the client goes on to fetch. `Ledger::load_with_terms_from` succeeds.
+    /// the client goes on to fetch. `Ledger::restore_state` succeeds.
     SnapshotStored {
         first_terms_segment: u64,
     },

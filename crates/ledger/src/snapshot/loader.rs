@@ -1,8 +1,11 @@
 //! Rebuilding a ledger from a snapshot and verifying it against the state root.
 
-use vidalia_merkle::{Frontier, Levels, Record, RecordTree};
-use vidalia_storage::{StorageError, TermsReader, TermsStore};
-use vidalia_types::{BlockDigest, Genesis, Parameters, TreeHead, decode, limits::MAX_SITES};
+use vidalia_merkle::{Frontier, Levels, Record, RecordTree, try_pipeline_tasks};
+use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
+use vidalia_types::{
+    BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, decode,
+    limits::MAX_SITES,
+};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
@@ -11,25 +14,28 @@ use super::{
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
     manifest::get_results_chunk,
+    redo::Redo,
 };
 use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
+    ledger::Origin,
     records::ResultRecord,
-    state::{GovernanceTree, SystemState},
+    state::{GovernanceTree, StateParts, SystemState},
     tables::{Tables, get_account_capacity, get_receipt_capacity},
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
-    window::{ResultTree, ResultWindow},
+    window::{MIN_PARALLEL_RESULTS, ResultTree, ResultWindow, is_in_window},
 };
 
 /// Loads the newest snapshot that verifies, and discards corrupt ones.
 pub(crate) fn load_newest_snapshot(
     context: &LedgerContext,
     first_terms_segment: u64,
+    log: Option<&LogReader>,
 ) -> LedgerResult<Option<Ledger>> {
     for height in list_numbers(&*context.data, SNAPSHOT_SUFFIX)? {
         match Loader::open(context, height)
-            .and_then(|loader| loader.load_ledger(first_terms_segment))
+            .and_then(|loader| loader.load_newest_state(first_terms_segment, log))
         {
             Err(error) if error.is_corruption() => {
                 tracing::warn!(height, %error, "cannot load a snapshot");
@@ -66,8 +72,56 @@ impl<'a> Loader<'a> {
         })
     }
 
-    fn load_ledger(&self, first_terms_segment: u64) -> LedgerResult<Ledger> {
-        let manifest = &self.manifest;
+    /// Applies `log` if that yields a certified root. Otherwise either may be corrupt, so the
+    /// snapshot is loaded again by itself.
+    fn load_newest_state(
+        &self,
+        first_terms_segment: u64,
+        log: Option<&LogReader>,
+    ) -> LedgerResult<Ledger> {
+        if let Some(log) = log
+            && let Some(redo) = Redo::find_newest(log, self.manifest.summary.height)?
+        {
+            match self.load_ledger(first_terms_segment, Some(&redo)) {
+                Err(error) if error.is_corruption() => {
+                    tracing::warn!(%error, "cannot apply the log; verifying the snapshot by itself");
+                }
+                result => return result,
+            }
+        }
+        self.load_ledger(first_terms_segment, None)
+    }
+
+    fn load_ledger(&self, first_terms_segment: u64, redo: Option<&Redo>) -> LedgerResult<Ledger> {
+        let (manifest, summary) = (&self.manifest, &self.manifest.summary);
+        let timestamp_ms = redo.map_or(summary.timestamp_ms, |redo| redo.timestamp_ms);
+        let mut parts = self.read_parts(first_terms_segment, timestamp_ms)?;
+        tracing::debug!(height = %summary.height, "read a snapshot");
+        if let Some(redo) = redo {
+            redo.apply_blocks(&mut parts)?;
+            tracing::debug!(height = %parts.system.position.height, "applied the log");
+        }
+        parts.tables.accounts.commit();
+        parts.tables.receipts.commit();
+        let root = redo.map_or_else(|| summary.compute_root(), |redo| redo.checkpoint.root);
+        check_snapshot_part("the content", parts.build_summary().compute_root() == root)?;
+        tracing::debug!(%root, "verified the state");
+        let origin = Origin {
+            checkpoint: redo.map(|redo| redo.checkpoint).or(manifest.checkpoint),
+            redone_periods: redo.map(|redo| SealedPeriods {
+                first: redo.first_period,
+                last: redo.checkpoint.period,
+                height: parts.system.position.height,
+                root,
+            }),
+        };
+        Ok(Ledger::from_parts(self.context, parts, origin))
+    }
+
+    /// Returns the snapshot's state with uncommitted and unverified receipts and accounts, and
+    /// with only those results that are in the window at `timestamp_ms`.
+    fn read_parts(&self, first_terms_segment: u64, timestamp_ms: u64) -> LedgerResult<StateParts> {
+        let (manifest, summary) = (&self.manifest, &self.manifest.summary);
         let mut terms_store =
             TermsStore::open_from_segment(self.context.bulk.clone(), first_terms_segment)?;
         let governance = self.file.read_governance(self.genesis, manifest)?;
@@ -83,9 +137,12 @@ impl<'a> Loader<'a> {
             governance: GovernanceTree::new(governance),
             counts: manifest.counts,
         };
-        let window = self.load_window(earlier_blocks)?;
-        let summary = system.build_summary(&tables, manifest.window_blocks.len());
-        check_snapshot_part("the content", summary == manifest.summary)?;
+        let window = self.load_window(earlier_blocks, timestamp_ms)?;
+        check_snapshot_part(
+            "the governance state",
+            system.governance.head == manifest.governance,
+        )?;
+        check_snapshot_part("the sites tree", tables.sites.get_head() == summary.sites)?;
         terms_store
             .truncate(summary.terms.size)
             .map_err(|error| match error.is_corruption() {
@@ -94,14 +151,12 @@ impl<'a> Loader<'a> {
                 },
                 false => error.into(),
             })?;
-        Ok(Ledger::from_parts(
-            self.context,
+        Ok(StateParts {
             system,
             tables,
             window,
             terms_store,
-            manifest.checkpoint,
-        ))
+        })
     }
 
     fn load_tables(
@@ -142,7 +197,7 @@ impl<'a> Loader<'a> {
         capacity: usize,
     ) -> LedgerResult<RecordTree<R>> {
         let chunks = self.manifest.list_section(section);
-        RecordTree::build(
+        RecordTree::fill_records(
             head.size as usize,
             capacity,
             section.get_chunk_level(),
@@ -154,27 +209,49 @@ impl<'a> Loader<'a> {
         )
     }
 
-    fn load_window(&self, earlier_blocks: Frontier) -> LedgerResult<ResultWindow> {
+    fn load_window(
+        &self,
+        earlier_blocks: Frontier,
+        timestamp_ms: u64,
+    ) -> LedgerResult<ResultWindow> {
         let (records, summary) = (&self.manifest.window_blocks, &self.manifest.summary);
         let later_roots = records.iter().skip(1).map(|next| next.parent_state_root);
-        let mut window = ResultWindow::new(earlier_blocks);
-        for (record, state_root) in records
+        let digests = (records
             .iter()
-            .zip(later_roots.chain([summary.compute_root()]))
-        {
-            let mut results = vec![ResultRecord::new_zeroed(); record.results.size as usize];
-            if let Some(id) = get_results_chunk(record) {
-                self.file.read_chunk_into(&id, results.as_mut_bytes())?;
-            }
-            let results = ResultTree::new(results);
-            check_snapshot_part("a results tree", results.get_head() == record.results)?;
-            let digest = BlockDigest {
-                registry_id: summary.registry_id,
-                record: *record,
-                state_root,
-            };
-            window.restore_block(digest, results);
-        }
+            .zip(later_roots.chain([summary.compute_root()])))
+        .map(|(record, state_root)| BlockDigest {
+            registry_id: summary.registry_id,
+            record: *record,
+            state_root,
+        });
+        let mut window = ResultWindow::new(earlier_blocks);
+        try_pipeline_tasks(
+            records
+                .iter()
+                .map(|record| record.results.size)
+                .sum::<u64>()
+                >= MIN_PARALLEL_RESULTS,
+            digests,
+            |digest| {
+                let results = is_in_window(&digest.record, timestamp_ms)
+                    .then(|| self.load_results(&digest.record));
+                LedgerResult::Ok((digest, results.transpose()?))
+            },
+            |(digest, results)| {
+                window.restore_block(digest, results);
+                Ok(())
+            },
+        )?;
         Ok(window)
+    }
+
+    fn load_results(&self, record: &BlockRecord) -> LedgerResult<ResultTree> {
+        let mut results = vec![ResultRecord::new_zeroed(); record.results.size as usize];
+        if let Some(id) = get_results_chunk(record) {
+            self.file.read_chunk_into(&id, results.as_mut_bytes())?;
+        }
+        let results = ResultTree::new(results);
+        check_snapshot_part("a results tree", results.get_head() == record.results)?;
+        Ok(results)
     }
 }

@@ -9,6 +9,7 @@ mod directory;
 mod file;
 mod loader;
 mod manifest;
+mod redo;
 mod source;
 mod writer;
 

@@ -9,7 +9,7 @@ use vidalia_governance::{
     testing::{derive_proposal, sign_operation},
 };
 use vidalia_ledger::{Ledger, LedgerContext, LedgerReader};
-use vidalia_storage::MemoryFileSystem;
+use vidalia_storage::{MemoryFileSystem, Record};
 use vidalia_types::{
     limits::{FORMAT_VERSION, PERIOD_MS},
     *,
@@ -119,6 +119,8 @@ pub struct Harness {
     /// The timestamp of the next block.
     pub now_ms: u64,
     pub nonce: u32,
+    /// What an operator would have logged since this instance was loaded.
+    pub records: Vec<Record>,
 }
 
 impl Harness {
@@ -135,7 +137,12 @@ impl Harness {
 
     pub fn load(disk: Disk, now_ms: u64, nonce: u32) -> Self {
         let ledger = Ledger::load(&disk.get_context()).unwrap().unwrap();
+        Self::from_ledger(disk, ledger, now_ms, nonce)
+    }
+
+    pub fn from_ledger(disk: Disk, ledger: Ledger, now_ms: u64, nonce: u32) -> Self {
         Self {
+            records: Vec::new(),
             reader: ledger.get_reader(),
             disk,
             ledger,
@@ -179,9 +186,18 @@ impl Harness {
         let block_hash = block.compute_hash(&self.ledger.get_summary().registry_id);
         self.ledger.seal_periods(self.now_ms);
         self.now_ms += 1;
-        self.ledger
+        let execution = self
+            .ledger
             .execute_block(&block, block_hash, &batches)
-            .unwrap()
+            .unwrap();
+        let commit = Record::Committed {
+            block: Arc::new(block),
+            batches,
+            certificate: None,
+        };
+        self.records
+            .extend([commit, Record::Executed(execution.clone())]);
+        execution
     }
 
     /// Executes `request` in a block of its own, and returns its result unless it is skipped.
@@ -255,7 +271,9 @@ impl Harness {
     /// Advances the clock to the next period and returns the checkpoint of the current state.
     pub fn end_period(&mut self) -> Checkpoint {
         self.now_ms = (self.now_ms + 1).next_multiple_of(PERIOD_MS);
-        build_checkpoint(self.ledger.seal_periods(self.now_ms).unwrap())
+        let checkpoint = build_checkpoint(self.ledger.seal_periods(self.now_ms).unwrap());
+        self.records.push(Record::Checkpoint(checkpoint));
+        checkpoint
     }
 
     pub fn write_snapshot(&mut self) -> Checkpoint {

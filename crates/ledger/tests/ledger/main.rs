@@ -9,6 +9,7 @@ mod model;
 mod operations;
 mod proofs;
 mod queries;
+mod redo;
 mod snapshots;
 mod splits;
 mod sync;

@@ -1,0 +1,242 @@
+//! Advances a loaded snapshot to the newest checkpoint of the log, without hashing its records.
+//!
+//! The log has the outcome of every request, so only the effects of committed ones are applied, and
+//! only the blocks that stay in the result window get request ids. Nothing read from the log is
+//! trusted: the caller compares the resulting root with the checkpoint's. See `journal/restart.md`.
+
+use std::ops::RangeInclusive;
+
+use vidalia_governance::Governance;
+use vidalia_merkle::try_pipeline_tasks;
+use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_types::{
+    Account, AccountId, Block, BlockDigest, ByteString, Checkpoint, CountsCommitment,
+    ExecutionRecord, Height, Operation, OperatorId, Outcome, Period, ProtocolVersion, PublicKey,
+    RawRequest, RequestBody, RequestResult, ResultDetail, ResultDetails, Signer, decode,
+    split_payload,
+};
+
+use crate::{
+    LedgerError, LedgerResult,
+    counts::build_counts_tree,
+    error::require,
+    execution::{PREFETCH_REQUESTS, find_receipt},
+    records::ResultRecord,
+    state::StateParts,
+    window::{MIN_PARALLEL_RESULTS, ResultTree, is_in_window},
+};
+
+/// The logged blocks between a snapshot and `checkpoint`.
+pub(super) struct Redo<'a> {
+    log: &'a LogReader,
+    heights: RangeInclusive<u64>,
+    result_count: u64,
+    /// The period of the first block.
+    pub(super) first_period: Period,
+    pub(super) checkpoint: Checkpoint,
+    /// The timestamp of the last block.
+    pub(super) timestamp_ms: u64,
+}
+
+enum Effect {
+    /// An operation of a committed request.
+    Operation(AccountId, Operation),
+    /// A rejected governance request can change the state too.
+    Governance(OperatorId, PublicKey, ByteString),
+}
+
+struct DecodedBlock {
+    block: Block,
+    digest: BlockDigest,
+    effects: Vec<Effect>,
+    /// Absent if the block leaves the window before the checkpoint.
+    results: Option<ResultTree>,
+}
+
+impl<'a> Redo<'a> {
+    /// Returns `None` unless `log` has the execution records from `snapshot_height` up to a later
+    /// state with a checkpoint.
+    pub(super) fn find_newest(
+        log: &'a LogReader,
+        snapshot_height: Height,
+    ) -> StorageResult<Option<Self>> {
+        let (mut newest, mut first_period, mut result_count) = (None, None, 0);
+        let first_height = snapshot_height.0 + 1;
+        for height in first_height..=log.get_executed_height().0 {
+            let Some(ExecutionRecord {
+                digest,
+                details: ResultDetails::Listed(_),
+                ..
+            }) = ignore_corruption(log.read_execution(Height(height)))?.flatten()
+            else {
+                break;
+            };
+            result_count += digest.record.results.size;
+            let timestamp_ms = digest.record.timestamp_ms;
+            let period = Period::from_timestamp(timestamp_ms);
+            let first_period = *first_period.get_or_insert(period);
+            if let Some(checkpoint) = ignore_corruption(log.read_checkpoint(period))?.flatten()
+                && checkpoint.root == digest.state_root
+            {
+                newest = Some(Self {
+                    log,
+                    heights: first_height..=height,
+                    result_count,
+                    first_period,
+                    checkpoint,
+                    timestamp_ms,
+                });
+            }
+        }
+        Ok(newest)
+    }
+
+    /// Applies the blocks to `state`, whose receipts and accounts stay uncommitted.
+    pub(super) fn apply_blocks(&self, state: &mut StateParts) -> LedgerResult<()> {
+        let mut governance = Governance::clone(&state.system.governance.state);
+        try_pipeline_tasks(
+            self.result_count >= MIN_PARALLEL_RESULTS,
+            self.heights.clone().map(Height),
+            |height| {
+                self.read_block(height)?
+                    .ok_or(LedgerError::InvalidLog { height })
+            },
+            |block| self.apply_block(block, &mut governance, state),
+        )
+    }
+
+    fn read_block(&self, height: Height) -> StorageResult<Option<DecodedBlock>> {
+        let (Some((block, _)), Some(batches), Some(execution)) = (
+            self.log.read_block(height)?,
+            self.log.read_batches(height)?,
+            self.log.read_execution(height)?,
+        ) else {
+            return Ok(None);
+        };
+        let requests = (batches.iter()).flat_map(|batch| split_payload(&batch.payload).flatten());
+        let executed = (requests.zip(&execution.outcomes))
+            .filter_map(|(bytes, outcome)| RawRequest::parse(bytes).ok().zip(*outcome));
+        let has_results = is_in_window(&execution.digest.record, self.timestamp_ms);
+        Ok(decode_block(block, &execution, executed, has_results))
+    }
+
+    fn apply_block(
+        &self,
+        decoded: DecodedBlock,
+        governance: &mut Governance,
+        state: &mut StateParts,
+    ) -> LedgerResult<()> {
+        let DecodedBlock {
+            block,
+            digest,
+            effects,
+            results,
+        } = decoded;
+        let check_log = |is_valid| {
+            require(
+                is_valid,
+                LedgerError::InvalidLog {
+                    height: block.height,
+                },
+            )
+        };
+        let StateParts { system, tables, .. } = state;
+        check_log(!block.is_final || governance.is_switch_ready())?;
+        check_log(governance.begin_block().is_ok())?;
+        tables.rules = *governance.get_rules();
+        // Only the last commitment is part of the checkpoint's state.
+        if system.is_new_period(&block)
+            && Period::from_timestamp(block.timestamp_ms) == self.checkpoint.period
+            && tables.rules.has_version(ProtocolVersion::V2)
+        {
+            let account_count = tables.accounts.get_records().len();
+            system.counts = Some(CountsCommitment {
+                state_root: digest.record.parent_state_root,
+                counts: build_counts_tree(account_count, tables.receipts.get_records()).get_head(),
+            });
+        }
+        for (index, effect) in effects.iter().enumerate() {
+            if let Some(Effect::Operation(_, later)) = effects.get(index + PREFETCH_REQUESTS)
+                && let Some(receipt) = find_receipt(later)
+            {
+                tables.receipts.prefetch_record(receipt.0 as usize);
+            }
+            match effect {
+                Effect::Operation(id, operation) => {
+                    // This account passes every check of the signer's key, without a cache miss.
+                    let signer = Account {
+                        id: *id,
+                        key: PublicKey::default(),
+                        recovery_key: None,
+                    };
+                    if tables
+                        .apply_operation(&signer, &signer.key, operation)
+                        .is_err()
+                    {
+                        return check_log(false);
+                    }
+                }
+                Effect::Governance(signer, key, payload) => {
+                    _ = tables.apply_atomically(|tables| {
+                        governance.apply_request(&block, *signer, key, &payload.0, tables)
+                    });
+                }
+            }
+        }
+        system.finish_block(&block, &digest.record, governance);
+        state.terms_store.append(&tables.commit_without_records())?;
+        state.window.restore_block(digest, results);
+        Ok(())
+    }
+}
+
+/// Returns `None` if one of the `executed` requests does not decode.
+fn decode_block<'a>(
+    block: Block,
+    execution: &ExecutionRecord,
+    executed: impl Iterator<Item = (RawRequest<'a>, Outcome)>,
+    has_results: bool,
+) -> Option<DecodedBlock> {
+    let ResultDetails::Listed(details) = &execution.details else {
+        return None;
+    };
+    let mut details = details.iter().copied().peekable();
+    let mut effects = Vec::with_capacity(execution.outcomes.len());
+    let mut results = has_results.then(|| Vec::with_capacity(execution.outcomes.len()));
+    for ((raw, outcome), index) in executed.zip(0..) {
+        let body: RequestBody = decode(raw.get_body()).ok()?;
+        if let Some(results) = &mut results {
+            let detail: ResultDetail =
+                (details.next_if(|detail| detail.result_index == index)).unwrap_or_default();
+            results.push(ResultRecord::from_result(&RequestResult {
+                request_id: raw.compute_id(&execution.digest.registry_id),
+                expires_at_ms: body.expires_at_ms,
+                outcome,
+                operation_index: detail.operation_index,
+                first_receipt: detail.first_receipt,
+                first_account: detail.first_account,
+            }));
+        }
+        match (body.signer, body.operations.as_slice()) {
+            (Signer::Account(signer), _) if outcome == Outcome::Committed => effects.extend(
+                (body.operations.into_iter())
+                    .filter(|operation| !matches!(operation, Operation::After(_)))
+                    .map(|operation| Effect::Operation(signer, operation)),
+            ),
+            (Signer::Operator(signer), [Operation::Governance(payload)]) => {
+                effects.push(Effect::Governance(
+                    signer,
+                    raw.get_public_key(),
+                    payload.clone(),
+                ));
+            }
+            _ => {}
+        }
+    }
+    Some(DecodedBlock {
+        block,
+        digest: execution.digest,
+        effects,
+        results: results.map(ResultTree::new),
+    })
+}
