@@ -116,8 +116,11 @@ async fn time_history(client: &Client, account_count: u32) -> Result<(), ReadErr
     .await?;
     time_query("changes of an account", async |_| {
         let account = Some(AccountId(rand::random_range(0..account_count)));
-        let page =
-            client.fetch_changes(PageQuery::default(), ChangeFilter { account }, last_height);
+        let page = client.fetch_changes(
+            PageQuery::default(),
+            ChangeFilter::from_account(account),
+            last_height,
+        );
         Ok(page.await?.changes.len())
     })
     .await?;

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod account_feed;
 mod agreement;
 mod client;
 mod clock;
@@ -28,6 +29,7 @@ mod error;
 pub mod failover;
 mod freshness;
 mod listings;
+mod portfolios;
 mod reads;
 mod request_status;
 mod signing;
@@ -36,13 +38,14 @@ mod submission;
 mod title;
 mod transport;
 
+pub use account_feed::Reconciliation;
 pub use client::{Client, ClientOptions, get_unix_ms};
 pub use clock::ClockOffset;
 pub use error::{ConfigurationError, ReadError, SubmitError};
 pub use failover::driver::Statistics;
 pub use freshness::ProofTarget;
 pub use listings::{HoldingsPage, ListingCursor};
+pub use portfolios::CollateralError;
 pub use request_status::RequestLookup;
 pub use signing::{SignedRequest, UnsignedRequest};
 pub use submission::SubmitResult;
-pub use title::{ChainOfTitle, TitleOrigin};

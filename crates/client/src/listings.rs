@@ -36,6 +36,16 @@ fn build_page_path(path: &str, query: PageQuery) -> String {
     }
 }
 
+pub(crate) fn build_changes_path(query: PageQuery, filter: &ChangeFilter) -> String {
+    let mut path = build_page_path("/v1/changes", query);
+    path.extend(filter.account.map(|account| format!("&account={account}")));
+    if !filter.released_by.is_empty() {
+        let pledgees = Vec::from_iter(filter.released_by.iter().map(ToString::to_string));
+        path += &format!("&released_by={}", pledgees.join(","));
+    }
+    path
+}
+
 impl Client {
     /// Returns the ids of a page at the end of `period`, and its next cursor. Ids ascend from
     /// `first`, and a page that is not the last is not empty, so paging ends.
@@ -153,8 +163,7 @@ impl Client {
         filter: ChangeFilter,
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        let mut path = build_page_path("/v1/changes", query);
-        path.extend(filter.account.map(|account| format!("&account={account}")));
+        let path = build_changes_path(query, &filter);
         self.fetch_change_page(&path, query, last_height).await
     }
 

@@ -2,10 +2,11 @@
 
 use vidalia_storage::LogReader;
 use vidalia_types::{
-    AccountId, Batch, BlockRecord, ExecutionRecord, Height, Operation, Outcome, RawRequest,
-    ReceiptId, RequestBody, RequestId, ResultDetail, Signer, VersionedReceipt, decode,
+    AccountId, Batch, ExecutionRecord, Height, Outcome, RawRequest, RequestId, ResultDetail,
+    decode,
     queries::{Change, ChangeKind, PastResult, get_first_cursor},
 };
+use vidalia_verify::iterate_changes;
 
 use crate::{
     HistoryError, HistoryResult, reconstruction::recover_ids, requests::iterate_executed_requests,
@@ -20,7 +21,7 @@ pub(crate) struct ExecutedBlock {
 /// A request that has an outcome.
 pub(crate) struct ExecutedRequest<'a> {
     block: &'a ExecutedBlock,
-    raw: RawRequest<'a>,
+    pub(crate) raw: RawRequest<'a>,
     outcome: Outcome,
     detail: ResultDetail,
     /// Without their cursor and request id, which `ExecutedBlock::collect_changes` adds.
@@ -66,24 +67,17 @@ impl ExecutedBlock {
             let detail = details
                 .next_if(|detail| detail.result_index == index)
                 .unwrap_or_default();
-            let mut builder = ChangeBuilder {
-                record: &self.execution.digest.record,
-                next_receipt: detail.first_receipt,
-                next_account: detail.first_account,
-            };
             changes.clear();
             if outcome == Outcome::Committed
-                && let Ok(RequestBody {
-                    signer: Signer::Account(signer),
-                    operations,
-                    ..
-                }) = decode(raw.get_body())
+                && let Ok(body) = decode(raw.get_body())
             {
-                changes.extend(
-                    operations
-                        .iter()
-                        .filter_map(|operation| builder.build_change(signer, operation)),
-                );
+                let record = &self.execution.digest.record;
+                changes.extend(iterate_changes(
+                    &body,
+                    record,
+                    detail.first_receipt,
+                    detail.first_account,
+                ));
             }
             visit(&ExecutedRequest {
                 block: self,
@@ -140,78 +134,5 @@ impl ExecutedRequest<'_> {
             first_receipt: self.changes.iter().find_map(find_new_receipt),
             first_account: Some(self.detail.first_account).filter(|id| *id != AccountId(0)),
         }
-    }
-}
-
-/// Builds the changes of one request, whose new receipts and accounts have consecutive ids.
-struct ChangeBuilder<'a> {
-    record: &'a BlockRecord,
-    next_receipt: ReceiptId,
-    next_account: AccountId,
-}
-
-impl ChangeBuilder<'_> {
-    fn take_receipt_id(&mut self) -> ReceiptId {
-        let id = self.next_receipt;
-        self.next_receipt = id.get_next();
-        id
-    }
-
-    fn build_change(&mut self, signer: AccountId, operation: &Operation) -> Option<Change> {
-        let record = self.record;
-        let build = |kind, target: Option<&VersionedReceipt>| Change {
-            cursor: 0,
-            height: record.height,
-            timestamp_ms: record.timestamp_ms,
-            request_id: RequestId::default(),
-            signer,
-            kind,
-            receipt: target.map(|target| target.id),
-            version: target.map(|target| target.version.wrapping_add(1)),
-            holder: None,
-            pledgee: None,
-            parts: Vec::new(),
-            account: None,
-        };
-        Some(match operation {
-            Operation::Transfer { receipt, to } => Change {
-                holder: Some(*to),
-                ..build(ChangeKind::Transfer, Some(receipt))
-            },
-            Operation::Pledge { receipt, to } => Change {
-                pledgee: Some(*to),
-                ..build(ChangeKind::Pledge, Some(receipt))
-            },
-            Operation::Release { receipt } => build(ChangeKind::Release, Some(receipt)),
-            Operation::Enforce { receipt } => Change {
-                holder: Some(signer),
-                ..build(ChangeKind::Enforce, Some(receipt))
-            },
-            Operation::Cancel { receipt } => build(ChangeKind::Cancel, Some(receipt)),
-            Operation::Split {
-                receipt,
-                quantities,
-            } => Change {
-                parts: quantities.iter().map(|_| self.take_receipt_id()).collect(),
-                ..build(ChangeKind::Split, Some(receipt))
-            },
-            Operation::Issue(issuance) => Change {
-                receipt: Some(self.take_receipt_id()),
-                version: Some(0),
-                holder: Some(issuance.holder),
-                pledgee: issuance.pledgee,
-                ..build(ChangeKind::Issue, None)
-            },
-            Operation::OpenAccount { .. } => {
-                let account = self.next_account;
-                self.next_account = account.get_next();
-                Change {
-                    account: Some(account),
-                    ..build(ChangeKind::OpenAccount, None)
-                }
-            }
-            Operation::RotateKey { .. } => build(ChangeKind::RotateKey, None),
-            Operation::Governance(_) | Operation::After(_) => return None,
-        })
     }
 }

@@ -14,17 +14,20 @@
 
 mod acknowledgment;
 mod block;
+mod blocks_tree;
 mod entry;
 mod error;
 mod feed;
 mod index;
 mod lookup;
+mod proofs;
 mod reconstruction;
 mod requests;
 mod results;
 mod run;
 
 pub use acknowledgment::read_acknowledgment;
+pub use blocks_tree::{hash_record, parse_frontier, read_frontier};
 pub use error::{HistoryError, HistoryResult};
 pub use feed::read_changes;
 pub use index::{HistoryIndex, IndexSettings};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use vidalia_types::{
-    AccountId, Height, ReceiptId, RequestId,
+    Height, ReceiptId, RequestId,
     queries::{
         Change, ChangeFilter, ChangeKind, ChangePage, PageQuery, RequestHistory, get_cursor_height,
         get_first_cursor,
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Most blocks that one lookup returns.
-const MAX_HEIGHTS: usize = 1_024;
+pub(crate) const MAX_HEIGHTS: usize = 1_024;
 
 impl HistoryIndex {
     /// Returns the changes of receipt `id` up to `last_height`, with the split that created it, if
@@ -46,20 +46,18 @@ impl HistoryIndex {
         Ok(page)
     }
 
-    /// Returns the changes that [`read_changes`] returns for `account`, but reads only the blocks
+    /// Returns the changes that [`read_changes`] returns for `filter`, but reads only the blocks
     /// that match. Blocks that are older than the index are scanned.
-    pub fn read_account_changes(
+    pub fn read_filtered_changes(
         &self,
-        account: AccountId,
+        filter: ChangeFilter,
         query: PageQuery,
         last_height: Option<Height>,
     ) -> HistoryResult<ChangePage> {
-        let keys = [Key::from_account(account), Key::ENFORCEMENT];
-        let filter = ChangeFilter {
-            account: Some(account),
-        };
+        let accounts = filter.account.iter().chain(&filter.released_by).copied();
+        let keys = Vec::from_iter(accounts.map(Key::from_account).chain([Key::ENFORCEMENT]));
         let start = get_cursor_height(get_start_cursor(query));
-        if start >= self.get_indexed_range().start {
+        if filter.account.is_some() && start >= self.get_indexed_range().start {
             let is_match = |change: &Change| filter.is_match(change);
             let page = self.read_indexed_changes(&keys, query, last_height, is_match)?;
             if start >= page.first_height {
@@ -123,7 +121,7 @@ impl HistoryIndex {
 
     /// Returns the first `MAX_HEIGHTS` heights of `keys` from `first` on, and the heights that both
     /// the index and the log cover. They include every block that was executed before the call.
-    fn find_heights(
+    pub(crate) fn find_heights(
         &self,
         keys: &[Key],
         first: Height,

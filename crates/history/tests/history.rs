@@ -264,10 +264,10 @@ fn page_through_feed_without_loss_or_repetition() {
         (5_000, Some(1), true),
         (7, Some(3), false),
     ] {
-        let filter = ChangeFilter {
-            account: account.map(AccountId),
-        };
-        let changes = collect_pages(limit, |query| read_changes(&reader, query, filter, None));
+        let filter = ChangeFilter::from_account(account.map(AccountId));
+        let changes = collect_pages(limit, |query| {
+            read_changes(&reader, query, filter.clone(), None)
+        });
         let actual = Vec::from_iter(changes.iter().map(|change| change.request_id));
         assert_eq!(actual, if is_named { &expected[..] } else { &[] });
     }
@@ -337,9 +337,7 @@ fn list_account_changes_like_scan_without_reading_other_blocks() {
         read_changes(
             &reader,
             query,
-            ChangeFilter {
-                account: Some(account),
-            },
+            ChangeFilter::from_account(Some(account)),
             None,
         )
     };
@@ -351,12 +349,16 @@ fn list_account_changes_like_scan_without_reading_other_blocks() {
         });
         catch_up(&index);
         let page = index
-            .read_account_changes(AccountId(3), PageQuery::default(), None)
+            .read_filtered_changes(
+                ChangeFilter::from_account(Some(AccountId(3))),
+                PageQuery::default(),
+                None,
+            )
             .unwrap();
         assert_eq!(page.changes.len() == 40 && !page.has_more, is_one_page);
         for account in [1, 2, 3, 4].map(AccountId) {
             let actual = collect_pages(1_500, |query| {
-                index.read_account_changes(account, query, None)
+                index.read_filtered_changes(ChangeFilter::from_account(Some(account)), query, None)
             });
             assert!(
                 actual == collect_pages(1_500, |query| scan_log(account, query)),
@@ -470,8 +472,12 @@ fn return_equal_pages_up_to_last_height_as_log_grows() {
     };
     let read_pages = || {
         [
-            read_changes(&reader, query, filter, last_height),
-            index.read_account_changes(AccountId(2), query, last_height),
+            read_changes(&reader, query, filter.clone(), last_height),
+            index.read_filtered_changes(
+                ChangeFilter::from_account(Some(AccountId(2))),
+                query,
+                last_height,
+            ),
             index.read_receipt_changes(ReceiptId(9), query, last_height),
         ]
     };
@@ -514,7 +520,7 @@ fn answer_from_partial_history_only_for_receipt_created_in_it() {
             ChangeFilter::default(),
             None,
         ),
-        index.read_account_changes(AccountId(2), query, None),
+        index.read_filtered_changes(ChangeFilter::from_account(Some(AccountId(2))), query, None),
         index.read_receipt_changes(ReceiptId(3), query, None),
     ] {
         assert!(matches!(page, Err(HistoryError::Pruned(Height(1)))));

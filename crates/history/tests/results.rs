@@ -53,8 +53,11 @@ fn check_account_ids(log: &TestLog, operations: &[Operation], results: &[Request
             expected.first_account
         );
         if *operation == OPEN_ACCOUNT {
-            let page =
-                index.read_account_changes(expected.first_account, PageQuery::default(), None);
+            let page = index.read_filtered_changes(
+                ChangeFilter::from_account(Some(expected.first_account)),
+                PageQuery::default(),
+                None,
+            );
             assert_eq!(page.unwrap().changes[0].request_id, expected.request_id);
         }
     }

@@ -28,6 +28,14 @@ impl LedgerReader {
         self.shared.views.lock().find_state(checkpoint)
     }
 
+    /// Returns the state that `checkpoint` signs.
+    pub fn find_summary(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> LedgerResult<vidalia_types::StateSummary> {
+        Ok(self.find_view(checkpoint)?.summary)
+    }
+
     /// Proves receipt `id` and its terms against `checkpoint`. Both are checked against the root.
     pub fn prove_receipt(
         &self,

@@ -63,6 +63,7 @@ impl ReadError {
                 | LedgerError::UnknownAccount(_)
                 | LedgerError::UnknownSite(_),
             ) => ErrorCode::NotFound,
+            Self::Ledger(LedgerError::CountsNotActive(_)) => ErrorCode::Disabled,
             Self::Ledger(_) => ErrorCode::Internal,
         }
     }

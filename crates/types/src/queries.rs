@@ -13,13 +13,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Hash, Height, Outcome, ReceiptId, RequestId};
+use crate::{AccountId, CommodityId, Hash, Height, Outcome, ReceiptId, RequestId, SiteId, Unit};
 
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Most receipts in a [`ReceiptPage`].
 pub const MAX_PAGE_RECEIPTS: usize = 1_000;
 /// Most changes in a [`ChangePage`].
 pub const MAX_PAGE_CHANGES: usize = 5_000;
+/// Most accounts in [`ChangeFilter::released_by`].
+pub const MAX_FILTER_PLEDGEES: usize = 256;
 /// Bits of a change's cursor below its height. An operation that changes anything has at least 13
 /// bytes, so a block has fewer than `2^20` of them.
 const ORDINAL_BITS: u32 = 20;
@@ -126,9 +128,31 @@ pub struct Change {
     /// The opened account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub account: Option<AccountId>,
+    /// The immutable fields of `receipt`. The feed and a title have them all. A request proof has
+    /// only those that an issue states.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<SiteId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commodity: Option<CommodityId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quantity: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unit: Option<Unit>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms_index: Option<u32>,
+    /// The quantity of each of `parts`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub part_quantities: Vec<u64>,
 }
 
 impl Change {
+    /// Copies the immutable fields of `receipt`.
+    pub fn set_receipt_fields(&mut self, receipt: &crate::Receipt) {
+        (self.site, self.commodity) = (Some(receipt.site), Some(receipt.commodity));
+        (self.quantity, self.unit) = (Some(receipt.quantity), Some(receipt.unit));
+        self.terms_index = Some(receipt.terms_index);
+    }
+
     /// Iterates over the accounts that the change names.
     pub fn iterate_accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
         [Some(self.signer), self.holder, self.pledgee, self.account]
@@ -148,17 +172,49 @@ pub fn get_cursor_height(cursor: u64) -> Height {
 
 /// Selects the changes that name `account`, and every enforcement, because an enforcement does not
 /// name the holder who loses the receipt.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct ChangeFilter {
     pub account: Option<AccountId>,
+    /// Also selects the releases of these pledgees, because a release does not name the holder
+    /// either. A query separates them with commas.
+    #[serde(default, deserialize_with = "parse_pledgees")]
+    pub released_by: Vec<AccountId>,
+}
+
+fn parse_pledgees<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<AccountId>, D::Error> {
+    use serde::de::Error;
+    let text = <String as Deserialize>::deserialize(input)?;
+    let ids = text.split_terminator(',');
+    if ids.clone().count() > MAX_FILTER_PLEDGEES {
+        let message = format!("expected at most {MAX_FILTER_PLEDGEES} accounts");
+        return Err(Error::custom(message));
+    }
+    ids.map(|id| id.parse().map_err(Error::custom)).collect()
 }
 
 impl ChangeFilter {
+    pub fn from_account(account: Option<AccountId>) -> Self {
+        Self {
+            account,
+            released_by: Vec::new(),
+        }
+    }
+
     pub fn is_match(&self, change: &Change) -> bool {
         self.account.is_none_or(|account| {
-            change.kind == ChangeKind::Enforce || change.iterate_accounts().any(|id| id == account)
+            change.kind == ChangeKind::Enforce
+                || change.iterate_accounts().any(|id| id == account)
+                || (change.kind == ChangeKind::Release && self.released_by.contains(&change.signer))
         })
     }
+}
+
+/// Continues a title proof that one response cannot hold: it selects the requests up to
+/// `last_height` that lead to `version`. The default is the proved version and height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+pub struct TitleQuery {
+    pub version: Option<u32>,
+    pub last_height: Option<Height>,
 }
 
 /// Changes in order of execution. A page may be short or empty although `has_more` is set.

@@ -1,7 +1,7 @@
 //! The reasons for which verification fails.
 
 use vidalia_types::{
-    AccountId, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, StateRoot,
+    AccountId, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, SiteId, StateRoot,
     limits::FORMAT_VERSION,
 };
 
@@ -32,6 +32,8 @@ pub enum VerifyError {
         expected: ReceiptId,
         actual: ReceiptId,
     },
+    #[error("receipt {0} is either expected and missing, or present and not expected")]
+    WrongReceiptSet(ReceiptId),
     #[error("expected request {expected}, got {actual}")]
     WrongRequest {
         expected: RequestId,
@@ -75,6 +77,29 @@ pub enum VerifyError {
          this device's clock is at least {lead_ms} ms behind the signers' clocks"
     )]
     FutureCheckpoint { period: Period, lead_ms: u64 },
+    #[error("incomplete proof: {0}")]
+    Incomplete(String),
+    #[error("expected the portfolio of account {expected}, got that of {actual}")]
+    WrongAccount {
+        expected: AccountId,
+        actual: AccountId,
+    },
+    #[error("receipt {receipt} is not an active receipt of account {account}")]
+    ForeignReceipt {
+        receipt: ReceiptId,
+        account: AccountId,
+    },
+    #[error("site {0} is suspended")]
+    SiteInactive(SiteId),
+    #[error(
+        "the proof covers the Unix times from the creation of the receipt, {start_ms} ms, until \
+         {end_ms} ms, got {time_ms} ms"
+    )]
+    TimeNotCovered {
+        time_ms: u64,
+        start_ms: u64,
+        end_ms: u64,
+    },
 }
 
 fn describe_option(value: &Option<impl ToString>) -> String {
@@ -92,7 +117,7 @@ impl VerifyError {
             Self::StateRoot { .. } => "state_root",
             Self::InvalidPath { .. } => "invalid_path",
             Self::TermsIndex { .. } => "terms_index",
-            Self::WrongReceipt { .. } => "wrong_receipt",
+            Self::WrongReceipt { .. } | Self::WrongReceiptSet(_) => "wrong_receipt",
             Self::WrongRequest { .. } => "wrong_request",
             Self::WrongHolder { .. } => "wrong_holder",
             Self::WrongPledgee { .. } => "wrong_pledgee",
@@ -102,6 +127,10 @@ impl VerifyError {
             Self::WrongPeriod { .. } => "wrong_period",
             Self::StaleCheckpoint { .. } => "stale_checkpoint",
             Self::FutureCheckpoint { .. } => "future_checkpoint",
+            Self::Incomplete(_) => "incomplete",
+            Self::WrongAccount { .. } | Self::ForeignReceipt { .. } => "wrong_account",
+            Self::SiteInactive(_) => "site_inactive",
+            Self::TimeNotCovered { .. } => "time_not_covered",
         }
     }
 }

@@ -98,23 +98,32 @@ impl Expectation {
             });
         }
         self.freshness.check_period(period)?;
-        if self.holder.or(self.pledgee).is_some() && receipt.status != ReceiptStatus::Active {
-            return Err(VerifyError::RetiredReceipt {
-                actual: receipt.status,
-            });
-        }
-        if let Some(expected) = self.holder.filter(|holder| *holder != receipt.holder) {
-            return Err(VerifyError::WrongHolder {
-                expected,
-                actual: receipt.holder,
-            });
-        }
-        if let Some(expected) = self.pledgee.filter(|_| self.pledgee != receipt.pledgee) {
-            return Err(VerifyError::WrongPledgee {
-                expected,
-                actual: receipt.pledgee,
-            });
-        }
-        Ok(())
+        check_receipt_accounts(receipt, self.holder, self.pledgee)
     }
+}
+
+/// Checks `holder` and `pledgee`, as in an [`Expectation`], against the authentic `receipt`.
+pub fn check_receipt_accounts(
+    receipt: &Receipt,
+    holder: Option<AccountId>,
+    pledgee: Option<AccountId>,
+) -> Result<(), VerifyError> {
+    if holder.or(pledgee).is_some() && receipt.status != ReceiptStatus::Active {
+        return Err(VerifyError::RetiredReceipt {
+            actual: receipt.status,
+        });
+    }
+    if let Some(expected) = holder.filter(|holder| *holder != receipt.holder) {
+        return Err(VerifyError::WrongHolder {
+            expected,
+            actual: receipt.holder,
+        });
+    }
+    if let Some(expected) = pledgee.filter(|_| pledgee != receipt.pledgee) {
+        return Err(VerifyError::WrongPledgee {
+            expected,
+            actual: receipt.pledgee,
+        });
+    }
+    Ok(())
 }

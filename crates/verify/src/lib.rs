@@ -1,7 +1,7 @@
-//! Offline verification of checkpoints, receipt proofs and acknowledgments under the group key.
+//! Offline verification of checkpoints, proofs and acknowledgments under the group key.
 //!
-//! The rules are specified in `docs/protocol/verification.md`. The free functions verify one
-//! signature per call; a [`Verifier`] applies the same rules and caches valid signatures.
+//! The rules are specified in `docs/protocol/verification.md` and `history.md`. The free functions
+//! verify one signature per call; a [`Verifier`] caches valid signatures.
 #![warn(
     clippy::disallowed_types,
     clippy::disallowed_methods,
@@ -9,19 +9,31 @@
     clippy::unwrap_used
 )]
 
+mod batch;
+mod changes;
 mod error;
 mod expectation;
 mod group_key;
 mod json;
 mod leaf_proof;
 mod merkle;
+mod portfolio;
+mod request;
 mod statement;
+mod title;
+mod tracker;
 mod verifier;
 
+pub use batch::*;
+pub use changes::*;
 pub use error::*;
 pub use expectation::*;
 pub use group_key::*;
 pub use json::*;
 pub use leaf_proof::*;
 pub use merkle::*;
+pub use portfolio::*;
+pub use request::*;
+pub use title::*;
+pub use tracker::*;
 pub use verifier::*;

@@ -1,9 +1,9 @@
 //! The checks that tie a proof or an acknowledgment to one signed message.
 
 use vidalia_types::{
-    ACKNOWLEDGMENT_DST, Acknowledgment, BlsSignature, CHECKPOINT_DST, Checkpoint, Hash,
-    ReceiptProof, RequestId, StateSummary, TreeHead, build_checkpoint_message, encode, hash_leaf,
-    limits::FORMAT_VERSION,
+    ACKNOWLEDGMENT_DST, Acknowledgment, BlockDigest, BlsSignature, CHECKPOINT_DST, Checkpoint,
+    Hash, ReceiptProof, RequestId, StateSummary, TreeHead, build_checkpoint_message, encode,
+    hash_leaf, limits::FORMAT_VERSION,
 };
 
 use crate::{Expectation, VerifyError, verify_inclusion};
@@ -91,8 +91,16 @@ pub(crate) trait SignatureCheck {
             &encode(result),
             path,
         )?;
+        self.check_block_signature(block, *signature)
+    }
+
+    fn check_block_signature(
+        &self,
+        block: &BlockDigest,
+        signature: BlsSignature,
+    ) -> Result<(), VerifyError> {
         self.check_signature(SignedMessage {
-            signature: *signature,
+            signature,
             dst: ACKNOWLEDGMENT_DST,
             message: block.build_message(),
         })
@@ -113,7 +121,7 @@ pub(crate) fn check_state(
         .ok_or(VerifyError::StateRoot { expected, actual })
 }
 
-fn check_format_version(actual: u8) -> Result<(), VerifyError> {
+pub(crate) fn check_format_version(actual: u8) -> Result<(), VerifyError> {
     (actual == FORMAT_VERSION)
         .then_some(())
         .ok_or(VerifyError::FormatVersion { actual })

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use vidalia_merkle::{compute_head, hash_leaves};
+use vidalia_merkle::{Frontier, compute_head, hash_leaves};
 use vidalia_storage::{BlockLog, FileSystem, Record};
 use vidalia_types::*;
 
@@ -21,6 +21,7 @@ pub struct TestLog {
     next_receipt: ReceiptId,
     next_account: AccountId,
     state_root: StateRoot,
+    frontier: Frontier,
 }
 
 /// Returns an approval of proposal `id`. It adds a site if `id` is odd.
@@ -83,6 +84,7 @@ impl TestLog {
             next_receipt: FIRST_RECEIPT,
             next_account: FIRST_ACCOUNT,
             state_root: StateRoot::default(),
+            frontier: Frontier::default(),
         }
     }
 
@@ -169,8 +171,10 @@ impl TestLog {
             outcomes: requests.iter().map(|(_, outcome)| *outcome).collect(),
             details: first_ids
                 .unwrap_or(ResultDetails::Listed(ResultDetail::from_results(&results))),
-            frontier: None,
+            frontier: (is_frontier_height(height) && !self.has_format_1)
+                .then(|| self.frontier.get_roots().to_vec()),
         };
+        self.frontier.push(hash_leaf(&encode(&record)));
         let records = [
             Record::Committed {
                 block,

@@ -1,5 +1,6 @@
 //! The public HTTP API of an operator (`docs/http-api.md`).
 
+mod documents;
 mod holdings;
 mod old_acknowledgments;
 mod queries;

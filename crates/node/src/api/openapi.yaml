@@ -98,6 +98,54 @@ paths:
             application/json: {schema: {type: object, required: [proofs], properties: {proofs: {type: array, items: *proof}}}}
             application/octet-stream: *binary
         default: *error
+  /v1/proofs/batch:
+    post:
+      operationId: getBatchProof
+      summary: One proof of up to 256 receipts, their terms and their sites
+      parameters: [*period, *min_period, *max_age, *wait]
+      requestBody: *receipts_body
+      responses:
+        "200":
+          description: A proof file
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BatchProof"}}
+            application/octet-stream: *binary
+        default: *error
+  /v1/accounts/{id}/portfolio:
+    get:
+      operationId: listPortfolio
+      summary: The proved counts of an account at the end of the previous period, and the unproved ids of those receipts
+      parameters: *proof_parameters
+      responses:
+        "200":
+          description: With batch proofs of the ids, a portfolio proof
+          content:
+            application/json:
+              schema: {type: object, required: [counts, receipts], properties: {counts: {$ref: "#/components/schemas/CountsProof"}, receipts: {type: array, items: *integer}}}
+        default: *error
+  /v1/requests/{id}/proof:
+    get:
+      operationId: getRequestProof
+      summary: A proof of the content and the result of a request of any age
+      parameters: [{name: id, in: path, required: true, schema: *hex32}, *period, *min_period, *max_age, *wait]
+      responses:
+        "200": {description: A proof file, content: {application/json: {schema: {$ref: "#/components/schemas/RequestProof"}}}}
+        default: *error
+  /v1/receipts/{id}/title:
+    get:
+      operationId: getTitleProof
+      summary: A proof of a receipt and of up to 64 requests that led to it
+      parameters:
+        - *id
+        - *period
+        - *min_period
+        - *max_age
+        - *wait
+        - {name: version, in: query, description: The version to which the requests lead; by default the proved one, schema: *integer}
+        - {name: last_height, in: query, description: The last block to search, schema: *integer}
+      responses:
+        "200": {description: "A proof file, unless earlier requests remain", content: {application/json: {schema: {$ref: "#/components/schemas/TitleProof"}}}}
+        default: *error
   /v1/receipts/{id}:
     get:
       operationId: getReceipt
@@ -252,6 +300,8 @@ paths:
         - *last_height
         - *digest_flag
         - {name: account, in: query, description: "Only changes that name this account, and every enforcement", schema: *integer}
+        - {name: released_by, in: query, description: "With account, also the releases by these up to 256 accounts, separated by commas", schema: {type: string}}
+        - *wait
       responses: *change_page_responses
   /v1/requests/{id}/history:
     get:
@@ -417,6 +467,12 @@ components:
         pledgee: *integer
         parts: {type: array, items: *integer}
         account: *integer
+        site: *integer
+        commodity: *integer
+        quantity: *integer
+        unit: {type: string, enum: [gram, centipound]}
+        terms_index: *integer
+        part_quantities: {type: array, items: *integer}
     ReceiptProof:
       type: object
       required: [format_version, checkpoint, state, receipt, receipt_path, terms, terms_path]
@@ -439,7 +495,7 @@ components:
             system: *tree
         receipt: *receipt
         receipt_path: &path {$ref: "#/components/schemas/Path"}
-        terms: {type: object, required: [index, site, serial, text], properties: {index: *integer, site: *integer, serial: *integer, text: *hex}}
+        terms: &terms {type: object, required: [index, site, serial, text], properties: {index: *integer, site: *integer, serial: *integer, text: *hex}}
         terms_path: *path
     Account: {type: object, required: [id, key, recovery_key], properties: {id: *integer, key: *hex32, recovery_key: {oneOf: [*hex32, {type: "null"}]}}}
     Site:
@@ -472,7 +528,7 @@ components:
       required: [registry_id, record, state_root]
       properties:
         registry_id: *hex32
-        record:
+        record: &record
           type: object
           required: [height, timestamp_ms, block_hash, parent_state_root, results]
           properties: {height: *integer, timestamp_ms: *integer, block_hash: *hex32, parent_state_root: *hex32, results: *tree}
@@ -482,7 +538,7 @@ components:
       required: [format_version, result, index, path, block, signature]
       properties:
         format_version: *integer
-        result:
+        result: &result
           type: object
           required: [request_id, expires_at_ms, outcome, operation_index, first_receipt, first_account]
           properties:
@@ -496,6 +552,78 @@ components:
         path: *path
         block: *digest
         signature: *signature
+    BatchProof:
+      type: object
+      required: [format_version, checkpoint, state, pages]
+      properties:
+        format_version: *integer
+        checkpoint: *checkpoint
+        state: *state
+        pages:
+          type: array
+          items:
+            type: object
+            required: [receipts, receipt_nodes, terms, terms_nodes, sites, site_nodes]
+            properties:
+              receipts: {type: array, items: *receipt}
+              receipt_nodes: &nodes {type: array, items: *hex32}
+              terms: {type: array, items: *terms}
+              terms_nodes: *nodes
+              sites: {type: array, items: *site}
+              site_nodes: *nodes
+    CountsProof:
+      type: object
+      required: [format_version, checkpoint, state, commitment, commitment_path, leaf, path]
+      properties:
+        format_version: *integer
+        checkpoint: *checkpoint
+        state: *state
+        commitment: {type: object, required: [state_root, counts], properties: {state_root: *hex32, counts: *tree}}
+        commitment_path: *path
+        leaf:
+          type: object
+          required: [first_account, counts]
+          properties:
+            first_account: *integer
+            counts: {type: array, items: {type: object, required: [held, pledged], properties: {held: *integer, pledged: *integer}}}
+        path: *path
+    ExecutedRequest:
+      type: object
+      required: [key, body, result, index, path, block]
+      properties:
+        key: *hex32
+        body:
+          type: object
+          required: [format_version, signer, expires_at_ms, nonce, operations]
+          properties:
+            format_version: *integer
+            signer: &variant {type: object, description: "One field, whose name is the variant"}
+            expires_at_ms: *integer
+            nonce: *integer
+            operations: {type: array, items: *variant}
+        result: *result
+        index: *integer
+        path: *path
+        block: *record
+    RequestProof:
+      type: object
+      required: [format_version, request, anchor]
+      properties:
+        format_version: *integer
+        request: &executed_request {$ref: "#/components/schemas/ExecutedRequest"}
+        anchor:
+          type: object
+          required: [blocks_tree]
+          properties:
+            blocks_tree: {type: object, required: [checkpoint, state, block_path], properties: {checkpoint: *checkpoint, state: *state, block_path: *path}}
+    TitleProof:
+      type: object
+      required: [format_version, current, requests, test_genesis]
+      properties:
+        format_version: *integer
+        current: *proof
+        requests: {type: array, items: {type: object, required: [request, block_path], properties: {request: *executed_request, block_path: *path}}}
+        test_genesis: {type: [object, "null"]}
     RequestStatus:
       type: object
       required: [status]

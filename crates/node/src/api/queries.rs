@@ -11,12 +11,13 @@ use axum::{
     routing::get,
 };
 use serde::Serialize;
-use vidalia_history::{HistoryResult, read_changes};
+use tokio::time::{Duration, Instant, sleep_until};
+use vidalia_history::{HistoryError, HistoryResult, read_changes};
 use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::ReadError;
 use vidalia_types::{
     AccountId, Checkpoint, Height, Receipt, ReceiptId, RequestId, SiteId,
-    api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest},
+    api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     hash_parts,
     queries::{
         AnswerDigest, ChangeFilter, ChangePage, DigestQuery, HeightRange, MAX_PAGE_RECEIPTS,
@@ -28,10 +29,14 @@ use super::{
     Api, RECORDS_PER_PROOF, build_unready_error,
     reads::{build_unproved_response, find_issued_receipts},
 };
-use crate::http::{ApiError, ApiResult, Format, NO_STORE, Path, Query, check_count, select_period};
+use crate::http::{
+    ApiError, ApiResult, Format, NO_STORE, Path, Query, check_count, limit_wait, select_period,
+};
 
 /// A listing at a checkpoint scans the changes since, which costs about as much as this many proofs.
 const CHANGE_SCAN_COST: usize = 16;
+/// The interval at which a long poll looks for a change.
+const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn build_query_routes() -> Router<Api> {
     Router::new()
@@ -47,7 +52,12 @@ pub fn build_query_routes() -> Router<Api> {
 /// The parameters of a listing of receipts.
 type ListingQuery = (Query<PageQuery>, Query<ProofQuery>, Query<DigestQuery>);
 /// The parameters of a listing of changes.
-type ChangesQuery = (Query<PageQuery>, Query<HeightRange>, Query<DigestQuery>);
+type ChangesQuery = (
+    Query<PageQuery>,
+    Query<HeightRange>,
+    Query<DigestQuery>,
+    Query<WaitQuery>,
+);
 
 fn build_answer(value: &impl Serialize, query: DigestQuery) -> Response {
     let body = serde_json::to_vec(value).expect("every answer has a JSON form");
@@ -170,29 +180,57 @@ async fn list_issued_receipts(
     .await
 }
 
-/// Answers with the page that `read` returns for a cursor, a limit and a last height.
+/// Answers with the page that `read` returns for a cursor, a limit and a last height. Without a last
+/// height, it waits up to `wait_ms` for a change.
 async fn read_change_page(
     api: &Api,
-    (Query(mut query), Query(range), Query(digest)): ChangesQuery,
+    (Query(mut query), Query(range), Query(digest), Query(wait)): ChangesQuery,
     read: impl FnOnce(PageQuery, Option<Height>) -> HistoryResult<ChangePage> + Clone + Send + 'static,
 ) -> ApiResult<Response> {
+    let mut deadline = Instant::now();
     if range.last_height.is_none() {
+        deadline += limit_wait(wait.wait_ms);
         api.wait_for_recent_block(0).await?;
     }
-    api.core
-        .frontend
-        .get_ledger()
-        .ok_or_else(build_unready_error)?;
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
-    let read_answer = move || {
-        let mut page = read(query, range.last_height)?;
-        if range.last_height.is_some() {
-            // Where an operator's own history starts must not affect the digest.
-            page.first_height = get_cursor_height(query.cursor.unwrap_or(0)).max(Height(1));
+    loop {
+        let ledger = api
+            .core
+            .frontend
+            .get_ledger()
+            .ok_or_else(build_unready_error)?;
+        let (read, is_last_attempt) = (read.clone(), Instant::now() >= deadline);
+        let read_answer = move || {
+            let mut page = read(query, range.last_height)?;
+            add_receipt_fields(&ledger, &mut page)?;
+            if range.last_height.is_some() {
+                // Where an operator's own history starts must not affect the digest.
+                page.first_height = get_cursor_height(query.cursor.unwrap_or(0)).max(Height(1));
+            }
+            let is_final = is_last_attempt || page.has_more || !page.changes.is_empty();
+            Ok((
+                is_final.then(|| build_answer(&page, digest)),
+                page.next_cursor,
+            ))
+        };
+        match api.history.run_query(read_answer).await? {
+            (Some(answer), _) => return Ok(answer),
+            (None, next_cursor) => query.cursor = Some(next_cursor),
         }
-        Ok(build_answer(&page, digest))
-    };
-    api.history.run_query(read_answer).await
+        sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL)).await;
+    }
+}
+
+fn add_receipt_fields(ledger: &LedgerReader, page: &mut ChangePage) -> HistoryResult<()> {
+    for change in &mut page.changes {
+        if let Some(id) = change.receipt {
+            let receipt = ledger
+                .get_receipt(id)
+                .ok_or(HistoryError::Behind(change.height))?;
+            change.set_receipt_fields(&receipt);
+        }
+    }
+    Ok(())
 }
 
 async fn get_receipt_history(
@@ -239,11 +277,10 @@ async fn list_changes(
     Query(filter): Query<ChangeFilter>,
     query: ChangesQuery,
 ) -> ApiResult<Response> {
-    let indexed =
-        (filter.account).and_then(|account| Some((account, api.history.get_index().ok()?)));
+    let index = filter.account.and_then(|_| api.history.get_index().ok());
     let log = api.core.frontend.get_log();
-    read_change_page(&api, query, move |query, last_height| match indexed {
-        Some((account, index)) => index.read_account_changes(account, query, last_height),
+    read_change_page(&api, query, move |query, last_height| match index {
+        Some(index) => index.read_filtered_changes(filter, query, last_height),
         None => read_changes(&log, query, filter, last_height),
     })
     .await

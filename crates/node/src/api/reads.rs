@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use vidalia_governance::{Governance, ProposalCheck};
-use vidalia_ledger::LedgerReader;
+use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::{Capability, ReadError, ServingState, Status};
 use vidalia_types::{
     AccountId, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
@@ -22,10 +22,13 @@ use vidalia_types::{
     queries::SerialRange,
 };
 
-use super::{Api, ApiState, RECORDS_PER_PROOF, build_unready_error};
+use super::{
+    Api, ApiState, RECORDS_PER_PROOF, build_unready_error,
+    documents::{list_portfolio, prove_batch, prove_request, prove_title},
+};
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,
-    Query, build_unsigned_error, charge_call, charge_proof_read, check_count,
+    Query, build_unsigned_error, charge_call, charge_proof_read, check_count, encode_json,
 };
 
 /// A governance query costs about as much as this many proofs; a check may verify signatures.
@@ -89,11 +92,85 @@ impl ProofSource for Api {
     ) -> ApiResult<Bytes> {
         let follows_write = proves_recent_write(self, &subject, period);
         charge_proof_read(subject.get_proof_count(), follows_write).await?;
+        match subject {
+            ProofSubject::Receipt(id) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    ledger.prove_receipt(checkpoint, id)
+                })
+                .await
+            }
+            ProofSubject::Account(id) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    ledger.prove_account(checkpoint, id)
+                })
+                .await
+            }
+            ProofSubject::Site(id) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    ledger.prove_site(checkpoint, id)
+                })
+                .await
+            }
+            ProofSubject::Receipts(ids) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    prove_receipts(ledger, checkpoint, &ids)
+                })
+                .await
+            }
+            ProofSubject::Serials(site, serials) => {
+                let ids = self.run_read(0, move |api| {
+                    let ledger = api
+                        .core
+                        .frontend
+                        .get_ledger()
+                        .ok_or_else(build_unready_error)?;
+                    find_issued_receipts(&ledger, site, serials)
+                });
+                let ids = ids.await?;
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    prove_receipts(ledger, checkpoint, &ids)
+                })
+                .await
+            }
+            ProofSubject::Batch(ids) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    prove_batch(ledger, checkpoint, &ids)
+                })
+                .await
+            }
+            ProofSubject::Portfolio(id) => list_portfolio(self, id, period).await.map(encode_json),
+            ProofSubject::Request(id) => prove_request(self, id, period).await.map(encode_json),
+            ProofSubject::Title(id, query) => {
+                prove_title(self, id, query, period).await.map(encode_json)
+            }
+        }
+    }
+}
+
+impl ApiState {
+    /// Encodes what `prove` returns for the checkpoint of `period`.
+    async fn encode_proof<T: Serialize + borsh::BorshSerialize>(
+        self: &Api,
+        period: Period,
+        format: Format,
+        prove: impl FnOnce(&LedgerReader, &Checkpoint) -> LedgerResult<T> + Send + 'static,
+    ) -> ApiResult<Bytes> {
         self.run_read(0, move |api| {
-            encode_proof(api, subject, Some(period), format)
+            Ok(format.encode_value(&api.core.frontend.read_proof(Some(period), prove)?))
         })
         .await
     }
+}
+
+fn prove_receipts(
+    ledger: &LedgerReader,
+    checkpoint: &Checkpoint,
+    ids: &[ReceiptId],
+) -> LedgerResult<ProofsResponse> {
+    let proofs = ids.iter().map(|id| ledger.prove_receipt(checkpoint, *id));
+    Ok(ProofsResponse {
+        proofs: proofs.collect::<Result<_, _>>()?,
+    })
 }
 
 /// Returns whether the first receipt of `subject` changed in the `RECENT_WRITE_PERIODS` up to
@@ -112,36 +189,6 @@ async fn proves_recent_write(api: &Api, subject: &ProofSubject, period: Period) 
     };
     let read = move || ledger.has_receipt_changed(&earlier, id);
     matches!(api.reads.run_read(read).await, Ok(Ok(true)))
-}
-
-fn encode_proof(
-    api: &ApiState,
-    subject: ProofSubject,
-    period: Option<Period>,
-    format: Format,
-) -> ApiResult<Bytes> {
-    let frontend = &api.core.frontend;
-    let prove_receipts = |ids: Vec<ReceiptId>| {
-        frontend.read_proof(period, |ledger, checkpoint| {
-            let proofs = ids.iter().map(|id| ledger.prove_receipt(checkpoint, *id));
-            let proofs = proofs.collect::<Result<_, _>>()?;
-            Ok(format.encode_value(&ProofsResponse { proofs }))
-        })
-    };
-    Ok(match subject {
-        ProofSubject::Receipt(id) => format.encode_value(&frontend.prove_receipt(id, period)?),
-        ProofSubject::Account(id) => frontend.read_proof(period, |ledger, checkpoint| {
-            Ok(format.encode_value(&ledger.prove_account(checkpoint, id)?))
-        })?,
-        ProofSubject::Site(id) => frontend.read_proof(period, |ledger, checkpoint| {
-            Ok(format.encode_value(&ledger.prove_site(checkpoint, id)?))
-        })?,
-        ProofSubject::Receipts(ids) => prove_receipts(ids)?,
-        ProofSubject::Serials(site, serials) => {
-            let ledger = frontend.get_ledger().ok_or_else(build_unready_error)?;
-            prove_receipts(find_issued_receipts(&ledger, site, serials)?)?
-        }
-    })
 }
 
 pub fn find_issued_receipts(

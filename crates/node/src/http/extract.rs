@@ -41,14 +41,18 @@ pub enum Format {
     Binary,
 }
 
+pub fn encode_json(value: impl Serialize) -> Bytes {
+    let bytes = serde_json::to_vec(&value).expect("every response has a JSON form");
+    // A cache is charged for the length, so no spare capacity is kept.
+    bytes.into_boxed_slice().into()
+}
+
 impl Format {
     pub fn encode_value(self, value: &(impl Serialize + BorshSerialize)) -> Bytes {
-        let bytes = match self {
-            Self::Json => serde_json::to_vec(value).expect("every response has a JSON form"),
-            Self::Binary => encode(value),
-        };
-        // A cache is charged for the length, so no spare capacity is kept.
-        bytes.into_boxed_slice().into()
+        match self {
+            Self::Json => encode_json(value),
+            Self::Binary => encode(value).into_boxed_slice().into(),
+        }
     }
 
     pub fn get_header(self) -> [(HeaderName, HeaderValue); 1] {

@@ -14,10 +14,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vidalia_replica::{Capability, ServingState};
 use vidalia_types::{
-    AccountId, Checkpoint, Period, ReceiptId, SiteId,
+    AccountId, Checkpoint, Period, ReceiptId, RequestId, SiteId,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     limits::PROOF_PERIOD_COUNT,
-    queries::SerialRange,
+    queries::{SerialRange, TitleQuery},
 };
 
 use super::{
@@ -38,13 +38,20 @@ pub enum ProofSubject {
     Receipts(Vec<ReceiptId>),
     /// The answer is a `ProofsResponse`.
     Serials(SiteId, SerialRange),
+    /// The answer is a `BatchProof`.
+    Batch(Vec<ReceiptId>),
+    /// The answer is a `PortfolioListing`.
+    Portfolio(AccountId),
+    Request(RequestId),
+    Title(ReceiptId, TitleQuery),
 }
 
 impl ProofSubject {
     pub fn get_proof_count(&self) -> usize {
         match self {
             Self::Receipt(_) | Self::Account(_) | Self::Site(_) => 1,
-            Self::Receipts(ids) => ids.len(),
+            Self::Portfolio(_) | Self::Request(_) | Self::Title(..) => 1,
+            Self::Receipts(ids) | Self::Batch(ids) => ids.len(),
             Self::Serials(_, serials) => serials.count as usize,
         }
     }
@@ -96,7 +103,17 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
             build_get_route(ProofSubject::Account),
         )
         .route("/v1/sites/{id}/proof", build_get_route(ProofSubject::Site))
-        .route("/v1/proofs", post(prove_receipts::<S>))
+        .route(
+            "/v1/accounts/{id}/portfolio",
+            build_get_route(ProofSubject::Portfolio),
+        )
+        .route(
+            "/v1/requests/{id}/proof",
+            build_get_route(ProofSubject::Request),
+        )
+        .route("/v1/receipts/{id}/title", get(prove_title::<S>))
+        .route("/v1/proofs", build_post_route(ProofSubject::Receipts))
+        .route("/v1/proofs/batch", build_post_route(ProofSubject::Batch))
         .route("/v1/sites/{id}/proofs", post(prove_serials::<S>))
 }
 
@@ -138,14 +155,25 @@ fn build_get_route<S: ProofSource, Id: DeserializeOwned + Send + 'static>(
     })
 }
 
-async fn prove_receipts<S: ProofSource>(
+fn build_post_route<S: ProofSource>(
+    build_subject: fn(Vec<ReceiptId>) -> ProofSubject,
+) -> MethodRouter<S> {
+    post(
+        async move |State(source): State<S>, Query(query), body: Body| {
+            let (format, ReceiptsRequest { receipts }) = (body.format, body.parse_value()?);
+            drop(body);
+            serve_proof(source, build_subject(receipts), query, format).await
+        },
+    )
+}
+
+async fn prove_title<S: ProofSource>(
     State(source): State<S>,
+    Path(id): Path<ReceiptId>,
+    Query(page): Query<TitleQuery>,
     Query(query): Query<ProofQuery>,
-    body: Body,
 ) -> ApiResult<Response> {
-    let (format, ReceiptsRequest { receipts }) = (body.format, body.parse_value()?);
-    drop(body);
-    serve_proof(source, ProofSubject::Receipts(receipts), query, format).await
+    serve_proof(source, ProofSubject::Title(id, page), query, Format::Json).await
 }
 
 async fn prove_serials<S: ProofSource>(

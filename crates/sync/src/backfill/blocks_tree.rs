@@ -1,10 +1,10 @@
 //! The blocks tree at past heights, from the frontiers in the log's execution records.
 
+use vidalia_history::{hash_record, parse_frontier, read_frontier};
 use vidalia_merkle::Frontier;
 use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
-    ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ResultDetails, TreeHead, encode, hash_leaf,
-    is_frontier_height,
+    ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ResultDetails, TreeHead, is_frontier_height,
 };
 
 /// Size of the execution records that one call of `add_missing_frontiers` reads.
@@ -43,17 +43,6 @@ impl TrustedHead {
     }
 }
 
-/// Returns the leaf of `execution` in the blocks tree.
-pub(super) fn hash_record(execution: &ExecutionRecord) -> Hash {
-    hash_leaf(&encode(&execution.digest.record))
-}
-
-/// Returns the blocks tree before `execution`, if the record has it.
-pub(super) fn parse_frontier(execution: &ExecutionRecord) -> Option<Frontier> {
-    let size = execution.digest.record.height.0.checked_sub(1)?;
-    Frontier::from_roots(size, execution.frontier.clone()?)
-}
-
 pub(super) fn read_intact_execution(
     log: &LogReader,
     height: Height,
@@ -63,22 +52,7 @@ pub(super) fn read_intact_execution(
 
 /// Returns the blocks tree before `height`, if `log` has the records from the previous frontier on.
 pub(super) fn compute_frontier(log: &LogReader, height: Height) -> StorageResult<Option<Frontier>> {
-    let mut leaves = Vec::new();
-    for earlier_height in (1..=height.0).rev().take(FRONTIER_INTERVAL as usize) {
-        let Some(execution) = read_intact_execution(log, Height(earlier_height))? else {
-            break;
-        };
-        leaves.push(hash_record(&execution));
-        let empty_tree = (earlier_height == 1).then(Frontier::default);
-        if let Some(mut frontier) = parse_frontier(&execution).or(empty_tree) {
-            leaves[1..]
-                .iter()
-                .rev()
-                .for_each(|leaf| frontier.push(*leaf));
-            return Ok(Some(frontier));
-        }
-    }
-    Ok(None)
+    Ok(ignore_corruption(read_frontier(log, height))?.flatten())
 }
 
 fn has_format_1(execution: &ExecutionRecord) -> bool {

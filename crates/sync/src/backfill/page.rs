@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use vidalia_history::rebuild_results;
+use vidalia_history::{hash_record, parse_frontier, rebuild_results};
 use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
@@ -13,7 +13,7 @@ use vidalia_types::{
 };
 
 use super::{
-    blocks_tree::{TrustedHead, hash_record, parse_frontier, read_intact_execution},
+    blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
 

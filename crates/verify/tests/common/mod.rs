@@ -1,6 +1,8 @@
 //! Valid proofs and acknowledgments, built from the recursive definitions of RFC 9162.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+pub mod history;
+
 use blst::min_sig::SecretKey;
 use vidalia_types::{limits::FORMAT_VERSION, *};
 use vidalia_verify::{Expectation, Freshness, GroupKey};

@@ -22,12 +22,13 @@ const ERRORS_BY_POINTER: &[(&str, &str)] = &[
 ];
 
 /// Returns well-formed values that differ from `value`, with the name of each alteration.
-fn list_alterations(value: &Value) -> Vec<(&'static str, Value)> {
+pub fn list_alterations(value: &Value) -> Vec<(&'static str, Value)> {
     match value {
         Value::Number(number) => vec![("altered", json!(number.as_u64().unwrap() + 1))],
         Value::String(text) => {
             let altered = match text.as_str() {
                 "gram" => "centipound".to_owned(),
+                "centipound" => "gram".to_owned(),
                 "active" => "split".to_owned(),
                 "committed" => "pledged".to_owned(),
                 hex => format!("{}{}", &hex[..hex.len() - 1], u8::from(hex.ends_with('0'))),

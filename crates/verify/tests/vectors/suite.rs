@@ -14,6 +14,10 @@ pub enum Kind {
     Acknowledgment,
     SiteProof,
     AccountProof,
+    RequestProof,
+    TitleProof,
+    BatchProof,
+    PortfolioProof,
 }
 
 macro_rules! define_arguments {
@@ -42,6 +46,8 @@ define_arguments! {
     pledgee: AccountId,
     request_id: RequestId,
     id: u32,
+    at_ms: u64,
+    receipts: &'static [usize],
 }
 
 #[derive(Serialize)]
@@ -63,6 +69,16 @@ pub struct Case {
     /// Offset, removed length and inserted text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edit: Option<(usize, usize, String)>,
+}
+
+impl Case {
+    pub fn edit_text(&self, text: &str) -> String {
+        let mut text = text.to_owned();
+        if let Some((offset, removed_length, inserted)) = &self.edit {
+            text.replace_range(*offset..offset + removed_length, inserted);
+        }
+        text
+    }
 }
 
 pub struct Suite {

@@ -14,7 +14,7 @@ use vidalia_node::shutdown::listen_for_shutdown;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 use vidalia_verify::{Expectation, Freshness, GroupKey, verify_receipt_proof};
 
-use super::proofs::describe_proof;
+use super::documents::reports::build_receipt_report;
 use crate::key_file::KeyFile;
 
 const RECEIPT: ReceiptId = ReceiptId(7);
@@ -103,7 +103,7 @@ async fn show_transfer(cluster: &mut LocalCluster, output: Output) -> Result<()>
     });
     let text = format_args!(
         "{}\nproof verified {submit_to_proof_ms} ms after the submission",
-        describe_proof(&proof)
+        build_receipt_report(&proof).text
     );
     output.print_result(&json, text);
     Ok(())

@@ -8,22 +8,30 @@ use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
 use vidalia_node::shutdown::listen_for_shutdown;
 use vidalia_types::Acknowledgment;
 
-/// Runs `write`, which passes each request to its parameter before it sends that request.
+use super::request_proof_file::RequestProofFile;
+
+/// Runs `write`, which passes each request to its parameter before it sends that request, and saves
+/// the proof of the last one.
 pub async fn run_interruptible_write(
+    proof_file: &RequestProofFile,
     write: impl AsyncFnOnce(&dyn Fn(&SignedRequest)) -> SubmitResult,
 ) -> Result<Acknowledgment> {
     let (interruption, last_request) = (listen_for_shutdown()?, Cell::new(None));
-    let record_request =
-        |request: &SignedRequest| last_request.set(Some((request.id, request.expires_at_ms)));
+    let record_request = |request: &SignedRequest| last_request.set(Some(request.clone()));
     tokio::select! {
-        result = write(&record_request) => return Ok(result?),
+        result = write(&record_request) => {
+            let acknowledgment = result?;
+            let request = last_request.take().expect("an acknowledged request was sent");
+            proof_file.write_proof(&request, &acknowledgment)?;
+            return Ok(acknowledgment);
+        }
         () = interruption => {}
     }
-    let (request_id, expires_at_ms) = (last_request.get())
+    let request = (last_request.take())
         .ok_or_else(|| UnavailableError("interrupted before a request was sent".to_owned()))?;
     Err(SubmitError::Unknown {
-        request_id,
-        expires_at_ms,
+        request_id: request.id,
+        expires_at_ms: request.expires_at_ms,
         last_error: "interrupted".to_owned(),
     }
     .into())

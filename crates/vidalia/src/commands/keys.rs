@@ -15,6 +15,7 @@ use vidalia_verify::check_account_keys;
 
 use super::{
     registry::{RegistryArguments, Session, SignerArguments},
+    request_proof_file::RequestProofFile,
     writes::report_acknowledgment,
 };
 use crate::key_file::{load_key, save_key};
@@ -61,6 +62,8 @@ pub struct RotateArguments {
 
 #[derive(Debug, clap::Args)]
 pub struct RecoverArguments {
+    #[command(flatten)]
+    proof_file: RequestProofFile,
     #[command(flatten)]
     registry: RegistryArguments,
     /// Key file of the account's recovery key
@@ -155,6 +158,7 @@ pub async fn recover_key(arguments: RecoverArguments, output: Output) -> Command
         client: arguments.registry.create_client()?,
         account: arguments.account,
         key,
+        proof_file: arguments.proof_file,
     };
     replace_keys(session, arguments.keys, output).await
 }

@@ -15,7 +15,7 @@ use vidalia_node::{
     config::ApiConfig,
     http::{
         ApiError, ApiResult, CheckpointFeed, Format, ProofSource, ProofSubject, build_proof_routes,
-        finish_router, serve_http,
+        encode_json, finish_router, serve_http,
     },
     listener::bind_listener,
     shutdown::listen_for_shutdown,
@@ -105,6 +105,16 @@ impl Mirror {
         let (client, target) = (&self.client, ProofTarget::Period(*period));
         let encode_list = |proofs| format.encode_value(&ProofsResponse { proofs });
         Ok(match subject {
+            ProofSubject::Batch(ids) => {
+                format.encode_value(&client.fetch_batch_proof(ids, target).await?)
+            }
+            ProofSubject::Portfolio(id) => {
+                encode_json(client.fetch_portfolio_listing(*id, *period, true).await?)
+            }
+            ProofSubject::Request(id) => encode_json(client.fetch_request_proof(id, target).await?),
+            ProofSubject::Title(id, query) => {
+                encode_json(client.fetch_title_page(*id, *query, target).await?.0)
+            }
             _ if subject.get_proof_count() == 0 => encode_list(Vec::new()),
             ProofSubject::Receipt(id) => {
                 format.encode_value(&client.fetch_proof(*id, target).await?)

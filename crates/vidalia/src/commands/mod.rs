@@ -5,6 +5,7 @@ mod clerk;
 mod demo;
 mod devnet;
 mod doctor;
+mod documents;
 mod files;
 mod founding;
 mod governance;
@@ -12,8 +13,8 @@ mod interruption;
 mod keys;
 mod mirror;
 mod node;
-mod proofs;
 mod registry;
+mod request_proof_file;
 mod status;
 mod trader;
 mod writes;
@@ -28,6 +29,7 @@ use vidalia_cli::{
 
 use self::{
     clerk::{accounts, export, import, totals},
+    documents::{prove, verify},
     trader::{history, holdings, transfer_file},
 };
 
@@ -66,7 +68,7 @@ enum Command {
     TransferFile(transfer_file::TransferFileArguments),
     /// List the receipts that an account holds or has in pledge
     Holdings(holdings::HoldingsArguments),
-    /// Show the chain of title of a receipt
+    /// Prove the chain of title of a receipt
     Title(history::TitleArguments),
     /// Look up the outcome of a request by its id
     Request(history::RequestArguments),
@@ -95,9 +97,11 @@ enum Command {
     /// Show the proved outstanding grain by site and commodity
     Totals(totals::TotalsArguments),
     /// Fetch and verify a proof of a receipt, and write it to a file
-    Prove(proofs::ProveArguments),
+    Prove(prove::ProveArguments),
+    /// Check that receipts are active, pledged to an account and at sites in good standing
+    Collateral(prove::CollateralArguments),
     /// Verify a proof file offline under the group key
-    Verify(proofs::VerifyArguments),
+    Verify(verify::VerifyArguments),
     /// Create an operator: its secrets, public identity file and configuration
     Init(founding::InitArguments),
     /// Build the genesis file from the identity files of all founding operators
@@ -152,8 +156,9 @@ impl Arguments {
             Command::Cancel(arguments) => block_on(writes::cancel_receipt(arguments, output)),
             Command::Export(arguments) => block_on(export::export_book(arguments, output)),
             Command::Totals(arguments) => block_on(totals::show_totals(arguments, output)),
-            Command::Prove(arguments) => block_on(proofs::prove_receipt(arguments, output)),
-            Command::Verify(arguments) => proofs::verify_file(&arguments, output),
+            Command::Prove(arguments) => block_on(prove::prove_receipt(arguments, output)),
+            Command::Collateral(arguments) => block_on(prove::check_collateral(arguments, output)),
+            Command::Verify(arguments) => verify::verify_file(&arguments, output),
             Command::Init(arguments) => founding::create_operator(arguments, output),
             Command::Genesis(arguments) => founding::write_genesis(arguments, output),
             Command::GenesisState(arguments) => founding::write_state(&arguments, output),

@@ -4,12 +4,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use vidalia_cli::failure::RejectedError;
-use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest};
+use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest, SubmitResult};
 use vidalia_crypto::SigningKey;
 use vidalia_node::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
-use super::interruption::run_interruptible_write;
+use super::{interruption::run_interruptible_write, request_proof_file::RequestProofFile};
 use crate::key_file::KeyFile;
 
 #[derive(Debug, clap::Args)]
@@ -41,6 +41,8 @@ pub struct SignerArguments {
     /// Key file of the account that signs
     #[arg(long, value_name = "FILE")]
     pub key: PathBuf,
+    #[command(flatten)]
+    pub proof_file: RequestProofFile,
 }
 
 impl SignerArguments {
@@ -50,6 +52,7 @@ impl SignerArguments {
             client: self.registry.create_client()?,
             account,
             key,
+            proof_file: self.proof_file.clone(),
         })
     }
 }
@@ -58,6 +61,7 @@ impl SignerArguments {
 pub struct Session {
     pub client: Client,
     pub account: AccountId,
+    pub proof_file: RequestProofFile,
     pub key: SigningKey,
 }
 
@@ -71,11 +75,22 @@ impl Session {
 
     pub async fn submit_operations(&self, operations: Vec<Operation>) -> Result<Acknowledgment> {
         let request = self.sign_operations(operations).await?;
-        run_interruptible_write(async |record_request| {
+        run_interruptible_write(&self.proof_file, async |record_request| {
             record_request(&request);
             self.client.submit_request(&request).await
         })
         .await
+    }
+
+    /// Submits `requests`, and records the proof of each one that gets an outcome.
+    pub async fn submit_batch(&self, requests: &[SignedRequest]) -> Vec<SubmitResult> {
+        let results = self.client.submit_batch(requests).await;
+        for (request, result) in requests.iter().zip(&results) {
+            if let Ok(acknowledgment) = result {
+                self.proof_file.record_proof(request, acknowledgment);
+            }
+        }
+        results
     }
 
     /// Returns a proof that `key` is the key of `account`.

@@ -63,8 +63,9 @@ async fn write_receipt(
         client,
         account,
         key,
+        proof_file,
     } = arguments.signer.open_session()?;
-    let acknowledgment = run_interruptible_write(async |record_request| {
+    let acknowledgment = run_interruptible_write(&proof_file, async |record_request| {
         client
             .write_observed_receipt(
                 &key,

@@ -107,7 +107,7 @@ async fn ask_another_operator_after_omission() {
     let omission_count = Arc::new(AtomicUsize::new(0));
     let counter = omission_count.clone();
     let omit_item = move |json: &mut Value| {
-        for name in ["receipts", "changes"] {
+        for name in ["receipts", "requests"] {
             if let Some(items) = json.get_mut(name).and_then(Value::as_array_mut) {
                 items.remove(1);
                 counter.fetch_add(1, Relaxed);
@@ -139,7 +139,7 @@ async fn ask_another_operator_after_omission() {
     let ids = create_client().fetch_site_receipt_ids(&site).await.unwrap();
     assert!(ids.into_iter().eq((0..RECEIPT_COUNT).map(ReceiptId)));
     let chain = create_client()
-        .fetch_chain_of_title(ReceiptId(7))
+        .fetch_title(ReceiptId(7), ProofTarget::Current)
         .await
         .unwrap();
     assert!(
@@ -192,36 +192,51 @@ async fn refuse_title_that_contradicts_proofs() {
     workspace.check_write(0, issue, 0);
     workspace.check_write(7, &format!("transfer --receipt {id} --to 8"), 0);
     workspace.check_write(7, "transfer --receipt 7 --to 8", 0);
-    type Forgery = fn(&mut Vec<Value>);
-    let forgeries: [(u64, Forgery, &str); 7] = [
+    let replace = |pointer, value| (pointer, Some(value));
+    let forgeries = [
         (
             id,
-            |changes| (changes[0]["holder"], changes[1]["signer"]) = (json!(6), json!(6)),
-            "issued_to",
+            replace("/0/request/body/operations/0/issue/holder", 6),
+            "expected request",
         ),
-        (id, |changes| changes[0]["signer"] = json!(6), "warehouse"),
-        (id, |changes| changes[1]["signer"] = json!(6), "signer 6"),
-        (7, |changes| changes[0]["signer"] = json!(6), "signer 6"),
-        (id, |changes| drop(changes.remove(0)), "no issue"),
-        (id, Vec::clear, "no issue"),
         (
             id,
-            |changes| changes[1]["timestamp_ms"] = json!(1u64 << 50),
-            "after the checkpoint",
+            replace("/0/request/body/signer/account", 6),
+            "expected request",
+        ),
+        (
+            id,
+            replace("/1/request/body/signer/account", 6),
+            "expected request",
+        ),
+        (
+            7,
+            replace("/0/request/body/signer/account", 6),
+            "expected request",
+        ),
+        (id, ("/0", None), "produced version 0"),
+        (7, ("/0", None), "produced version 1"),
+        (
+            id,
+            replace("/1/request/block/timestamp_ms", 1u64 << 50),
+            "blocks tree",
         ),
     ];
-    for (receipt, forge, expected_text) in forgeries {
+    let checks = forgeries.map(async |(receipt, (pointer, value), expected_text)| {
         let edit_response = move |json: &mut Value| {
-            if let Some(changes) = json.get_mut("changes").and_then(Value::as_array_mut) {
-                forge(changes);
+            if let Some(requests) = json.get_mut("requests") {
+                *requests.pointer_mut(pointer).unwrap() = json!(value);
+                (requests.as_array_mut().unwrap()).retain(|entry| !entry.is_null());
             }
         };
         let mut registry = start_proxy(&cluster, |_, _| {}, edit_response).await;
         registry.operators.truncate(1);
-        write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
-        let command = format!("title --registry proxy.json --receipt {receipt}");
-        workspace.check_failure(&command, 3, expected_text);
-    }
+        let client = Client::from_registry(&registry).unwrap();
+        let result = client.fetch_title(ReceiptId(receipt), ProofTarget::Current);
+        let error = result.await.unwrap_err().to_string();
+        assert!(error.contains(expected_text), "{pointer}: {error}");
+    });
+    futures_util::future::join_all(checks).await;
 }
 
 /// A part of a split has the terms, and so the serial, of the issued receipt.

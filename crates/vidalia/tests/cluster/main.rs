@@ -17,6 +17,7 @@ mod keys;
 mod main_job;
 mod parameters;
 mod process;
+mod proofs;
 mod rebuild;
 mod recovery;
 mod serving_state;

@@ -231,7 +231,9 @@ async fn refuse_queries_whose_index_is_disabled() {
     })
     .await;
     let client = cluster.create_client().with_first_operator(0);
-    let result = client.fetch_chain_of_title(ReceiptId(1)).await;
+    let result = client
+        .fetch_title(ReceiptId(1), vidalia_client::ProofTarget::Current)
+        .await;
     assert!(matches!(result, Err(ReadError::Refused(error)) if error.code == ErrorCode::Disabled));
     assert_eq!(
         cluster

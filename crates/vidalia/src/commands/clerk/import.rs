@@ -111,7 +111,8 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
     let problems = if arguments.dry_run {
         plan.problems
     } else {
-        issuer.issue_rows(&book.rows, plan).await?
+        let proof_file = &arguments.signer.proof_file;
+        (proof_file.append_proofs_of(issuer.issue_rows(&book.rows, plan))).await?
     };
     let issued_count = issuer.issued_count;
     drop(issuer);
@@ -190,6 +191,7 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
         ))
     );
     let problems = issuer.issue_rows(&rows, plan).await?;
+    arguments.signer.proof_file.write_last_proof()?;
     let row_messages = (problems.rows.iter())
         .map(|error| format!("{} {:?}: {}", error.column, error.value, error.message));
     ensure!(

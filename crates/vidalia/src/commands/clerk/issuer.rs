@@ -288,7 +288,7 @@ impl Issuer {
     ) -> Result<Option<(Acknowledgment, &'a Row<Entry>)>> {
         while !rows.is_empty() {
             let (requests, issuances) = self.sign_chain(rows).await?;
-            let results = self.session.client.submit_batch(&requests).await;
+            let results = self.session.submit_batch(&requests).await;
             for (index, (result, issuances)) in results.into_iter().zip(issuances).enumerate() {
                 let acknowledgment = match result {
                     Ok(acknowledgment) if acknowledgment.result.outcome == Outcome::Committed => {

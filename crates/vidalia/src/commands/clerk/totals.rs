@@ -3,17 +3,16 @@
 use std::path::PathBuf;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde_json::{Value, json};
-use vidalia_book::Totals;
+use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::Output,
 };
 use vidalia_client::ProofTarget;
 use vidalia_node::files::write_json;
-use vidalia_types::{Mass, SiteId, SiteProof};
+use vidalia_types::SiteId;
 
-use crate::commands::registry::RegistryArguments;
+use crate::commands::{documents::reports::build_site_report, registry::RegistryArguments};
 
 const MAX_CONCURRENT_PROOFS: usize = 16;
 
@@ -27,40 +26,6 @@ pub struct TotalsArguments {
     /// Also write the proofs of the sites to this file, as a JSON array
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-}
-
-/// Returns the JSON and the text of a proved site.
-fn describe_site(SiteProof { leaf: site, .. }: &SiteProof) -> (Value, String) {
-    let mut totals = Totals::default();
-    for total in &site.totals {
-        totals.add_mass(
-            total.commodity,
-            total.unit.get_trade_unit(),
-            Mass::from_quantity(total.quantity, total.unit),
-        );
-    }
-    let json = json!({
-        "site": site.id,
-        "name": site.name,
-        "warehouse": site.warehouse,
-        "limits": site.limits,
-        "issued_count": site.next_serial,
-        "totals": totals,
-    });
-    let suspension = if site.limits.is_active {
-        ""
-    } else {
-        ", suspended"
-    };
-    let text = format!(
-        "site {} {:?}: warehouse {}, {} receipts issued, capacity {} t{suspension}{totals}",
-        site.id,
-        site.name,
-        site.warehouse.to_checksummed(),
-        site.next_serial,
-        site.limits.capacity_tonnes
-    );
-    (json, text)
 }
 
 pub async fn show_totals(arguments: TotalsArguments, output: Output) -> CommandResult {
@@ -86,7 +51,10 @@ pub async fn show_totals(arguments: TotalsArguments, output: Output) -> CommandR
     if let Some(path) = &arguments.output {
         write_json(path, &proofs)?;
     }
-    let (sites, texts): (Vec<_>, Vec<_>) = proofs.iter().map(describe_site).unzip();
+    let (sites, texts): (Vec<_>, Vec<_>) = (proofs.iter())
+        .map(|proof| build_site_report(&proof.leaf))
+        .map(|report| (report.json, report.text))
+        .unzip();
     let text = format_args!(
         "outstanding grain, proved at period {period}\n{}",
         texts.join("\n")

@@ -1,19 +1,27 @@
 //! `title`, `changes` and `request`.
 
-use jiff::Timestamp;
+use std::path::PathBuf;
+
 use serde_json::json;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
+    failure::{CommandResult, ExitStatus, UnavailableError},
     output::{Output, get_variant_name},
 };
-use vidalia_client::{ProofTarget, RequestLookup, TitleOrigin};
+use vidalia_client::{ProofTarget, ReadError, RequestLookup};
+use vidalia_node::files::write_json;
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
-    queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
+    api::ErrorCode,
+    queries::{ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
 };
 
 use crate::commands::{
-    proofs::describe_proof, registry::RegistryArguments, writes::report_acknowledgment,
+    documents::{
+        files::write_compact_json,
+        reports::{build_request_report, build_title_report, describe_change, format_time},
+    },
+    registry::RegistryArguments,
+    writes::report_acknowledgment,
 };
 
 /// Most pages that one `changes` reads, so that a filter with few matches still returns.
@@ -26,6 +34,9 @@ pub struct TitleArguments {
     /// Id of the receipt
     #[arg(long, value_name = "ID")]
     receipt: ReceiptId,
+    /// Write the title proof to this file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -41,6 +52,9 @@ pub struct ChangesArguments {
     /// Only changes that name this account, and every enforcement
     #[arg(long, value_name = "ACCOUNT")]
     account: Option<AccountId>,
+    /// Also the releases by these pledgees, which do not name the holder
+    #[arg(long, value_name = "ACCOUNT", num_args = 1.., requires = "account")]
+    released_by: Vec<AccountId>,
     /// Most changes to print
     #[arg(long, value_name = "N", default_value_t = DEFAULT_PAGE_LENGTH as u32, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -56,60 +70,20 @@ pub struct RequestArguments {
     /// The request's expiry, with which the answer can be that it never executed
     #[arg(long, value_name = "MS")]
     expires_at_ms: Option<u64>,
-}
-
-fn format_time(timestamp_ms: u64) -> String {
-    let timestamp = i64::try_from(timestamp_ms)
-        .ok()
-        .and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    timestamp.map_or_else(
-        || timestamp_ms.to_string(),
-        |timestamp| format!("{timestamp:.3}"),
-    )
-}
-
-fn describe_change(change: &Change) -> String {
-    let mut line = format!(
-        "{}  {:<12}",
-        format_time(change.timestamp_ms),
-        get_variant_name(&change.kind)
-    );
-    line.extend(change.receipt.map(|id| format!(" receipt {id}")));
-    for (role, account) in [
-        ("by", Some(change.signer)),
-        ("to", change.holder),
-        ("pledgee", change.pledgee),
-        ("account", change.account),
-    ] {
-        line.extend(account.map(|account| format!(" {role} {}", account.to_checksummed())));
-    }
-    if let [first, .., last] = change.parts[..] {
-        line += &format!(" into receipts {first} to {last}");
-    }
-    line
+    /// Write a proof of the content and the outcome of the request to this file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
 }
 
 pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandResult {
-    let chain = arguments
-        .registry
-        .create_client()?
-        .fetch_chain_of_title(arguments.receipt)
+    let client = arguments.registry.create_client()?;
+    let title = client
+        .fetch_title(arguments.receipt, ProofTarget::Current)
         .await?;
-    let origin = match chain.origin {
-        TitleOrigin::Issue => "since its issue",
-        TitleOrigin::Genesis => "since genesis",
-    };
-    let lines: String = chain
-        .changes
-        .iter()
-        .map(|change| format!("{}\n", describe_change(change)))
-        .collect();
-    let json = json!({"changes": chain.changes, "origin": chain.origin, "receipt": chain.proof.receipt, "period": chain.proof.checkpoint.period});
-    let text = format_args!(
-        "changes as more operators list them than can be faulty, {origin}:\n{lines}proved now:\n{}",
-        describe_proof(&chain.proof)
-    );
-    output.print_result(&json, text);
+    if let Some(path) = &arguments.output {
+        write_compact_json(path, &title.proof)?;
+    }
+    build_title_report(&title).print_after_write(arguments.output.as_deref(), output);
     Ok(ExitStatus::Success)
 }
 
@@ -118,6 +92,7 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
         arguments.registry.create_client()?,
         ChangeFilter {
             account: arguments.account,
+            released_by: arguments.released_by,
         },
     );
     let limit = arguments.limit as usize;
@@ -129,7 +104,9 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
         cursor,
         limit: Some(limit),
     };
-    let mut page = client.fetch_changes(query, filter, last_height).await?;
+    let mut page = client
+        .fetch_changes(query, filter.clone(), last_height)
+        .await?;
     for _ in 1..MAX_PAGE_COUNT {
         if !page.has_more || page.changes.len() >= limit {
             break;
@@ -138,7 +115,9 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
             cursor: Some(page.next_cursor),
             limit: Some(limit - page.changes.len()),
         };
-        let mut next_page = client.fetch_changes(query, filter, last_height).await?;
+        let mut next_page = client
+            .fetch_changes(query, filter.clone(), last_height)
+            .await?;
         page.changes.append(&mut next_page.changes);
         (page.next_cursor, page.has_more) = (next_page.next_cursor, next_page.has_more);
     }
@@ -156,12 +135,40 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
     Ok(ExitStatus::Success)
 }
 
+fn get_exit_status(outcome: Outcome) -> ExitStatus {
+    match outcome {
+        Outcome::Committed => ExitStatus::Success,
+        _ => ExitStatus::Rejected,
+    }
+}
+
 pub async fn show_request(arguments: RequestArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
+    if let Some(path) = &arguments.output {
+        match client
+            .fetch_request_proof(&arguments.id, ProofTarget::Current)
+            .await
+        {
+            // The lookup below tells an expired request from an unknown one.
+            Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => {}
+            result => {
+                let proof = result?;
+                write_json(path, &proof)?;
+                build_request_report(&proof.request).print_after_write(Some(path), output);
+                return Ok(get_exit_status(proof.request.result.outcome));
+            }
+        }
+    }
     let (mut json, text, status) = match client
         .find_request(&arguments.id, arguments.expires_at_ms)
         .await?
     {
+        RequestLookup::Acknowledged(_) | RequestLookup::Executed(_)
+            if arguments.output.is_some() =>
+        {
+            let message = "the request executed after the checkpoint; run the command again";
+            return Err(UnavailableError(message.to_owned()).into());
+        }
         RequestLookup::Acknowledged(acknowledgment) => {
             return Ok(report_acknowledgment(&acknowledgment, output));
         }
@@ -182,12 +189,7 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
                     .first_account
                     .map(|id| format!("; first new account {}", id.to_checksummed())),
             );
-            let status = if result.outcome == Outcome::Committed {
-                ExitStatus::Success
-            } else {
-                ExitStatus::Rejected
-            };
-            (json!(result), text, status)
+            (json!(result), text, get_exit_status(result.outcome))
         }
         RequestLookup::Expired => (
             json!({"outcome": "expired"}),

@@ -1,20 +1,26 @@
 //! `holdings`.
 
-use serde_json::{Value, json};
-use vidalia_book::parse_terms;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UnavailableError, UsageError},
     output::Output,
 };
-use vidalia_client::{ListingCursor, ReadError, get_unix_ms};
+use vidalia_client::{ListingCursor, ProofTarget, ReadError, get_unix_ms};
 use vidalia_types::{
-    AccountId, Period, ReceiptId, ReceiptProof,
+    AccountId, Period, ReceiptId,
     api::ErrorCode,
-    format_quantity,
     queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS},
 };
 
-use crate::commands::registry::RegistryArguments;
+use crate::commands::{
+    documents::{
+        files::write_compact_json,
+        reports::{build_portfolio_report, describe_receipt, format_table_header},
+    },
+    registry::RegistryArguments,
+};
 
 /// A printed cursor has a receipt id in its low bits. Above them is 1 plus its period modulo
 /// `PERIOD_MODULUS` (48 days), so that it fits the 53 bits that every JSON parser reads exactly.
@@ -34,6 +40,12 @@ pub struct HoldingsArguments {
     /// Most receipts on the page
     #[arg(long, value_name = "N", default_value_t = DEFAULT_PAGE_LENGTH as u16, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE_RECEIPTS as i64))]
     limit: u16,
+    /// List all receipts, and write the proof that the list is complete to this file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cursor", "limit"])]
+    output: Option<PathBuf>,
+    /// Prove the portfolio at the end of this recent period [default: the current one]
+    #[arg(long, value_name = "P", requires = "output")]
+    period: Option<Period>,
 }
 
 fn encode_cursor(cursor: ListingCursor) -> u64 {
@@ -53,31 +65,31 @@ fn decode_cursor(value: u64, current: Period) -> Result<ListingCursor, UsageErro
     })
 }
 
-fn format_row([id, commodity, quantity, holder, pledgee, number]: [&str; 6]) -> String {
-    format!("{id:>9}  {commodity:<9} {quantity:>15}  {holder:<14} {pledgee:<14} {number}")
-}
-
-/// Returns the JSON and the table row of a proved receipt.
-fn describe_receipt(ReceiptProof { receipt, terms, .. }: &ReceiptProof) -> (Value, String) {
-    let fields = parse_terms(&terms.text.0).unwrap_or_default();
-    let row = format_row([
-        &receipt.id.to_string(),
-        &receipt.commodity.get_name(),
-        &format_quantity(receipt.quantity, receipt.unit),
-        &receipt.holder.to_checksummed(),
-        &receipt
-            .pledgee
-            .map_or("-".to_owned(), AccountId::to_checksummed),
-        &fields
-            .get("receipt_number")
-            .map_or("-".to_owned(), |number| number.escape_debug().to_string()),
-    ]);
-    let mut json = json!(receipt);
-    json["terms"] = json!(String::from_utf8_lossy(&terms.text.0));
-    (json, row)
+async fn write_portfolio(
+    arguments: &HoldingsArguments,
+    path: &Path,
+    output: Output,
+) -> CommandResult {
+    let client = arguments.registry.create_client()?;
+    let target = arguments
+        .period
+        .map_or(ProofTarget::Current, ProofTarget::Period);
+    let proof = match client.fetch_portfolio(arguments.account, target).await {
+        Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
+            let advice = "a portfolio must be downloaded within a minute of its checkpoint";
+            return Err(UnavailableError(format!("{error}; {advice}")).into());
+        }
+        result => result?,
+    };
+    write_compact_json(path, &proof)?;
+    build_portfolio_report(&proof).print_after_write(Some(path), output);
+    Ok(ExitStatus::Success)
 }
 
 pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> CommandResult {
+    if let Some(path) = &arguments.output {
+        return write_portfolio(&arguments, path, output).await;
+    }
     let current = Period::from_timestamp(get_unix_ms());
     let cursor = (arguments.cursor.filter(|value| *value != 0))
         .map(|value| decode_cursor(value, current))
@@ -94,18 +106,10 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
         result => result?,
     };
     let next_cursor = page.next_cursor.map(encode_cursor);
-    let (receipts, mut lines): (Vec<_>, Vec<_>) = page.proofs.iter().map(describe_receipt).unzip();
-    lines.insert(
-        0,
-        format_row([
-            "receipt",
-            "commodity",
-            "quantity",
-            "holder",
-            "pledgee",
-            "number",
-        ]),
-    );
+    let (receipts, mut lines): (Vec<_>, Vec<_>) = (page.proofs.iter())
+        .map(|proof| describe_receipt(&proof.receipt, &proof.terms.text.0))
+        .unzip();
+    lines.insert(0, format_table_header());
     lines.extend(next_cursor.map(|cursor| format!("next page: --cursor {cursor}")));
     output.print_result(
         &json!({"receipts": receipts, "period": page.period, "next_cursor": next_cursor}),

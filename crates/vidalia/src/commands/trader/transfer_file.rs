@@ -54,7 +54,7 @@ async fn submit_chunk(
         let operations = vec![Operation::Transfer { receipt, to }];
         requests.push(planner.session.sign_operations(operations).await?);
     }
-    let results = planner.session.client.submit_batch(&requests).await;
+    let results = planner.session.submit_batch(&requests).await;
     let (mut rejected, mut outcomes, mut last_period) = (Vec::new(), BTreeMap::new(), Period(0));
     for (&(resolved, _), result) in transfers.iter().zip(results) {
         let row = resolved.row;
@@ -145,7 +145,8 @@ pub async fn transfer_receipts(arguments: TransferFileArguments, output: Output)
         .await?;
     let mut submissions = Submissions::default();
     if !arguments.dry_run && planner.problems.is_empty() {
-        submit_transfers(&mut planner, &transfers, &mut submissions).await?;
+        let submission = submit_transfers(&mut planner, &transfers, &mut submissions);
+        session.proof_file.append_proofs_of(submission).await?;
     }
     let Planner {
         existing_count,

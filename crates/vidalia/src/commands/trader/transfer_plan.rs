@@ -163,7 +163,10 @@ impl Planner<'_> {
         let chain = self
             .session
             .client
-            .fetch_chain_for_proof(proof.clone())
+            .fetch_title(
+                proof.receipt.id,
+                ProofTarget::NotBefore(proof.checkpoint.period),
+            )
             .await?;
         let expected = (
             ChangeKind::Transfer,

@@ -66,7 +66,7 @@ async fn check_recorded_state(workspace: &Workspace) {
     assert_eq!(block.json["state_root"], expected.state_root.to_string());
     let page = wait_for_success(&format!("{url}/v1/changes")).await;
     assert_eq!(
-        page.json["changes"],
+        super::select_released_fields(&page.json),
         read_document::<Value>("changes.json")["changes"]
     );
 

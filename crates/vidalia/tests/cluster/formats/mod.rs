@@ -55,3 +55,21 @@ fn check_samples(name: &str, samples: &[(String, Vec<u8>)]) {
         "line count of {name}"
     );
 }
+
+/// Returns the changes of a page of the feed, without the fields that release 0.1.0 lacks.
+fn select_released_fields(page: &serde_json::Value) -> serde_json::Value {
+    let mut changes = page["changes"].clone();
+    for change in changes.as_array_mut().unwrap() {
+        for name in [
+            "site",
+            "commodity",
+            "quantity",
+            "unit",
+            "terms_index",
+            "part_quantities",
+        ] {
+            change.as_object_mut().unwrap().remove(name);
+        }
+    }
+    changes
+}

@@ -115,7 +115,10 @@ impl UpgradedCluster {
             assert_eq!(actual, json!(checkpoint));
         }
         let page = fetch_json(format!("changes?limit={}", expected.changes.len())).await;
-        assert_eq!(page["changes"], json!(expected.changes));
+        assert_eq!(
+            crate::formats::select_released_fields(&page),
+            json!(expected.changes)
+        );
         let lock = &expected.operators[&operator].lock;
         let block = fetch_json(format!("blocks/{}", lock.height)).await;
         assert_eq!(

@@ -2,6 +2,7 @@
 
 mod activation;
 mod cluster;
+mod proofs;
 mod release;
 mod resumption;
 mod stored_data;

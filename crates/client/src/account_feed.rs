@@ -1,0 +1,86 @@
+//! The changes of one account, from a portfolio proof on.
+
+use std::time::Duration;
+
+use vidalia_types::{
+    Height, ReceiptId,
+    queries::{Change, ChangePage, PageQuery, get_cursor_height},
+};
+use vidalia_verify::{AccountTracker, PortfolioProof};
+
+use crate::{Client, ProofTarget, ReadError, listings::build_changes_path, transport::WAIT_MS};
+
+const PAGE_LENGTH: usize = 1_000;
+
+/// The comparison of a tracker with a current portfolio proof.
+#[derive(Clone, Debug)]
+pub struct Reconciliation {
+    pub portfolio: PortfolioProof,
+    /// The changes from the tracker's previous cursor up to `portfolio`.
+    pub changes: Vec<Change>,
+    /// The receipts for which the feed omitted or misstated a change since the last portfolio.
+    pub mismatches: Vec<ReceiptId>,
+}
+
+impl Client {
+    /// Waits up to 5 s for a change, then advances `tracker` to a current checkpoint and returns the
+    /// changes of its account. After an error, `tracker` is unchanged.
+    pub async fn poll_account_changes(
+        &self,
+        tracker: &mut AccountTracker,
+    ) -> Result<Vec<Change>, ReadError> {
+        let query = PageQuery {
+            cursor: Some(tracker.cursor),
+            limit: Some(1),
+        };
+        let path =
+            build_changes_path(query, &tracker.build_filter()) + &format!("&wait_ms={WAIT_MS}");
+        // The long poll decides only when to read, so any answer or failure ends it.
+        let long_poll = self.fetch_operator_json::<ChangePage>(rand::random::<u16>().into(), &path);
+        tokio::time::timeout(Duration::from_millis(WAIT_MS + 1_000), long_poll)
+            .await
+            .ok();
+        self.advance_tracker(tracker, self.fetch_height(ProofTarget::Current).await?)
+            .await
+    }
+
+    /// Advances `tracker` to a current portfolio proof, compares the two, and restarts `tracker` at
+    /// that proof. After an error, `tracker` is unchanged.
+    pub async fn reconcile_account(
+        &self,
+        tracker: &mut AccountTracker,
+    ) -> Result<Reconciliation, ReadError> {
+        let portfolio = self
+            .fetch_portfolio(tracker.account, ProofTarget::Current)
+            .await?;
+        let changes = self
+            .advance_tracker(tracker, portfolio.receipts.state.height)
+            .await?;
+        let mismatches = tracker.reconcile_portfolio(&portfolio);
+        Ok(Reconciliation {
+            portfolio,
+            changes,
+            mismatches,
+        })
+    }
+
+    async fn advance_tracker(
+        &self,
+        tracker: &mut AccountTracker,
+        last_height: Height,
+    ) -> Result<Vec<Change>, ReadError> {
+        let (mut advanced, mut changes) = (tracker.clone(), Vec::new());
+        while get_cursor_height(advanced.cursor) <= last_height {
+            let query = PageQuery {
+                cursor: Some(advanced.cursor),
+                limit: Some(PAGE_LENGTH),
+            };
+            let page = self
+                .fetch_changes(query, advanced.build_filter(), last_height)
+                .await?;
+            changes.extend(advanced.apply_page(page));
+        }
+        *tracker = advanced;
+        Ok(changes)
+    }
+}

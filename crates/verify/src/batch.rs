@@ -1,0 +1,207 @@
+//! Batch proofs: several receipts with their terms and sites, under one checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vidalia_types::{
+    AccountId, Checkpoint, Hash, Receipt, ReceiptId, ReceiptProof, Site, SiteProof, StateSummary,
+    Terms, TreeHead, encode, hash_leaf,
+};
+
+use crate::{
+    Freshness, Verifier, VerifyError, check_receipt_accounts, merkle::merge_paths,
+    statement::check_state, verify_multiproof,
+};
+
+/// Receipts by ascending id, exactly their terms and sites, and a multiproof for each of the lists.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProofPage {
+    pub receipts: Vec<Receipt>,
+    pub receipt_nodes: Vec<Hash>,
+    pub terms: Vec<Terms>,
+    pub terms_nodes: Vec<Hash>,
+    pub sites: Vec<Site>,
+    pub site_nodes: Vec<Hash>,
+}
+
+/// A self-contained proof of several receipts. Their ids ascend across `pages`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchProof {
+    pub format_version: u8,
+    pub checkpoint: Checkpoint,
+    pub state: StateSummary,
+    pub pages: Vec<ProofPage>,
+}
+
+/// A receipt with its terms and its site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding<'a> {
+    pub receipt: &'a Receipt,
+    pub terms: &'a Terms,
+    pub site: &'a Site,
+}
+
+impl Holding<'_> {
+    /// Checks that the receipt is active, pledged to `pledgee`, and at a site that is not suspended.
+    pub fn check_collateral(&self, pledgee: AccountId) -> Result<(), VerifyError> {
+        check_receipt_accounts(self.receipt, None, Some(pledgee))?;
+        (self.site.limits.is_active)
+            .then_some(())
+            .ok_or(VerifyError::SiteInactive(self.site.id))
+    }
+}
+
+impl ProofPage {
+    /// Merges the proofs of `receipts` and of their `sites`, all against `state`.
+    pub fn from_proofs(
+        state: &StateSummary,
+        receipts: &[ReceiptProof],
+        sites: &[SiteProof],
+    ) -> Self {
+        let (terms, terms_nodes) = merge_leaves(&state.terms, receipts, |proof| {
+            (proof.terms.index.into(), (&proof.terms, &proof.terms_path))
+        });
+        let (receipts, receipt_nodes) = merge_leaves(&state.receipts, receipts, |proof| {
+            (proof.receipt.id.0, (&proof.receipt, &proof.receipt_path))
+        });
+        let (sites, site_nodes) = merge_leaves(&state.sites, sites, |proof| {
+            (proof.leaf.id.0.into(), (&proof.leaf, &proof.path))
+        });
+        Self {
+            receipts,
+            receipt_nodes,
+            terms,
+            terms_nodes,
+            sites,
+            site_nodes,
+        }
+    }
+
+    fn check_inclusion(&self, state: &StateSummary) -> Result<(), VerifyError> {
+        let list_indexes =
+            |get_index: fn(&Receipt) -> u64| self.receipts.iter().map(get_index).collect();
+        let indexes = list_indexes(|receipt| receipt.id.0);
+        check_leaves(
+            "receipts",
+            &state.receipts,
+            indexes,
+            &self.receipts,
+            &self.receipt_nodes,
+        )?;
+        let indexes = list_indexes(|receipt| receipt.terms_index.into());
+        check_leaves(
+            "terms",
+            &state.terms,
+            indexes,
+            &self.terms,
+            &self.terms_nodes,
+        )?;
+        let indexes = list_indexes(|receipt| receipt.site.0.into());
+        check_leaves(
+            "sites",
+            &state.sites,
+            indexes,
+            &self.sites,
+            &self.site_nodes,
+        )
+    }
+
+    fn find_holding<'a>(&'a self, receipt: &'a Receipt) -> Option<Holding<'a>> {
+        let terms = (self.terms).binary_search_by_key(&receipt.terms_index, |terms| terms.index);
+        let site = (self.sites).binary_search_by_key(&receipt.site, |site| site.id);
+        Some(Holding {
+            receipt,
+            terms: &self.terms[terms.ok()?],
+            site: &self.sites[site.ok()?],
+        })
+    }
+}
+
+/// Returns the distinct leaves that `select` finds in `proofs`, by index, and their multiproof.
+fn merge_leaves<P, T: Clone>(
+    head: &TreeHead,
+    proofs: &[P],
+    select: impl Fn(&P) -> (u64, (&T, &[Hash])),
+) -> (Vec<T>, Vec<Hash>) {
+    let leaves = BTreeMap::from_iter(proofs.iter().map(select));
+    let paths = leaves.iter().map(|(index, (_, path))| (*index, *path));
+    let nodes = merge_paths(paths, head.size);
+    (
+        leaves.into_values().map(|(leaf, _)| leaf.clone()).collect(),
+        nodes,
+    )
+}
+
+fn check_leaves<T: BorshSerialize>(
+    tree: &'static str,
+    head: &TreeHead,
+    indexes: BTreeSet<u64>,
+    leaves: &[T],
+    nodes: &[Hash],
+) -> Result<(), VerifyError> {
+    let index = indexes.first().copied().unwrap_or_default();
+    let hashes = leaves.iter().map(|leaf| hash_leaf(&encode(leaf)));
+    (indexes.len() == leaves.len()
+        && verify_multiproof(indexes.into_iter().zip(hashes).collect(), head, nodes))
+    .then_some(())
+    .ok_or(VerifyError::InvalidPath { tree, index })
+}
+
+impl BatchProof {
+    /// Iterates over the receipts of a verified proof, by ascending id.
+    pub fn iterate_holdings(&self) -> impl Iterator<Item = Holding<'_>> {
+        (self.pages.iter()).flat_map(|page| {
+            page.receipts
+                .iter()
+                .filter_map(|receipt| page.find_holding(receipt))
+        })
+    }
+
+    pub(crate) fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.pages.iter().flat_map(|page| &page.receipts)
+    }
+}
+
+impl Verifier {
+    /// Verifies that `proof` has exactly the receipts `ids`, which may be in any order.
+    pub fn verify_batch_proof(
+        &self,
+        proof: &BatchProof,
+        ids: &[ReceiptId],
+        freshness: Freshness,
+    ) -> Result<(), VerifyError> {
+        self.check_batch(proof)?;
+        let expected = BTreeSet::from_iter(ids);
+        let actual = BTreeSet::from_iter(proof.iterate_receipts().map(|receipt| &receipt.id));
+        if let Some(&&receipt) = expected.symmetric_difference(&actual).next() {
+            return Err(VerifyError::WrongReceiptSet(receipt));
+        }
+        freshness.check_period(proof.checkpoint.period)
+    }
+
+    /// Like [`Verifier::verify_batch_proof`], and applies [`Holding::check_collateral`] to each.
+    pub fn verify_collateral(
+        &self,
+        proof: &BatchProof,
+        ids: &[ReceiptId],
+        pledgee: AccountId,
+        freshness: Freshness,
+    ) -> Result<(), VerifyError> {
+        self.verify_batch_proof(proof, ids, freshness)?;
+        (proof.iterate_holdings()).try_for_each(|holding| holding.check_collateral(pledgee))
+    }
+
+    /// Checks that the receipts of `proof` are authentic and distinct.
+    pub(crate) fn check_batch(&self, proof: &BatchProof) -> Result<(), VerifyError> {
+        check_state(proof.format_version, &proof.checkpoint, &proof.state)?;
+        self.verify_checkpoint(&proof.checkpoint)?;
+        if !(proof.iterate_receipts()).is_sorted_by(|left, right| left.id < right.id) {
+            let message = "expected receipts by strictly ascending id";
+            return Err(VerifyError::Malformed(message.to_owned()));
+        }
+        (proof.pages.iter()).try_for_each(|page| page.check_inclusion(&proof.state))
+    }
+}

@@ -1,0 +1,111 @@
+//! A portfolio that follows the change feed, and its reconciliation with a later proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vidalia_types::{
+    AccountId, Receipt, ReceiptId, ReceiptStatus,
+    queries::{Change, ChangeFilter, ChangeKind, ChangePage},
+};
+
+use crate::{PortfolioProof, changes::iterate_changed_receipts, is_in_portfolio};
+
+/// The portfolio of `account` after all changes before `cursor`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountTracker {
+    pub account: AccountId,
+    pub cursor: u64,
+    pub receipts: BTreeMap<ReceiptId, Receipt>,
+    /// The receipts with a change that did not follow their tracked version.
+    gaps: BTreeSet<ReceiptId>,
+}
+
+/// Returns a record with the immutable fields that `change` states.
+fn build_template(change: &Change) -> Option<Receipt> {
+    Some(Receipt {
+        id: change.receipt?,
+        holder: change.signer,
+        pledgee: None,
+        quantity: change.quantity?,
+        version: 0,
+        terms_index: change.terms_index?,
+        site: change.site?,
+        commodity: change.commodity?,
+        unit: change.unit?,
+        status: ReceiptStatus::Active,
+    })
+}
+
+impl AccountTracker {
+    /// Starts at the verified `portfolio`.
+    pub fn from_portfolio(portfolio: &PortfolioProof) -> Self {
+        let receipts = portfolio.receipts.iterate_receipts();
+        Self {
+            account: portfolio.account,
+            cursor: portfolio.get_feed_cursor(),
+            receipts: receipts.map(|receipt| (receipt.id, *receipt)).collect(),
+            gaps: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the filter that selects the next change of every tracked receipt.
+    pub fn build_filter(&self) -> ChangeFilter {
+        let pledgees = self.receipts.values().filter_map(|receipt| receipt.pledgee);
+        let pledgees = BTreeSet::from_iter(pledgees.filter(|pledgee| *pledgee != self.account));
+        ChangeFilter {
+            account: Some(self.account),
+            released_by: Vec::from_iter(pledgees),
+        }
+    }
+
+    /// Applies `page`, which starts at `cursor` and has the filter of `build_filter`, and returns
+    /// the changes that concern the account. It stops after a pledge whose release that filter would
+    /// miss.
+    pub fn apply_page(&mut self, page: ChangePage) -> Vec<Change> {
+        let (pledgees, mut applied) = (self.build_filter().released_by, Vec::new());
+        self.cursor = page.next_cursor;
+        for change in page.changes {
+            if !self.apply_change(&change) {
+                continue;
+            }
+            let has_new_pledgee = (change.receipt)
+                .and_then(|id| self.receipts.get(&id)?.pledgee)
+                .is_some_and(|pledgee| pledgee != self.account && !pledgees.contains(&pledgee));
+            let next_cursor = change.cursor.saturating_add(1);
+            applied.push(change);
+            if has_new_pledgee {
+                self.cursor = next_cursor;
+                break;
+            }
+        }
+        applied
+    }
+
+    /// Returns whether `change` concerns the account.
+    fn apply_change(&mut self, change: &Change) -> bool {
+        let known = change.receipt.and_then(|id| self.receipts.remove(&id));
+        if known.is_none() && change.iterate_accounts().all(|id| id != self.account) {
+            return false;
+        }
+        let is_consecutive = match known {
+            Some(receipt) => change.version == receipt.version.checked_add(1),
+            None => change.kind == ChangeKind::Issue || change.signer != self.account,
+        };
+        self.gaps.extend(change.receipt.filter(|_| !is_consecutive));
+        if let Some(previous) = known.or_else(|| build_template(change)) {
+            let receipts = iterate_changed_receipts(previous, change)
+                .filter(|receipt| is_in_portfolio(receipt, self.account));
+            (self.receipts).extend(receipts.map(|receipt| (receipt.id, receipt)));
+        }
+        true
+    }
+
+    /// Returns the receipts with an omitted or false change, and starts again at the verified
+    /// `portfolio`. The tracker must have reached the cursor of `portfolio`.
+    pub fn reconcile_portfolio(&mut self, portfolio: &PortfolioProof) -> Vec<ReceiptId> {
+        let mut tracked = std::mem::replace(self, Self::from_portfolio(portfolio));
+        let ids = tracked.receipts.keys().chain(self.receipts.keys());
+        (tracked.gaps).extend(ids.filter(|id| tracked.receipts.get(id) != self.receipts.get(id)));
+        Vec::from_iter(tracked.gaps)
+    }
+}

@@ -1,0 +1,6 @@
+//! Proof files: how they are fetched, stored, verified and printed.
+
+pub mod files;
+pub mod prove;
+pub mod reports;
+pub mod verify;

@@ -1,0 +1,349 @@
+//! Request, title, batch and portfolio proofs, and the feed of an account.
+
+use std::fs;
+
+use jiff::Timestamp;
+use serde_json::{Value, json};
+use vidalia_client::{Client, ProofTarget};
+use vidalia_crypto::derive_test_account_key;
+use vidalia_node::files::write_json;
+use vidalia_types::{
+    AccountId, Operation, OperatorId, Outcome, ReceiptId, Signer, VersionedReceipt,
+    queries::ChangeKind,
+};
+use vidalia_verify::AccountTracker;
+
+use crate::harness::{Process, RECEIPT_COUNT, TestCluster, wait_for_success};
+
+const ISSUE: &str = "issue --receipt-number A-1 --holder 7 --commodity rye --grade 2 --quantity 9t";
+
+#[track_caller]
+fn verify_file(cluster: &TestCluster, arguments: &str, expected_status: i32) -> Value {
+    let command = format!(
+        "verify {arguments} --group-key {}",
+        cluster.registry.group_public_key
+    );
+    cluster.workspace.check_command(&command, expected_status)
+}
+
+fn list_fields(list: &Value, name: &str) -> Value {
+    Value::from_iter(
+        list.as_array()
+            .unwrap()
+            .iter()
+            .map(|item| item[name].clone()),
+    )
+}
+
+#[tokio::test]
+async fn verify_output_of_write_commands() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    for (account, command, status, pointer, expected) in [
+        (0, ISSUE, 0, "/changes/0/quantity", json!(9_000_000)),
+        (
+            7,
+            "transfer --receipt 7 --to 8",
+            0,
+            "/changes/0/holder",
+            json!(8),
+        ),
+        (
+            7,
+            "pledge --receipt 7 --to 9",
+            1,
+            "/outcome",
+            json!("not_holder"),
+        ),
+        (
+            8,
+            "split --receipt 7 --parts 1t",
+            0,
+            "/changes/0/parts/0",
+            json!(RECEIPT_COUNT + 1),
+        ),
+    ] {
+        workspace.check_write(account, &format!("{command} --output request.json"), status);
+        let proof: Value =
+            vidalia_node::files::read_json(&workspace.get_path("request.json")).unwrap();
+        let id = proof["request"]["result"]["request_id"].as_str().unwrap();
+        let verified = verify_file(&cluster, &format!("request.json --request {id}"), 0);
+        assert_eq!(verified.pointer(pointer), Some(&expected), "{command}");
+        verify_file(
+            &cluster,
+            &format!("request.json --request {}", "00".repeat(32)),
+            1,
+        );
+        verify_file(
+            &cluster,
+            &format!("request.json --request {id} --holder 8"),
+            2,
+        );
+    }
+    verify_file(&cluster, "request.json", 2);
+}
+
+#[tokio::test]
+async fn verify_lists_of_proofs_and_acknowledgment() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    for (rows, expected_count) in [("9,1\n", 1), ("9,1\n59,1\n109,1\n", 3)] {
+        fs::write(
+            workspace.get_path("rows.csv"),
+            format!("receipt,to\n{rows}"),
+        )
+        .unwrap();
+        workspace.check_write(9, "transfer-file rows.csv --output list.json", 0);
+        let proofs = verify_file(&cluster, "list.json", 0)["proofs"].take();
+        assert_eq!(proofs.as_array().unwrap().len(), expected_count);
+        verify_file(
+            &cluster,
+            &format!(
+                "list.json --request {}",
+                proofs[0]["request_id"].as_str().unwrap()
+            ),
+            0,
+        );
+    }
+    let command = "transfer --receipt 159 --to 1 --registry net/registry.json --key key";
+    let refusal = workspace.run_command(&format!("{command} --output missing/request.json"));
+    assert_eq!(refusal.status.code(), Some(2));
+    let written = workspace.check_command(command, 0);
+    write_json(
+        &workspace.get_path("acknowledgment.json"),
+        &written["acknowledgment"],
+    )
+    .unwrap();
+    verify_file(
+        &cluster,
+        &format!(
+            "acknowledgment.json --request {}",
+            written["request_id"].as_str().unwrap()
+        ),
+        0,
+    );
+    workspace.check_command("totals --registry net/registry.json --output sites.json", 0);
+    assert_eq!(
+        verify_file(&cluster, "sites.json --site 0", 0)["issued_count"],
+        RECEIPT_COUNT
+    );
+    verify_file(&cluster, "sites.json --site 1", 1);
+}
+
+/// Starts a mirror, and writes `mirror.json`, which names it as the only operator.
+async fn start_mirror(cluster: &TestCluster) -> Process {
+    let workspace = &cluster.workspace;
+    let address = format!("127.0.0.1:{}", workspace.ports.base_port + 12);
+    let mirror = workspace.spawn_command(&format!(
+        "mirror --registry net/registry.json --listen-address {address}"
+    ));
+    wait_for_success(&format!("http://{address}/readyz")).await;
+    let mut registry = cluster.registry.clone();
+    registry.operators.truncate(1);
+    registry.operators[0].api_url = format!("http://{address}");
+    write_json(&workspace.get_path("mirror.json"), &registry).unwrap();
+    mirror
+}
+
+#[tokio::test]
+async fn prove_history_and_portfolio_through_mirror() {
+    let cluster = TestCluster::start().await;
+    let (workspace, issued, part) = (&cluster.workspace, RECEIPT_COUNT, RECEIPT_COUNT + 1);
+    let _mirror = start_mirror(&cluster).await;
+    workspace.check_write(0, ISSUE, 0);
+    workspace.check_write(7, &format!("split --receipt {issued} --parts 1t"), 0);
+    let sale = workspace.check_write(7, &format!("transfer --receipt {part} --to 8"), 0);
+    workspace.check_write(8, &format!("pledge --receipt {part} --to 9"), 0);
+    let fetch_file = |arguments: &str, status| {
+        workspace.check_command(
+            &format!("{arguments} --registry mirror.json --output proof.json"),
+            status,
+        )
+    };
+
+    let id = sale["request_id"].as_str().unwrap();
+    fetch_file(&format!("request --id {id}"), 0);
+    let request = verify_file(&cluster, &format!("proof.json --request {id}"), 0);
+    assert_eq!(request["changes"][0]["receipt"], part);
+
+    let title = fetch_file(&format!("title --receipt {part}"), 0);
+    assert_eq!(
+        list_fields(&title["changes"], "kind"),
+        json!(["issue", "split", "transfer", "pledge"])
+    );
+    let sold_at_ms = request["timestamp_ms"].as_i64().unwrap();
+    for (offset_ms, expectation, status) in [
+        (-1, "7", 0),
+        (0, "7", 1),
+        (0, "8", 0),
+        (0, "8 --pledgee 9", 1),
+        (-3_600_000, "7", 1),
+        (3_600_000, "8", 1),
+    ] {
+        let time = Timestamp::from_millisecond(sold_at_ms + offset_ms).unwrap();
+        verify_file(
+            &cluster,
+            &format!("proof.json --receipt {part} --at {time} --holder {expectation}"),
+            status,
+        );
+    }
+
+    let period = fetch_file("holdings --account 9", 0)["period"].take();
+    let portfolio = verify_file(
+        &cluster,
+        &format!("proof.json --account 9 --period {period}"),
+        0,
+    );
+    assert_eq!(
+        list_fields(&portfolio["receipts"], "id"),
+        json!([9, 59, 109, 159, part])
+    );
+    assert_eq!(portfolio["collateral_count"], 1);
+    assert_eq!(
+        verify_file(&cluster, "proof.json --account 8", 1)["code"],
+        "wrong_account"
+    );
+
+    fetch_file(&format!("collateral --receipt {part} --pledgee 9"), 0);
+    let refusal = fetch_file(&format!("collateral --receipt 9 {part} --pledgee 9"), 1);
+    assert_eq!(list_fields(&refusal["problems"], "receipt"), json!([9]));
+    for (selection, status) in [
+        (format!("--receipt {part}"), 0),
+        ("--receipt 10".to_owned(), 1),
+        (String::new(), 1),
+    ] {
+        verify_file(
+            &cluster,
+            &format!("proof.json --pledgee 9 {selection}"),
+            status,
+        );
+    }
+}
+
+/// Transfers receipt 7 from account 7 to itself, in requests of `operation_count` operations.
+async fn repeat_transfer(client: &Client, versions: std::ops::Range<u32>, operation_count: u32) {
+    let (id, to) = (ReceiptId(7), AccountId(7));
+    for first in versions.step_by(operation_count as usize) {
+        let receipts =
+            (first..first + operation_count).map(|version| VersionedReceipt { id, version });
+        let operations = receipts
+            .map(|receipt| Operation::Transfer { receipt, to })
+            .collect();
+        let key = derive_test_account_key(to);
+        let request = client
+            .sign_operations(&key, Signer::Account(to), operations)
+            .await
+            .unwrap();
+        assert_eq!(
+            client
+                .submit_request(&request)
+                .await
+                .unwrap()
+                .result
+                .outcome,
+            Outcome::Committed
+        );
+    }
+}
+
+#[tokio::test]
+async fn assemble_title_and_portfolio_from_several_responses() {
+    let plan = vidalia_devnet::ClusterPlan {
+        receipts: Some(60_000),
+        terms_bytes: Some(64),
+        ..Default::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let client = cluster.create_client();
+    repeat_transfer(&client, 0..255, 255).await;
+    repeat_transfer(&client, 255..321, 1).await;
+    let title = client
+        .fetch_title(ReceiptId(7), ProofTarget::Current)
+        .await
+        .unwrap();
+    assert!(
+        title
+            .changes
+            .iter()
+            .map(|change| change.version)
+            .eq((1..=321).map(Some))
+    );
+    let portfolio = client
+        .fetch_portfolio(AccountId(7), ProofTarget::Current)
+        .await
+        .unwrap();
+    let ids = portfolio
+        .receipts
+        .iterate_holdings()
+        .map(|holding| holding.receipt.id.0);
+    assert!(ids.eq((7..60_000).step_by(50)));
+    let expired = portfolio.receipts.checkpoint.period.0 - 40;
+    let command = format!(
+        "holdings --registry net/registry.json --account 7 --output old.json --period {expired}"
+    );
+    cluster
+        .workspace
+        .check_failure(&command, 3, "within a minute");
+    assert!(!cluster.workspace.get_path("old.json").exists());
+}
+
+#[tokio::test]
+async fn follow_account_from_portfolio_to_portfolio() {
+    let cluster = TestCluster::start().await;
+    let (workspace, client, id) = (&cluster.workspace, cluster.create_client(), RECEIPT_COUNT);
+    let portfolio = client
+        .fetch_portfolio(AccountId(7), ProofTarget::Current)
+        .await
+        .unwrap();
+    let mut tracker = AccountTracker::from_portfolio(&portfolio);
+    let path = format!(
+        "/v1/changes?account=7&limit=1&wait_ms=30000&cursor={}",
+        tracker.cursor
+    );
+    let mut long_poll = std::pin::pin!(cluster.get_path(OperatorId(1), &path));
+    assert!(
+        tokio::time::timeout(std::time::Duration::from_secs(1), &mut long_poll)
+            .await
+            .is_err()
+    );
+    workspace.check_write(0, ISSUE, 0);
+    let issue = long_poll.await.json["changes"][0].take();
+    assert_eq!(
+        json!([issue["quantity"], issue["commodity"], issue["site"]]),
+        json!([9_000_000, 6, 0])
+    );
+
+    let mut forgetful_tracker = tracker.clone();
+    for (account, command) in [
+        (7, format!("split --receipt {id} --parts 1t")),
+        (7, "pledge --receipt 7 --to 9".to_owned()),
+        (9, "release --receipt 7".to_owned()),
+        (8, "pledge --receipt 8 --to 9".to_owned()),
+        (9, "enforce --receipt 8".to_owned()),
+    ] {
+        workspace.check_write(account, &command, 0);
+    }
+    let changes = client.poll_account_changes(&mut tracker).await.unwrap();
+    let expected = [
+        ChangeKind::Issue,
+        ChangeKind::Split,
+        ChangeKind::Pledge,
+        ChangeKind::Release,
+    ];
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|change| change.kind)),
+        expected
+    );
+    workspace.check_write(9, "transfer --receipt 8 --to 7", 0);
+    forgetful_tracker.cursor = changes[2].cursor;
+    let reconciliation = client.reconcile_account(&mut tracker).await.unwrap();
+    assert_eq!(
+        (reconciliation.changes.len(), reconciliation.mismatches),
+        (1, vec![])
+    );
+    let reconciliation = client
+        .reconcile_account(&mut forgetful_tracker)
+        .await
+        .unwrap();
+    assert_eq!(reconciliation.mismatches, [id + 1, id + 2].map(ReceiptId));
+}
