@@ -3,10 +3,8 @@
 //! A version is scheduled by one block and applies from the following one, so a release that lacks
 //! it still computes the root of the scheduling block.
 
-use std::collections::BTreeSet;
-
 use vidalia_types::{
-    Epoch, OperatorId, ParameterOverride, Parameters, ProtocolVersion, Rules, Signature,
+    Block, OperatorId, ParameterOverride, Parameters, ProtocolVersion, Rules, Signature,
     UnsupportedVersion,
 };
 
@@ -14,13 +12,9 @@ use crate::{
     Activation, ActivationStatement, Governance, GovernanceError, parameters::build_next_parameters,
 };
 
-/// The members whose signature this process has found valid in an `Activation`. It is not part of
-/// the replicated state, and decides only the order in which signatures are verified.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct KnownApprovers {
-    epoch: Epoch,
-    operators: BTreeSet<OperatorId>,
-}
+/// Time for which one member after another may activate version 2 under any leader. A member submits
+/// its activation every 2 s, and a faulty leader can omit it for about 12 s.
+const ACTIVATION_SLOT_MS: u64 = 20_000;
 
 impl Governance {
     /// Returns the rules of the block in execution, or else of the last executed block.
@@ -101,30 +95,27 @@ impl Governance {
     /// Schedules version 2 if a quorum of the committee signed `activation`. Otherwise it has the
     /// effect of a payload that does not decode, so it cannot use up a rate limit.
     ///
-    /// Signatures of members that are not known to approve are verified first. Until a quorum has
-    /// signed, an invalid activation therefore costs one verification, amortized.
+    /// Each check can cost a quorum of verifications, so `block` checks at most two activations: the
+    /// first of its proposer, and the first of the member whose slot contains its timestamp.
     pub(crate) fn apply_activation(
         &mut self,
+        block: &Block,
+        submitter: OperatorId,
         activation: &Activation,
     ) -> Result<(), GovernanceError> {
-        let committee = self.get_committee().clone();
+        let members = &self.get_committee().members;
+        let slot_index = block.timestamp_ms / ACTIVATION_SLOT_MS % members.len() as u64;
+        let is_checked = [block.proposer, members[slot_index as usize].id].contains(&submitter)
+            && self.activation_heights.insert(submitter, block.height) != Some(block.height);
         let signatures = &activation.signatures;
         let statement = (self.build_activation_statement())
-            .filter(|_| signatures.len() == committee.get_quorum())
+            .filter(|_| is_checked && signatures.len() == self.get_committee().get_quorum())
             .filter(|_| signatures.is_sorted_by(|left, right| left.0 < right.0))
+            .filter(|_| {
+                (signatures.iter())
+                    .all(|(signer, signature)| self.verify_version_approval(*signer, signature))
+            })
             .ok_or(GovernanceError::Malformed)?;
-        let known = &mut self.known_approvers;
-        if std::mem::replace(&mut known.epoch, committee.epoch) != committee.epoch {
-            known.operators.clear();
-        }
-        let mut signatures = signatures.clone();
-        signatures.sort_by_key(|(signer, _)| known.operators.contains(signer));
-        for (signer, signature) in signatures {
-            if !self.verify_version_approval(signer, &signature) {
-                return Err(GovernanceError::Malformed);
-            }
-            self.known_approvers.operators.insert(signer);
-        }
         self.schedule_version(statement.version);
         Ok(())
     }

@@ -7,13 +7,13 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Genesis, Hash, LeaderSchedule,
+    Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Genesis, Hash, Height, LeaderSchedule,
     OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing, RegistryId, Rules,
     SiteDefinition, SiteId, SiteLimits, decode,
 };
 
 use crate::{
-    CeremonyState, GenesisError, GovernanceError, GovernanceOperation, activation::KnownApprovers,
+    CeremonyState, GenesisError, GovernanceError, GovernanceOperation,
     genesis::build_genesis_roster, leaders::Leaders, proposals::ProposalState, roster::Roster,
 };
 
@@ -122,7 +122,9 @@ pub struct Governance {
     /// Like `scheduled_rules`, part of the first leaf: a change needs a call of `edit_state`.
     pub(crate) rules: Rules,
     pub(crate) scheduled_rules: Rules,
-    pub(crate) known_approvers: KnownApprovers,
+    /// The last block that checked an activation of each member. It matters only within that block,
+    /// so it is in no leaf.
+    pub(crate) activation_heights: BTreeMap<OperatorId, Height>,
     /// Changed only through `edit_state`.
     pub(crate) state: State,
     /// The leaves that `state` refers to, by leaf hash.
@@ -166,7 +168,7 @@ impl Governance {
             registry_id: genesis.compute_registry_id(),
             rules: genesis.get_initial_rules(),
             scheduled_rules: genesis.get_initial_rules(),
-            known_approvers: KnownApprovers::default(),
+            activation_heights: BTreeMap::new(),
             state,
             blobs,
             leaf_hashes: OnceLock::new(),
@@ -231,7 +233,9 @@ impl Governance {
             GovernanceOperation::ReseedLeaders(checkpoint) => {
                 self.reseed_leaders(block, signer, &checkpoint)
             }
-            GovernanceOperation::Activate(activation) => self.apply_activation(&activation),
+            GovernanceOperation::Activate(activation) => {
+                self.apply_activation(block, signer, &activation)
+            }
             GovernanceOperation::Withdraw(id) => self.withdraw_approval(now_ms, signer, id),
         }
     }

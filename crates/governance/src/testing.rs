@@ -267,8 +267,7 @@ impl TestChain {
 
     /// Activates protocol version 2 in the current block, and starts the next block.
     pub fn activate_version_2(&mut self) {
-        let signer = self.governance.get_committee().members[0].id;
-        self.apply_operation(signer, &build_activation(&self.governance))
+        self.apply_operation(self.block.proposer, &build_activation(&self.governance))
             .expect("the activation applies");
         self.advance_block(100);
     }

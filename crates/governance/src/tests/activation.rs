@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_types::{Genesis, ProtocolVersion, RegistryId, UnsupportedVersion, encode};
@@ -22,8 +24,8 @@ fn create_version_1_chain() -> TestChain {
 #[track_caller]
 fn assert_undecodable(chain: &mut TestChain, payload: &[u8]) {
     let expected_hashes = chain.governance.get_leaf_hashes();
-    let key = derive_identity_key(OperatorId(0)).get_public_key();
-    let result = chain.apply_payload(OperatorId(0), &key, payload);
+    let key = derive_identity_key(chain.block.proposer).get_public_key();
+    let result = chain.apply_payload(chain.block.proposer, &key, payload);
     assert_eq!(result, Err(GovernanceError::Malformed), "{payload:?}");
     assert_eq!(chain.governance.get_leaf_hashes(), expected_hashes);
 }
@@ -32,7 +34,9 @@ fn assert_undecodable(chain: &mut TestChain, payload: &[u8]) {
 fn apply_version_2_from_block_after_activation_also_after_restore() {
     let mut chain = create_version_1_chain();
     let activation = build_activation(&chain.governance);
-    chain.apply_operation(OperatorId(3), &activation).unwrap();
+    chain
+        .apply_operation(chain.block.proposer, &activation)
+        .unwrap();
     assert_undecodable(&mut chain, &encode(&activation));
     for expected in [ProtocolVersion::V1, ProtocolVersion::V2] {
         let leaves = chain.governance.to_leaves();
@@ -73,7 +77,6 @@ fn give_invalid_activation_the_effect_of_undecodable_payload() {
         &[0, 1, 4],
         &[0, 1, 2, 3],
     ];
-    // The earlier activations make operator 1 a known approver, whose signature is verified last.
     let mut forged = sign_statement(valid, &[0, 1, 2]);
     forged.signatures[1].1 = forged.signatures[0].1;
     let activations: Vec<Activation> = (other_statements
@@ -87,6 +90,7 @@ fn give_invalid_activation_the_effect_of_undecodable_payload() {
             &mut chain,
             &encode(&GovernanceOperation::Activate(activation)),
         );
+        chain.advance_block(100);
     }
     chain.activate_version_2();
 }
@@ -170,4 +174,36 @@ fn apply_valid_parameters_together_from_next_epoch() {
         ..Parameters::default()
     };
     assert_eq!(chain.governance.get_rules().parameters, expected);
+}
+
+#[test]
+fn verify_at_most_two_activations_in_a_block_and_let_each_member_activate_in_its_slot() {
+    let mut chain = create_version_1_chain();
+    let (valid, proposer) = (build_activation(&chain.governance), chain.block.proposer);
+    let statement = chain.governance.build_activation_statement().unwrap();
+    let mut forged = sign_activation(&statement, (0..3).map(OperatorId));
+    forged.signatures[2].1 = forged.signatures[0].1;
+    let forged = GovernanceOperation::Activate(forged);
+    let list_submitters = |chain: &TestChain| {
+        let can_activate = |id: &OperatorId| chain.clone().apply_operation(*id, &valid).is_ok();
+        Vec::from_iter((0..4).map(OperatorId).filter(can_activate))
+    };
+    let mut all_submitters = BTreeSet::new();
+    for _ in 0..4 {
+        let submitters = list_submitters(&chain);
+        assert!(
+            submitters.len() <= 2 && submitters.contains(&proposer),
+            "{submitters:?}"
+        );
+        for submitter in submitters {
+            assert_eq!(
+                chain.apply_operation(submitter, &forged),
+                Err(GovernanceError::Malformed)
+            );
+            all_submitters.insert(submitter);
+        }
+        assert_eq!(list_submitters(&chain), []);
+        chain.advance_block(20_000);
+    }
+    assert_eq!(all_submitters.len(), 4);
 }

@@ -22,7 +22,8 @@ impl Harness {
     pub fn activate_version_2(&mut self) {
         let operation = build_activation(&self.ledger.get_governance());
         let registry_id = self.ledger.get_summary().registry_id;
-        let request = sign_operation(&registry_id, OperatorId(0), &operation, self.now_ms + 1_000);
+        let proposer = self.ledger.get_governance().get_leader_schedule().order[0];
+        let request = sign_operation(&registry_id, proposer, &operation, self.now_ms + 1_000);
         assert_eq!(self.execute_request(&request).unwrap().outcome, Committed);
     }
 }

@@ -1,4 +1,6 @@
-use vidalia_governance::testing::{TestChain, derive_genesis, derive_identity_key};
+use vidalia_governance::testing::{
+    TestChain, build_activation, derive_genesis, derive_identity_key,
+};
 use vidalia_types::{Operation, RawRequest, RequestBody, decode};
 
 use super::*;
@@ -69,10 +71,13 @@ impl Network {
         let [Operation::Governance(payload)] = body.operations.as_slice() else {
             panic!("expected one governance operation, got {body:?}");
         };
-        let is_first = self.chain.governance.build_activation_statement().is_some();
+        let mut chain = self.chain.clone();
+        let can_activate = chain.governance.build_activation_statement().is_some()
+            && (chain.apply_operation(OperatorId(signer), &build_activation(&chain.governance)))
+                .is_ok();
         let result =
             (self.chain).apply_payload(OperatorId(signer), &request.get_public_key(), &payload.0);
-        assert_eq!(result.is_ok(), is_first);
+        assert_eq!(result.is_ok(), can_activate);
     }
 
     fn get_progress(&self, index: usize) -> (u8, Vec<u16>) {
