@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vidalia_types::{Block, Committee, EncryptionKey, Epoch, OperatorId, ProtocolVersion};
+use vidalia_types::{
+    Block, Committee, EncryptionKey, Epoch, OperatorId, OperatorIdentity, ProtocolVersion,
+};
 
 use crate::{
     CeremonyId, CeremonyState, Governance, GovernanceError,
@@ -20,16 +22,22 @@ pub(crate) const MAX_MEMBER_DEADLINE_MS: u64 = 60_000;
 pub(crate) const MAX_REGISTRATION_WAIT_MS: u64 = 10_000;
 /// Least time that the first attempt runs before a replaced encryption key restarts it.
 pub(crate) const MIN_ATTEMPT_TIMEOUT_MS: u64 = 180_000;
+/// Least time that the first attempt at a roster change runs before a lost share interrupts it.
+/// Members can force that, so it exceeds the duration of a ceremony with `f` invalid dealings.
+const MIN_INTERRUPTION_TIMEOUT_MS: u64 = 600_000;
 
 impl State {
     /// Starts a ceremony for the roster, in place of the running one.
     pub fn start_ceremony(&mut self, now_ms: u64) {
+        self.start_ceremony_for(now_ms, self.roster.members.to_vec());
+    }
+
+    fn start_ceremony_for(&mut self, now_ms: u64, members: Vec<OperatorIdentity>) {
         let epoch = self.committee.epoch.get_next();
         let attempt = self
             .ceremony
             .as_ref()
             .map_or(0, |ceremony| ceremony.id.attempt.saturating_add(1));
-        let members = self.roster.members.to_vec();
         let encryption_keys = members
             .iter()
             .map(|member| self.operators[&member.id].encryption_key)
@@ -48,6 +56,12 @@ impl State {
         self.is_refresh_approved = false;
         self.update_operators();
     }
+}
+
+/// Returns when `ceremony` has run for `first_timeout_ms`, doubled for each earlier attempt.
+fn compute_attempt_end_ms(ceremony: &CeremonyState, first_timeout_ms: u64) -> u64 {
+    let timeout_ms = first_timeout_ms.saturating_mul(2_u64.saturating_pow(ceremony.id.attempt));
+    ceremony.started_ms.saturating_add(timeout_ms)
 }
 
 impl Governance {
@@ -133,9 +147,15 @@ impl Governance {
             return;
         }
         let is_due = |due_ms: Option<u64>| due_ms.is_some_and(|due_ms| now_ms >= due_ms);
-        if self.is_change_approved(&ceremony.committee)
-            || is_due(self.find_restart_due_ms(ceremony))
-        {
+        let is_interim = self.is_interim_ceremony(ceremony);
+        let is_outdated = !is_interim && self.is_change_approved(&ceremony.committee);
+        if !is_interim && !is_outdated && is_due(self.find_interruption_due_ms(ceremony)) {
+            let state = self.edit_state();
+            for operator in state.operators.values_mut() {
+                operator.recovery_count += u32::from(operator.has_requested_reshare);
+            }
+            state.start_ceremony_for(now_ms, state.committee.members.clone());
+        } else if is_outdated || is_due(self.find_restart_due_ms(ceremony)) {
             self.edit_state().start_ceremony(now_ms);
         } else if is_due(self.find_switch_due_ms(ceremony)) {
             self.edit_ceremony().is_switch_ready = true;
@@ -194,12 +214,15 @@ impl Governance {
     }
 
     /// Returns when the earliest request for a resharing starts one, if no ceremony is running.
-    ///
+    pub fn find_recovery_due_ms(&self) -> Option<u64> {
+        (self.find_request_due_ms()).filter(|_| self.state.ceremony.is_none())
+    }
+
     /// An operator's first request is served at once. Each later one needs an epoch about four
     /// times as old, so after a few it forces nothing before the scheduled refresh.
-    pub fn find_recovery_due_ms(&self) -> Option<u64> {
+    fn find_request_due_ms(&self) -> Option<u64> {
         let recovery_count = (self.state.operators.values())
-            .filter(|operator| operator.has_requested_reshare && self.state.ceremony.is_none())
+            .filter(|operator| operator.has_requested_reshare)
             .map(|operator| operator.recovery_count)
             .min()?;
         let factor = 4_u64.saturating_pow(recovery_count) - 1;
@@ -207,16 +230,57 @@ impl Governance {
         Some(self.state.epoch_started_ms.saturating_add(delay_ms))
     }
 
+    /// Returns whether the recipients of `ceremony` differ from the current members.
+    pub fn is_membership_change(&self, ceremony: &CeremonyState) -> bool {
+        let [recipients, members] = [&ceremony.committee, &self.state.committee]
+            .map(|committee| committee.members.iter().map(|member| member.id));
+        recipients.ne(members)
+    }
+
+    /// Returns whether a lost share and a roster change both wait, from protocol version 2.
+    fn has_competing_changes(&self) -> bool {
+        self.rules.has_version(ProtocolVersion::V2)
+            && self.find_request_due_ms().is_some()
+            && !(self.state.roster).matches_members(&self.state.committee.members)
+    }
+
+    /// Returns whether `ceremony` replaces lost shares of the current members before a roster change.
+    fn is_interim_ceremony(&self, ceremony: &CeremonyState) -> bool {
+        ceremony.id.attempt > 0
+            && !self.is_membership_change(ceremony)
+            && self.has_competing_changes()
+    }
+
+    /// Returns when a ceremony for the roster yields to an interim one, or the reverse. A roster
+    /// change can wait for days, and lost shares count toward `f` until they are replaced.
+    fn find_interruption_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
+        let request_due_ms = (self.find_request_due_ms())
+            .filter(|_| ceremony.agreement.is_none() && self.has_competing_changes())?;
+        let due_ms = compute_attempt_end_ms(ceremony, MIN_INTERRUPTION_TIMEOUT_MS);
+        Some(if self.is_interim_ceremony(ceremony) {
+            due_ms
+        } else {
+            due_ms.max(request_due_ms)
+        })
+    }
+
+    /// Returns when another attempt replaces `ceremony`, unless it has an agreement by then.
+    pub(crate) fn find_restart_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
+        let due_times_ms = [
+            self.find_rekeying_due_ms(ceremony),
+            self.find_interruption_due_ms(ceremony),
+        ];
+        due_times_ms.into_iter().flatten().min()
+    }
+
     /// Returns when a recipient that replaced its key restarts `ceremony`. That needs a timeout
     /// without an agreement, and the timeout doubles with each attempt.
-    pub(crate) fn find_restart_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
-        let timeout_ms = (self.rules.parameters.switch_deadline_ms)
-            .max(MIN_ATTEMPT_TIMEOUT_MS)
-            .saturating_mul(2_u64.saturating_pow(ceremony.id.attempt));
+    fn find_rekeying_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
+        let timeout_ms = (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS);
         let is_key_replaced =
             |operator| ceremony.find_encryption_key(operator) != self.find_registered_key(operator);
         (ceremony.agreement.is_none() && ceremony.iterate_unready().any(is_key_replaced))
-            .then(|| ceremony.started_ms.saturating_add(timeout_ms))
+            .then(|| compute_attempt_end_ms(ceremony, timeout_ms))
     }
 
     /// Returns when `ceremony` stops waiting for its unready recipients, once a quorum is ready.

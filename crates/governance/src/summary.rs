@@ -42,7 +42,7 @@ pub struct CeremonySummary {
     /// When the switch stops waiting for `missing_operators`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch_due_ms: Option<u64>,
-    /// When the ceremony restarts because a recipient has replaced its key.
+    /// When the ceremony restarts because a recipient has replaced its key or a member has lost its share.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart_due_ms: Option<u64>,
 }

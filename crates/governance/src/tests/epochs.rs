@@ -253,3 +253,47 @@ fn never_restart_agreed_ceremony_for_replaced_key() {
     assert_eq!(get_attempt(&chain), Some(0));
     assert!(chain.governance.is_switch_ready());
 }
+
+#[test]
+fn alternate_between_roster_change_and_share_recovery_while_neither_has_an_agreement() {
+    for version in [ProtocolVersion::V1, ProtocolVersion::NEWEST] {
+        let mut chain = create_versioned_chain(4, version);
+        (chain.approve_change(build_replacement(&[4, 5], &[0, 1]))).unwrap();
+        chain.advance_block(1);
+        request_reshare(&mut chain, 2).unwrap();
+        let has_newcomers = |chain: &TestChain| {
+            let ceremony = chain.governance.get_running_ceremony().unwrap();
+            ceremony.committee.find_index(OperatorId(4)).is_some()
+        };
+        for (timeout_ms, is_for_roster) in [(600_000, true), (1_200_000, false), (2_400_000, true)]
+        {
+            let is_version_1 = version == ProtocolVersion::V1;
+            finish_block_after(&mut chain, timeout_ms - 2);
+            assert_eq!(has_newcomers(&chain), is_for_roster || is_version_1);
+            chain.advance_block(1);
+            assert_eq!(has_newcomers(&chain), !is_for_roster || is_version_1);
+        }
+    }
+}
+
+#[test]
+fn interrupt_roster_change_for_one_member_ever_less_often_and_never_after_the_agreement() {
+    let mut chain = create_keyed_chain(4);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+    let mut interruption_count = 0;
+    for _ in 0..24 * 60 {
+        request_reshare(&mut chain, 0).ok();
+        finish_block_after(&mut chain, 60_000);
+        if get_attempt(&chain) == Some(1) {
+            chain.complete_fake_ceremony();
+            interruption_count += 1;
+        }
+    }
+    assert_eq!(
+        (interruption_count, list_members(&chain)),
+        (3, vec![0, 1, 2, 3])
+    );
+    run_ceremony_without(&mut chain, &[4]);
+    request_reshare(&mut chain, 1).unwrap();
+    assert_switch_deadline(&mut chain, DEADLINE_MS);
+}

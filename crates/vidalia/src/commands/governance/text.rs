@@ -111,7 +111,7 @@ pub fn format_waits(
         ),
         (
             ceremony.and_then(|ceremony| ceremony.restart_due_ms),
-            "unless a quorum approves `refresh`, the ceremony restarts for a replaced key",
+            "unless a quorum approves `refresh`, the ceremony restarts for a replaced key or a lost share",
         ),
         (
             recovery_due_ms,
