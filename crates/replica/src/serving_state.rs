@@ -77,7 +77,7 @@ pub enum Restriction {
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
     NoShare,
-    #[error("the operator fetches the history before it reports ready for the removal of a member")]
+    #[error("the operator fetches the history before it reports ready for a change of the members")]
     HistoryIncomplete,
     #[error("the operator has executed no current block since it loaded its state")]
     Recovering,

@@ -22,7 +22,10 @@ fn get_log(cluster: &Cluster, operator: OperatorId) -> LogReader {
 }
 
 fn read_block(log: &LogReader, height: Height) -> Option<(ExecutionRecord, Vec<Batch>)> {
-    (log.read_execution(height).ok()?).zip(log.read_batches(height).ok()?)
+    let mut batches = log.read_batches(height).ok()??;
+    // The backfill does not store the owners' signatures.
+    (batches.iter_mut()).for_each(|batch| batch.signature = Default::default());
+    Some((log.read_execution(height).ok()??, batches))
 }
 
 impl History {
@@ -173,7 +176,7 @@ fn throttle_sole_holder(holder: OperatorId, interval_ms: u64) -> impl FnMut(&Env
             return Delivery::Deliver;
         };
         let is_denied = match item {
-            Item::History { .. } | Item::ExecutionHashes { .. } if envelope.from != holder => true,
+            Item::History { .. } | Item::HistoryStart(_) if envelope.from != holder => true,
             Item::History { end, .. } => {
                 let (last_end, sent_ms) = last_pages
                     .entry(envelope.to)
@@ -222,7 +225,7 @@ fn alternate_page_lengths(holder: OperatorId) -> impl FnMut(&Envelope) -> Delive
                 }
             }
             // The claim of `holder` must arrive before a quorum's denials end the survey.
-            (_, Message::Sync(Request(Item::ExecutionHashes { .. }))) if envelope.to != holder => {
+            (_, Message::Sync(Request(Item::HistoryStart(_)))) if envelope.to != holder => {
                 return Delivery::Delay { delay_ms: 200 };
             }
             (delivery, _) => return delivery,
@@ -311,4 +314,75 @@ fn backfill_final_block_without_a_certificate_of_the_next_epoch() -> Result<(), 
     assert_eq!(read_commit(&backfilled, height).1, None);
     assert!(read_commit(&backfilled, height + 1).1.is_some());
     Ok(())
+}
+
+#[test]
+fn catch_up_across_final_block_whose_certificate_no_peer_holds() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(7));
+    let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(0));
+    cluster.run_for(4_000)?;
+    cluster.stop_operator(absent);
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+    cluster.run_until(90_000, |cluster| cluster.has_switched(newcomer))?;
+    cluster.run_for(40_000)?;
+    for operator in build_set(1..8) {
+        wipe_operator(&mut cluster, operator)?;
+        let log = get_log(&cluster, operator);
+        let heights = (1..=log.get_last_height().0).map(Height);
+        let mut commits = heights.map(|height| log.read_block(height).unwrap().unwrap());
+        assert!(commits.all(|(block, certificate)| !block.is_final || certificate.is_none()));
+    }
+    // The registry halts until `absent` votes.
+    cluster.stop_operator(OperatorId(1));
+    cluster.stop_operator(OperatorId(2));
+    cluster.run_for(20_000)?;
+    cluster.start_operator(absent)?;
+    cluster.run_until_checkpoint(&[absent].into(), 30_000)
+}
+
+/// Adds three newcomers to four members, and keeps the newcomers from fetching the history.
+fn start_growth_without_backfill(cluster: &mut Cluster) -> Result<(), Violation> {
+    cluster.run_for(60_000)?;
+    drop_history_requests(cluster);
+    let newcomers = OperatorSet::from([(); 3].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &OperatorSet::new());
+    cluster.run_for(100_000)
+}
+
+/// Otherwise the holders become a minority, whose later removal has a deadline.
+#[test]
+fn grow_committee_only_after_its_quorum_has_the_history() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    start_growth_without_backfill(&mut cluster)?;
+    assert!(!cluster.has_switched(OperatorId(0)));
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(90_000, |cluster| cluster.has_switched(OperatorId(0)))
+}
+
+#[test]
+fn replace_lost_share_while_a_replacement_waits_for_the_backfill() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(0));
+    cluster.run_for(60_000)?;
+    drop_history_requests(&mut cluster);
+    let newcomers = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &build_set(2..4));
+    cluster.run_for(20_000)?;
+    cluster.stop_operator(operator);
+    let secrets = &cluster.get_disks(operator).secrets;
+    let names = secrets.list_files().unwrap().into_iter();
+    (names.filter(|name| name.starts_with("epoch")))
+        .for_each(|name| secrets.remove_file(&name).unwrap());
+    cluster.start_operator(operator)?;
+    cluster.run_for(5_000)?;
+    let frontend = cluster.get_frontend(operator).unwrap();
+    assert!(!frontend.get_status().ceremony.has_share);
+    cluster.run_until(620_000, |_| frontend.get_status().ceremony.has_share)?;
+    assert!(!cluster.has_switched(operator));
+
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(90_000, |cluster| cluster.has_switched(operator))?;
+    cluster.run_until_checkpoint(&build_set([0, 1, 4, 5]), 5_000)
 }

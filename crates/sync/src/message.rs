@@ -40,6 +40,8 @@ pub enum Item {
         start: Period,
         end: Period,
     },
+    /// The lowest height from which the peer's history has no gap before this height.
+    HistoryStart(Height),
 }
 
 /// A state sync message. Servers keep no session, so any message may be lost or repeated.

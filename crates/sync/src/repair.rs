@@ -119,8 +119,8 @@ impl RepairClient {
         (self.checkpoints).record_block_period(Period::from_timestamp(timestamp_ms));
     }
 
-    /// Returns whether the log has all blocks and checkpoints that this operator is to keep and
-    /// that the members provide.
+    /// Returns whether the log has all blocks and checkpoints that this operator is to keep, except
+    /// those that a quorum lacks and whose deadline has passed.
     pub fn is_history_complete(&self) -> bool {
         self.is_pruning || (self.blocks.is_complete() && self.checkpoints.is_complete())
     }
@@ -156,6 +156,7 @@ impl RepairClient {
                 self.blocks.handle_page(context, from, item, bytes)
             }
             Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
+            Item::HistoryStart(_) => self.blocks.handle_claim(from, item, &bytes),
             Item::Checkpoints { .. } => {
                 (self.checkpoints).handle_response(context, (from, item), &bytes, is_needed)
             }

@@ -15,7 +15,7 @@ use vidalia_types::{Job, OperatorIdentity, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
-    backfill::{read_checkpoints, read_execution_hashes, read_page},
+    backfill::{read_checkpoints, read_execution_hashes, read_history_start, read_page},
     offers::MAX_OFFERS,
 };
 
@@ -156,6 +156,7 @@ impl SyncServer {
             Item::ExecutionHashes { start, end } => {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
             }
+            Item::HistoryStart(end) => self.read_log(|log| Ok(read_history_start(log, end))),
             Item::Checkpoints { start, end } => {
                 self.read_log(|log| read_checkpoints(log, start..end))
             }

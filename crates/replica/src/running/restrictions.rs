@@ -67,11 +67,9 @@ impl Running {
         let committee = self.governance.get_committee();
         let has_share = (host.ceremony.get_keys()).is_some_and(|keys| keys.share.is_some());
         let is_member = committee.find_index(host.local.id).is_some();
-        // A switch needs a quorum's reports, so that quorum has the history of those who leave.
-        let is_removing_member = (self.governance.get_running_ceremony()).is_some_and(|ceremony| {
-            (committee.members.iter())
-                .any(|member| ceremony.committee.find_index(member.id).is_none())
-        });
+        // A switch needs a quorum's reports, so a quorum of every committee has the history.
+        let is_changing_members = (self.governance.get_running_ceremony())
+            .is_some_and(|ceremony| self.governance.is_membership_change(ceremony));
         #[rustfmt::skip]
         let observations = [
             (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
@@ -80,7 +78,7 @@ impl Running {
             (Restriction::NotMember, !is_member),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
-            (Restriction::HistoryIncomplete, is_removing_member && !self.repair.is_history_complete()),
+            (Restriction::HistoryIncomplete, is_changing_members && !self.repair.is_history_complete()),
             (Restriction::Recovering, !self.recovery.has_caught_up),
         ];
         ServingConditions::Running {

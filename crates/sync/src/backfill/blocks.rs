@@ -1,4 +1,7 @@
 //! Fills the gaps among the log's blocks and execution records, from the top down, page by page.
+//!
+//! Gaps take turns. Each turn asks all members how far down their history reaches, fetches pages
+//! from those that have the next block, and ends with a write of those pages.
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
@@ -10,6 +13,7 @@ use super::{
     blocks_tree::add_missing_frontiers,
     event::{BackfillEvent, BlockEvent},
     page::{Anchor, Page, verify_page},
+    requirement::{Requirement, is_claim},
     source::{MAX_LIST_LENGTH, decode_list},
     survey::{Context, Survey},
 };
@@ -17,21 +21,15 @@ use crate::{Item, action::Event};
 
 /// Interval at which the log is checked for gaps.
 const CHECK_INTERVAL_MS: u64 = 2_000;
-/// Interval at which a gap that no member could fill is requested again.
+/// Pause after a turn without a full page, if the gap is no longer required.
 const RETRY_INTERVAL_MS: u64 = 30_000;
 /// Limits the backfill to 16 MB/s.
 const MAX_BYTES_PER_MS: u64 = 16_000;
-/// Size, and age of the first, at which accepted pages are written as a segment.
-const SEGMENT_BYTES: usize = 32 << 20;
-const FLUSH_TIMEOUT_MS: u64 = 10_000;
-/// Time without a full page after which all members are asked whether they have the next block.
-const SURVEY_DELAY_MS: u64 = 1_000;
-/// Time for which a survey waits for the members beyond a quorum.
+/// A turn ends with the page that reaches this total size or this duration.
+const TURN_BYTES: usize = 32 << 20;
+const TURN_MS: u64 = 10_000;
+/// Time for which a confirmation waits for the members beyond a quorum.
 const SURVEY_WAIT_MS: u64 = 5_000;
-/// Time that members get to send a block that a quorum lacks: one part for the longest pause that
-/// the fetcher imposes on a peer, and one for each member that claims to have the block.
-const CLAIM_TIMEOUT_MS: u64 = 40_000;
-const CLAIM_TIMEOUT_PER_MEMBER_MS: u64 = 2_000;
 
 enum Step {
     /// The next step is due at this time.
@@ -51,19 +49,23 @@ enum Step {
     },
 }
 
-/// The gap that is being filled.
 struct Gap {
-    start: Height,
-    anchor: Anchor,
-    /// The time of the last full page, or else of the selection of this gap.
-    progress_ms: u64,
-    /// Asks who has the next block, while no full page arrives.
-    holders: Option<Survey<Hash>>,
-    /// The start of the first such survey since `progress_ms`. Short pages extend no timeout.
-    first_survey_ms: Option<u64>,
+    requirement: Requirement,
+    /// The earliest time of the next turn, or 0 before the first.
+    next_turn_ms: u64,
 }
 
-impl Gap {
+/// The work on the gap from `start` to before `anchor`.
+struct Turn {
+    start: Height,
+    anchor: Anchor,
+    holders: Survey<Height>,
+    started_ms: u64,
+    byte_count: usize,
+    has_full_page: bool,
+}
+
+impl Turn {
     fn get_next_heights(&self) -> Range<Height> {
         let lowest = Height(self.anchor.height.0.saturating_sub(MAX_LIST_LENGTH as u64));
         self.start.max(lowest)..self.anchor.height
@@ -75,21 +77,14 @@ pub(crate) struct BlockBackfill {
     /// Whether the gap below the oldest stored block is intended.
     is_pruning: bool,
     step: Step,
-    gap: Option<Gap>,
-    /// The time of the next attempt at each gap that the members could not fill, by lowest height.
-    retry_times_ms: BTreeMap<Height, u64>,
-    /// When each gap stops counting as missing, by lowest height. It is `u64::MAX` until a quorum
-    /// has lacked the next block.
-    deadlines_ms: BTreeMap<Height, u64>,
-    /// Whether there are gaps, and all are past their deadlines.
-    is_overdue: bool,
+    /// By lowest height; `None` before the first listing.
+    gaps: Option<BTreeMap<Height, Gap>>,
+    turn: Option<Turn>,
     is_complete: bool,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
     /// Accepted records that are not yet written, by descending height.
     records: Vec<Record>,
-    buffered_bytes: usize,
-    flush_deadline_ms: u64,
 }
 
 impl BlockBackfill {
@@ -98,29 +93,37 @@ impl BlockBackfill {
             log,
             is_pruning,
             step: Step::Paused(0),
-            gap: None,
-            retry_times_ms: BTreeMap::new(),
-            deadlines_ms: BTreeMap::new(),
-            is_overdue: false,
+            gaps: None,
+            turn: None,
             is_complete: false,
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
-            buffered_bytes: 0,
-            flush_deadline_ms: 0,
         }
     }
 
-    /// Returns whether the last check found no gap that the members can fill, or only overdue ones.
+    /// Returns whether no gap has a pending `Requirement`.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete || self.is_overdue
+        self.is_complete
     }
 
-    /// Returns whether `peer` may have the next page.
+    /// Returns whether `peer` claims to have the next page.
     pub(crate) fn is_source(&self, peer: OperatorId) -> bool {
-        let holders = self.gap.as_ref().and_then(|gap| gap.holders.as_ref());
-        holders.is_none_or(|holders| {
-            (holders.responses.get_value(peer)).is_some_and(|hashes| !hashes.is_empty())
+        self.turn.as_ref().is_some_and(|turn| {
+            (turn.holders.responses.get_value(peer))
+                .is_some_and(|starts| is_claim(starts, turn.anchor.height))
         })
+    }
+
+    fn edit_turn(&mut self) -> (&mut Turn, &mut Gap) {
+        let turn = self
+            .turn
+            .as_mut()
+            .expect("pages are fetched only in a turn");
+        let gap = self
+            .gaps
+            .as_mut()
+            .and_then(|gaps| gaps.get_mut(&turn.start));
+        (turn, gap.expect("gaps are listed only between turns"))
     }
 
     pub(crate) fn advance_step(&mut self, context: &mut Context) {
@@ -128,39 +131,40 @@ impl BlockBackfill {
             self.start_step(context);
         }
         match self.step {
-            Step::Fetching { item, .. } => {
-                if self.is_gap_unavailable(context) {
+            Step::Fetching { item, requested_ms } => {
+                let (turn, gap) = self.edit_turn();
+                turn.holders.send_due_requests(context);
+                if !(gap.requirement).record_claims(context, &turn.holders, turn.anchor.height)
+                    || context.now_ms >= requested_ms + context.get_holder_timeout_ms()
+                {
                     context.worker.fetcher.remove_item(&item);
-                    self.skip_gap(context.now_ms);
+                    self.step = Step::Paused(context.now_ms);
+                    self.end_turn(context.now_ms);
                 }
             }
             Step::Confirming { .. } => self.advance_confirmation(context),
             Step::Paused(_) | Step::Working => {}
         }
-        let last_deadline_ms = self.deadlines_ms.values().max();
-        self.is_overdue =
-            last_deadline_ms.is_some_and(|&deadline_ms| context.now_ms >= deadline_ms);
+        self.is_complete = self.gaps.as_ref().is_some_and(|gaps| {
+            !(gaps.values()).any(|gap| gap.requirement.is_pending(context.now_ms))
+        });
     }
 
     fn start_step(&mut self, context: &mut Context) {
-        let is_flush_due =
-            self.buffered_bytes >= SEGMENT_BYTES || context.now_ms >= self.flush_deadline_ms;
-        if !self.records.is_empty() && (is_flush_due || self.gap.is_none()) {
+        if let Some(Range { start, end }) = self.turn.as_ref().map(Turn::get_next_heights) {
+            let (item, requested_ms) = (Item::History { start, end }, context.now_ms);
+            context.worker.fetcher.add_item(item);
+            self.step = Step::Fetching { item, requested_ms };
+        } else if self.records.is_empty() {
+            self.select_gap(context);
+        } else {
             let (archive, mut records) =
                 (self.log.get_archive(), std::mem::take(&mut self.records));
-            // New damage may have opened a higher gap.
-            self.gap.take_if(|gap| gap.first_survey_ms.is_none());
-            (self.buffered_bytes, self.should_add_frontiers) = (0, !self.is_pruning);
+            self.should_add_frontiers = !self.is_pruning;
             self.run_job(context, "write_history", move || {
                 records.reverse();
                 archive.add_history(&records).map(|()| BlockEvent::Written)
             });
-        } else if let Some(Range { start, end }) = self.gap.as_ref().map(Gap::get_next_heights) {
-            let (item, requested_ms) = (Item::History { start, end }, context.now_ms);
-            context.worker.fetcher.add_item(item);
-            self.step = Step::Fetching { item, requested_ms };
-        } else {
-            self.select_gap(context);
         }
     }
 
@@ -178,8 +182,9 @@ impl BlockBackfill {
 
     fn select_gap(&mut self, context: &mut Context) {
         let (log, is_pruning, now_ms) = (self.log.clone(), self.is_pruning, context.now_ms);
-        let (retry_times_ms, deadlines_ms) =
-            (self.retry_times_ms.clone(), self.deadlines_ms.clone());
+        let gaps = self.gaps.iter().flatten();
+        let turn_times_ms =
+            BTreeMap::from_iter(gaps.map(|(start, gap)| (*start, gap.next_turn_ms)));
         let should_add_frontiers = self.should_add_frontiers;
         self.run_job(context, "find_history_gap", move || {
             if should_add_frontiers && add_missing_frontiers(&log)? {
@@ -188,84 +193,40 @@ impl BlockBackfill {
             let mut gaps = log.list_gaps();
             gaps.retain(|gap| !is_pruning || gap.start > Height(1));
             let mut selected = None;
-            let get_retry_ms = |gap: &Range<Height>| retry_times_ms.get(&gap.start).copied();
-            let is_overdue = |start| {
-                deadlines_ms
-                    .get(&start)
-                    .is_some_and(|&deadline_ms| deadline_ms <= now_ms)
-            };
-            gaps.sort_by_key(|gap| (get_retry_ms(gap), is_overdue(gap.start), Reverse(gap.start)));
-            for gap in gaps.iter().filter(|gap| get_retry_ms(gap) <= Some(now_ms)) {
+            let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
+            gaps.sort_by_key(|gap| (get_turn_ms(gap), Reverse(gap.start)));
+            for gap in gaps.iter().filter(|gap| get_turn_ms(gap) <= now_ms) {
                 selected = Anchor::read(&log, gap.end)?.map(|anchor| (gap.start, anchor));
                 if selected.is_some() {
                     break;
                 }
             }
-            let starts = gaps.iter().map(|gap| gap.start).collect();
-            Ok(BlockEvent::GapsListed { starts, selected })
+            Ok(BlockEvent::GapsListed { gaps, selected })
         });
     }
 
-    /// Advances the survey of holders. Returns whether a quorum lacks the next block, and the other
-    /// members have had their time to send it.
-    fn is_gap_unavailable(&mut self, context: &mut Context) -> bool {
-        let Some(gap) = &mut self.gap else {
-            return false;
-        };
-        let was_unavailable = self.retry_times_ms.contains_key(&gap.start);
-        if !was_unavailable && context.now_ms < gap.progress_ms + SURVEY_DELAY_MS {
-            return false;
-        }
-        let (start, end) = (Height(gap.anchor.height.0 - 1), gap.anchor.height);
-        let holders = (gap.holders)
-            .get_or_insert_with(|| Survey::new(context, Item::ExecutionHashes { start, end }));
-        holders.send_due_requests(context);
-        let first_survey_ms = *gap.first_survey_ms.get_or_insert(context.now_ms);
-        let claims = holders
-            .responses
-            .count_matching(|hashes| !hashes.is_empty());
-        let claim_timeout_ms =
-            CLAIM_TIMEOUT_MS + claims.get_count() as u64 * CLAIM_TIMEOUT_PER_MEMBER_MS;
-        if !holders.responses.count_matching(Vec::is_empty).has_quorum() {
-            return false;
-        }
-        // The holders may all be faulty, so their pages never postpone this deadline.
-        if let Some(deadline_ms) = self.deadlines_ms.get_mut(&gap.start) {
-            let wait_ms = match context.committee.find_index(context.operator) {
-                Some(_) => claim_timeout_ms,
-                None => claim_timeout_ms.max(context.switch_deadline_ms),
-            };
-            *deadline_ms = context.now_ms.saturating_add(wait_ms).min(*deadline_ms);
-        }
-        let timeout_ms = if was_unavailable {
-            SURVEY_WAIT_MS
-        } else {
-            claim_timeout_ms
-        };
-        (claims.get_count() == 0 && holders.is_finished(context, SURVEY_WAIT_MS))
-            || context.now_ms >= first_survey_ms + timeout_ms
-    }
-
-    /// Leaves the current gap to a later attempt.
-    fn skip_gap(&mut self, now_ms: u64) {
-        let retry_ms = now_ms + RETRY_INTERVAL_MS;
-        if let Some(Gap { start, anchor, .. }) = self.gap.take()
-            && self.retry_times_ms.insert(start, retry_ms).is_none()
-        {
-            let end = anchor.height;
+    fn end_turn(&mut self, now_ms: u64) {
+        let (turn, gap) = self.edit_turn();
+        if gap.next_turn_ms == 0 && turn.byte_count == 0 {
+            let (start, end) = (turn.start, turn.anchor.height);
             tracing::warn!("no member provides the history from height {start} to before {end}");
         }
-        self.step = Step::Paused(now_ms);
+        let is_due = turn.has_full_page || gap.requirement.is_pending(now_ms);
+        gap.next_turn_ms = now_ms + if is_due { 0 } else { RETRY_INTERVAL_MS };
+        self.turn = None;
     }
 
     /// Handles the response `bytes` of `peer` for `Item::ExecutionHashes`.
     pub(crate) fn handle_hashes(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
-        let hashes = decode_list(bytes).unwrap_or_default();
         if let Step::Confirming { survey, .. } = &mut self.step {
-            survey.record_response(peer, item, hashes.clone());
+            survey.record_response(peer, item, decode_list(bytes).unwrap_or_default());
         }
-        if let Some(holders) = self.gap.as_mut().and_then(|gap| gap.holders.as_mut()) {
-            holders.record_response(peer, item, hashes);
+    }
+
+    /// Handles the response `bytes` of `peer` for `Item::HistoryStart`.
+    pub(crate) fn handle_claim(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+        if let Some(turn) = &mut self.turn {
+            (turn.holders).record_response(peer, item, decode_list(bytes).unwrap_or_default());
         }
     }
 
@@ -277,11 +238,11 @@ impl BlockBackfill {
         item: Item,
         bytes: Vec<u8>,
     ) {
-        let gap = self
-            .gap
+        let turn = self
+            .turn
             .as_ref()
-            .expect("a page is needed only for the current gap");
-        let (heights, anchor) = (gap.get_next_heights(), gap.anchor.clone());
+            .expect("pages are fetched only in a turn");
+        let (heights, anchor) = (turn.get_next_heights(), turn.anchor.clone());
         context.worker.run_job("verify_history", move || {
             let page = verify_page(heights, anchor, &bytes).map(Box::new);
             Ok(Event::Backfill(BackfillEvent::Blocks(
@@ -292,16 +253,10 @@ impl BlockBackfill {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: BlockEvent) {
         match event {
-            BlockEvent::GapsListed { starts, selected } => {
-                self.retry_times_ms
-                    .retain(|start, _| starts.contains(start));
-                self.is_complete = self.retry_times_ms.len() == starts.len();
-                self.deadlines_ms.retain(|start, _| starts.contains(start));
-                for start in starts {
-                    self.deadlines_ms.entry(start).or_insert(u64::MAX);
-                }
+            BlockEvent::GapsListed { gaps, selected } => {
                 self.should_add_frontiers = false;
-                self.start_gap(context.now_ms, selected);
+                self.update_gaps(context, gaps);
+                self.start_turn(context, selected);
             }
             BlockEvent::Verified(peer, item, None) => {
                 (context.worker.fetcher).record_verdict(
@@ -319,25 +274,41 @@ impl BlockBackfill {
         }
     }
 
-    fn start_gap(&mut self, now_ms: u64, selected: Option<(Height, Anchor)>) {
+    fn update_gaps(&mut self, context: &Context, listed: Vec<Range<Height>>) {
+        let mut known = self.gaps.take().unwrap_or_default();
+        let update_gap = |Range { start, end }| {
+            // What a quorum lacked says nothing about the new part of a gap that has grown.
+            let gap = known
+                .remove(&start)
+                .filter(|gap| end <= gap.requirement.stored_end);
+            let mut gap = gap.unwrap_or_else(|| Gap {
+                requirement: Requirement::new(context, end),
+                next_turn_ms: 0,
+            });
+            gap.requirement.stored_end = end;
+            (start, gap)
+        };
+        self.gaps = Some(listed.into_iter().map(update_gap).collect());
+    }
+
+    fn start_turn(&mut self, context: &Context, selected: Option<(Height, Anchor)>) {
         let Some((start, anchor)) = selected else {
-            self.step = Step::Paused(now_ms + CHECK_INTERVAL_MS);
+            self.step = Step::Paused(context.now_ms + CHECK_INTERVAL_MS);
             return;
         };
-        if !self.retry_times_ms.contains_key(&start) {
-            tracing::info!(
-                "backfilling the history from height {start} to before {}",
-                anchor.height
-            );
-        }
-        self.gap = Some(Gap {
+        let end = anchor.height;
+        self.turn = Some(Turn {
             start,
             anchor,
-            progress_ms: now_ms,
-            holders: None,
-            first_survey_ms: None,
+            holders: Survey::new(context, Item::HistoryStart(end)),
+            started_ms: context.now_ms,
+            byte_count: 0,
+            has_full_page: false,
         });
-        self.step = Step::Paused(now_ms);
+        if self.edit_turn().1.next_turn_ms == 0 {
+            tracing::info!("backfilling the history from height {start} to before {end}");
+        }
+        self.step = Step::Paused(context.now_ms);
     }
 
     fn handle_verified_page(
@@ -420,10 +391,9 @@ impl BlockBackfill {
             item,
             requested_ms: now_ms,
         };
-        // A member whose records cannot be confirmed counts as one that lacks them.
-        if let Some(holders) = self.gap.as_mut().and_then(|gap| gap.holders.as_mut()) {
-            holders.responses.set_value(provider, Vec::new());
-        }
+        let (turn, gap) = self.edit_turn();
+        turn.holders.responses.set_value(provider, Vec::new());
+        gap.requirement.record_unconfirmed_page(provider);
     }
 
     fn accept_page(
@@ -441,30 +411,18 @@ impl BlockBackfill {
         };
         fetcher.record_verdict(now_ms, provider, &item, verdict);
         fetcher.remove_item(&item);
-        if let Some(gap) = &mut self.gap {
-            (gap.anchor, gap.holders) = (page.anchor, None);
-            if page.is_full {
-                self.is_complete = false;
-                self.retry_times_ms.remove(&gap.start);
-                (gap.progress_ms, gap.first_survey_ms) = (now_ms, None);
-            }
-        }
-        // An overdue gap must not delay one that has no deadline yet. A flush after a short page
-        // selects no new gap.
-        let is_preempted = |start| {
-            self.deadlines_ms[&start] <= now_ms
-                && self
-                    .deadlines_ms
-                    .values()
-                    .any(|&deadline_ms| deadline_ms == u64::MAX)
-        };
-        self.gap
-            .take_if(|gap| gap.anchor.height == gap.start || is_preempted(gap.start));
-        if self.records.is_empty() {
-            self.flush_deadline_ms = now_ms + FLUSH_TIMEOUT_MS;
+        let (turn, gap) = self.edit_turn();
+        (gap.requirement).record_page(context, turn.anchor.height, page.is_full);
+        turn.anchor = page.anchor;
+        turn.byte_count += page.byte_count;
+        turn.has_full_page |= page.is_full;
+        if turn.anchor.height == turn.start
+            || turn.byte_count >= TURN_BYTES
+            || now_ms >= turn.started_ms + TURN_MS
+        {
+            self.end_turn(now_ms);
         }
         self.records.extend(page.records);
-        self.buffered_bytes += page.byte_count;
         self.step = Step::Paused(requested_ms + page.byte_count as u64 / MAX_BYTES_PER_MS);
     }
 }

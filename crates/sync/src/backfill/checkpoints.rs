@@ -1,7 +1,8 @@
 //! Fetches the checkpoints that the log lacks.
 //!
 //! Nothing proves that a period was never signed, and any peer may withhold a checkpoint. All
-//! members are therefore asked for each gap, and a gap that remains is requested again for ever.
+//! members are therefore asked for each gap, and a gap that remains is requested again for ever. The
+//! holders of a gap in which a quorum has no checkpoint may all be faulty, so it has a deadline.
 
 use std::{cmp::Reverse, collections::VecDeque, ops::Range};
 
@@ -29,6 +30,8 @@ const SCAN_PERIOD_COUNT: usize = 8_192;
 const FETCH_TIMEOUT_MS: u64 = 1_500;
 /// Time for which a survey waits for the members beyond a quorum. It includes one repetition.
 const SURVEY_WAIT_MS: u64 = 2_000;
+/// Interval at which all members are asked for a page of a long gap, although one member answers.
+const SURVEY_INTERVAL_MS: u64 = 30_000;
 /// Number of checkpoints that are written as one segment.
 const SEGMENT_CHECKPOINT_COUNT: usize = 16_384;
 /// Most gaps that are requested again; the others are after a restart.
@@ -61,8 +64,13 @@ pub(crate) struct CheckpointBackfill {
     /// A period below this one is a gap even if the log has no later checkpoint.
     required_end: Period,
     unscanned: Option<Range<Period>>,
-    /// The gaps for which the members have not been asked.
-    new_gaps: Vec<Range<Period>>,
+    /// The gaps for which the members have not been asked, each with its `gap_deadline_ms`.
+    new_gaps: Vec<(Range<Period>, u64)>,
+    /// The gaps that are past their deadline and still being filled. They delay nothing else.
+    overdue_gaps: Vec<Range<Period>>,
+    /// Of the gap that is being filled: 0 unless it is new, and `u64::MAX` until a quorum lacks it.
+    gap_deadline_ms: u64,
+    next_survey_ms: u64,
     /// The gaps for which no member has sent a checkpoint, the least recently requested first.
     remaining_gaps: VecDeque<Range<Period>>,
     next_retry_ms: u64,
@@ -70,6 +78,8 @@ pub(crate) struct CheckpointBackfill {
     last_new_gap_ms: u64,
     /// Verified checkpoints that are not yet written.
     records: Vec<Record>,
+    /// Whether one of `records` arrived before the deadline of its gap.
+    has_required_records: bool,
     is_complete: bool,
 }
 
@@ -148,10 +158,14 @@ impl CheckpointBackfill {
             required_end: snapshot_period.get_next(),
             unscanned: None,
             new_gaps: Vec::new(),
+            overdue_gaps: Vec::new(),
+            gap_deadline_ms: u64::MAX,
+            next_survey_ms: 0,
             remaining_gaps: VecDeque::new(),
             next_retry_ms: 0,
             last_new_gap_ms: 0,
             records: Vec::new(),
+            has_required_records: false,
             is_complete: false,
         }
     }
@@ -181,6 +195,10 @@ impl CheckpointBackfill {
             Step::Surveying(periods, survey) => {
                 survey.send_due_requests(context);
                 if survey.is_finished(context, SURVEY_WAIT_MS) {
+                    if survey.responses.count_matching(Vec::is_empty).has_quorum() {
+                        let deadline_ms = context.now_ms + context.get_holder_timeout_ms();
+                        self.gap_deadline_ms = self.gap_deadline_ms.min(deadline_ms);
+                    }
                     let responses =
                         (survey.responses.iterate_values()).flat_map(|(peer, checkpoints)| {
                             checkpoints
@@ -196,7 +214,9 @@ impl CheckpointBackfill {
     }
 
     fn start_step(&mut self, context: &mut Context) {
-        let is_searching = !self.new_gaps.is_empty() || self.unscanned.is_some();
+        let is_searching = !self.new_gaps.is_empty()
+            || self.unscanned.is_some()
+            || !(self.overdue_gaps.is_empty() || self.has_required_records);
         let min_record_count = if is_searching {
             SEGMENT_CHECKPOINT_COUNT
         } else {
@@ -204,18 +224,19 @@ impl CheckpointBackfill {
         };
         if self.records.len() >= min_record_count {
             let (archive, records) = (self.log.get_archive(), std::mem::take(&mut self.records));
-            self.step = Step::Working;
+            (self.step, self.has_required_records) = (Step::Working, false);
             run_job(context, "write_checkpoints", move || {
                 archive
                     .add_history(&records)
                     .map(|()| CheckpointEvent::Written)
             });
-        } else if let Some(periods) = self.new_gaps.pop() {
-            context.worker.fetcher.add_item(build_item(&periods));
-            let deadline_ms = context.now_ms + FETCH_TIMEOUT_MS;
-            self.step = Step::Fetching {
-                periods,
-                deadline_ms,
+        } else if let Some((periods, deadline_ms)) = self.new_gaps.pop() {
+            self.gap_deadline_ms = deadline_ms;
+            self.step = if context.now_ms < self.next_survey_ms {
+                start_fetch(context, periods)
+            } else {
+                self.next_survey_ms = context.now_ms + SURVEY_INTERVAL_MS;
+                start_survey(context, periods)
             };
             (self.is_complete, self.last_new_gap_ms) = (false, context.now_ms);
         } else if let Some(periods) = self.unscanned.take() {
@@ -226,19 +247,21 @@ impl CheckpointBackfill {
             });
         } else {
             self.is_complete = self.loss_count.is_some();
-            self.start_due_check(context);
+            if context.now_ms >= self.next_check_ms || self.scanned_end < self.required_end {
+                self.start_check(context);
+            } else if let Some(periods) = self.overdue_gaps.pop() {
+                (self.step, self.gap_deadline_ms) = (start_fetch(context, periods), 0);
+            }
         }
     }
 
-    fn start_due_check(&mut self, context: &Context) {
-        if context.now_ms < self.next_check_ms && self.scanned_end >= self.required_end {
-            return;
-        }
+    fn start_check(&mut self, context: &Context) {
         self.next_check_ms = context.now_ms + CHECK_INTERVAL_MS;
         let loss_count = self.log.get_checkpoint_loss_count();
         if self.loss_count.replace(loss_count) != Some(loss_count) {
             (self.scanned_end, self.is_complete) = (Period(0), false);
             self.remaining_gaps.clear();
+            self.overdue_gaps.clear();
         }
         self.unscanned = Some(self.scanned_end..Period(u64::MAX));
         if context.now_ms >= self.next_retry_ms
@@ -247,7 +270,7 @@ impl CheckpointBackfill {
             let max_pause_ms = MAX_RETRY_PASS_MS / (self.remaining_gaps.len() as u64 + 1);
             self.next_retry_ms =
                 context.now_ms + ((context.now_ms - self.last_new_gap_ms) / 2).min(max_pause_ms);
-            self.step = start_survey(context, periods);
+            (self.step, self.gap_deadline_ms) = (start_survey(context, periods), 0);
         }
     }
 
@@ -285,7 +308,8 @@ impl CheckpointBackfill {
             ) => {
                 self.scanned_end = self.scanned_end.max(end);
                 self.is_complete &= gaps.is_empty() && unscanned.is_none();
-                (self.new_gaps, self.unscanned) = (gaps, unscanned);
+                self.new_gaps = gaps.into_iter().map(|gap| (gap, u64::MAX)).collect();
+                self.unscanned = unscanned;
             }
             (
                 CheckpointEvent::Verified {
@@ -337,10 +361,15 @@ impl CheckpointBackfill {
                 return;
             }
         }
+        let is_required = context.now_ms < self.gap_deadline_ms;
+        self.has_required_records |= is_required && !checkpoints.is_empty();
         self.records
             .extend(checkpoints.into_iter().map(Record::Checkpoint));
-        self.new_gaps
-            .extend(Some(periods.start..start).filter(|rest| !rest.is_empty()));
+        match periods.start..start {
+            rest if rest.is_empty() => {}
+            rest if is_required => self.new_gaps.push((rest, self.gap_deadline_ms)),
+            rest => self.overdue_gaps.push(rest),
+        }
         self.remaining_gaps.extend(gaps);
         self.remaining_gaps
             .drain(..self.remaining_gaps.len().saturating_sub(MAX_REMAINING_GAPS));
@@ -355,6 +384,15 @@ fn run_job(
     (context.worker).run_job(name, move || {
         Ok(Event::Backfill(BackfillEvent::Checkpoints(work()?)))
     });
+}
+
+fn start_fetch(context: &mut Context, periods: Range<Period>) -> Step {
+    context.worker.fetcher.add_item(build_item(&periods));
+    let deadline_ms = context.now_ms + FETCH_TIMEOUT_MS;
+    Step::Fetching {
+        periods,
+        deadline_ms,
+    }
 }
 
 fn start_survey(context: &Context, periods: Range<Period>) -> Step {

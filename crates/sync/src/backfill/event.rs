@@ -1,6 +1,6 @@
 //! The results of the backfill's jobs.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
@@ -14,8 +14,7 @@ pub(crate) enum BackfillEvent {
 
 pub(crate) enum BlockEvent {
     GapsListed {
-        /// The lowest height of each gap.
-        starts: BTreeSet<Height>,
+        gaps: Vec<Range<Height>>,
         /// The lowest height of the gap to fill next, and the anchor above it.
         selected: Option<(Height, Anchor)>,
     },

@@ -5,11 +5,12 @@ mod blocks_tree;
 mod checkpoints;
 mod event;
 mod page;
+mod requirement;
 mod source;
 mod survey;
 
 pub(crate) use blocks::BlockBackfill;
 pub(crate) use checkpoints::CheckpointBackfill;
 pub(crate) use event::BackfillEvent;
-pub(crate) use source::{read_checkpoints, read_execution_hashes, read_page};
+pub(crate) use source::{read_checkpoints, read_execution_hashes, read_history_start, read_page};
 pub(crate) use survey::Context;

@@ -9,7 +9,7 @@ use vidalia_history::{hash_record, parse_frontier, rebuild_results};
 use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
-    RegistryId, ResultDetail, ResultDetails, StateRoot, is_frontier_height,
+    RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, is_frontier_height,
 };
 
 use super::{
@@ -148,7 +148,9 @@ fn verify_links(
     batches: Vec<Batch>,
     execution: &ExecutionRecord,
 ) -> Option<Vec<Arc<ParsedBatch>>> {
-    let parse_batch = |batch| {
+    let parse_batch = |mut batch: Batch| {
+        // No hash covers the owner's signature, and a committed batch does not need it.
+        batch.signature = Signature::default();
         ParsedBatch::parse(&child.registry_id, batch)
             .ok()
             .map(Arc::new)

@@ -96,6 +96,18 @@ pub(super) fn hash_execution(execution: &ExecutionRecord) -> Hash {
     )
 }
 
+/// Returns the lowest height from which `log` has no gap before `end`.
+fn find_history_start(log: &LogReader, end: Height) -> Height {
+    let gap = log.list_gaps().into_iter().rfind(|gap| gap.start < end);
+    gap.map_or(Height(1), |gap| gap.end)
+}
+
+/// Returns `find_history_start` as an encoded list, unless `log` is empty. Blocks after the last
+/// one count as stored, because catch-up fetches them.
+pub(crate) fn read_history_start(log: &LogReader, end: Height) -> Option<Vec<u8>> {
+    (log.get_last_height() > Height(0)).then(|| encode(&vec![find_history_start(log, end)]))
+}
+
 /// Returns the encoded hashes of the execution records of the highest `heights`, descending to the
 /// first gap of `log`. Adds the length of each record that it reads to `read_bytes`.
 pub(crate) fn read_execution_hashes(
@@ -103,9 +115,7 @@ pub(crate) fn read_execution_hashes(
     mut heights: Range<Height>,
     read_bytes: &mut usize,
 ) -> StorageResult<Option<Vec<u8>>> {
-    if let Some(gap) = (log.list_gaps().iter()).rfind(|gap| gap.start < heights.end) {
-        heights.start = heights.start.max(gap.end);
-    }
+    heights.start = heights.start.max(find_history_start(log, heights.end));
     let mut hashes = Vec::new();
     for height in iterate_descending(&heights) {
         let Some(execution) = read_intact_execution(log, height)? else {

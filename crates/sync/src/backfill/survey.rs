@@ -5,6 +5,10 @@ use vidalia_types::{Committee, OperatorId, Tally};
 use crate::{Action, Item, Message, offers::CheckpointVerifier, worker::Worker};
 
 const RESEND_INTERVAL_MS: u64 = 1_000;
+/// The parts of `Context::get_holder_timeout_ms`: one for the longest pause that the fetcher imposes
+/// on a peer, and one for each faulty member that it may ask first.
+const HOLDER_TIMEOUT_MS: u64 = 40_000;
+const HOLDER_TIMEOUT_PER_FAULT_MS: u64 = 2_000;
 
 /// What each step of a backfill works with.
 pub(crate) struct Context<'a> {
@@ -16,7 +20,14 @@ pub(crate) struct Context<'a> {
     pub(crate) worker: &'a mut Worker,
 }
 
-/// The latest response of each member for an item that is a list of `T`.
+impl Context<'_> {
+    /// Returns the time that a single honest holder needs to be found and to send a page.
+    pub(super) fn get_holder_timeout_ms(&self) -> u64 {
+        HOLDER_TIMEOUT_MS + self.committee.get_fault_limit() as u64 * HOLDER_TIMEOUT_PER_FAULT_MS
+    }
+}
+
+/// The first response of each member for an item that is a list of `T`.
 pub(super) struct Survey<T> {
     item: Item,
     /// An absent item is an empty list. A local operator that is a member has answered with one.
@@ -51,7 +62,7 @@ impl<T> Survey<T> {
     }
 
     pub(super) fn record_response(&mut self, peer: OperatorId, item: Item, values: Vec<T>) {
-        if item == self.item {
+        if item == self.item && self.responses.get_value(peer).is_none() {
             self.responses.set_value(peer, values);
         }
     }

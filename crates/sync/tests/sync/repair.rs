@@ -1,6 +1,7 @@
 //! Repair of terms and backfill of history beside a loaded ledger.
 
 mod account_ids;
+mod deadlines;
 mod history;
 
 use std::sync::Arc;

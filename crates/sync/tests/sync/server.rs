@@ -126,6 +126,7 @@ fn survive_mutated_messages() {
         Item::Chunk(manifest.list_chunks()[0]),
         Item::History { start, end },
         Item::ExecutionHashes { start, end },
+        Item::HistoryStart(end),
         Item::Checkpoints {
             start: Period(0),
             end: Period(u64::MAX),

@@ -46,9 +46,16 @@ fn read_records(log: &LogReader, height: u64) -> Vec<Record> {
     records
 }
 
-/// Returns a copy of the source's disk whose log has the records for which `edit` returns true.
 fn copy_disk(edit: impl Fn(u64, &mut Record) -> bool) -> (Disk, LogReader) {
-    let (disk, source_log) = (SOURCE.disk.copy_files(), SOURCE.log.get_reader());
+    copy_source_disk(&SOURCE, edit)
+}
+
+/// Returns a copy of the disk of `source` whose log has the records for which `edit` returns true.
+pub(super) fn copy_source_disk(
+    source: &Source,
+    edit: impl Fn(u64, &mut Record) -> bool,
+) -> (Disk, LogReader) {
+    let (disk, source_log) = (source.disk.copy_files(), source.log.get_reader());
     let names = disk.files.list_files().unwrap().into_iter();
     (names.filter(|name| name.starts_with("log-")))
         .for_each(|name| disk.files.remove_file(&name).unwrap());
@@ -73,7 +80,7 @@ fn serve_log(network: &mut Network, server_count: usize, log: &LogReader) {
     servers.for_each(|(server, _)| server.sync.set_log(log.clone()));
 }
 
-fn is_checkpoint(record: &Record) -> bool {
+pub(super) fn is_checkpoint(record: &Record) -> bool {
     matches!(record, Record::Checkpoint(_))
 }
 
@@ -96,7 +103,7 @@ fn check_history(actual: &LogReader, expected: &LogReader, first_height: u64) {
     for height in first_height..=expected.get_last_height().0 {
         let [actual, expected] =
             [actual, expected].map(|log| format!("{:?}", read_records(log, height)));
-        assert!(actual == expected, "height {height}");
+        assert_eq!(actual, expected, "height {height}");
     }
 }
 
@@ -362,7 +369,7 @@ fn report_incomplete_history_until_quorum_denies_having_it() {
     let (disk, log) = copy_disk(|height, record| height >= SYNCED_HEIGHT || is_checkpoint(record));
     let (_, mut client) = start_client(&disk, log);
     let behaviors = [
-        Deny, Deny, Deny, Deny, Deny, FlipBits, Offline, Offline, Offline,
+        Deny, Deny, Deny, Deny, Deny, Honest, Offline, Offline, Offline,
     ];
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     let (_, forged_log) = copy_disk(|_, record| {

@@ -223,6 +223,7 @@ fn encode_recovery_messages() -> Samples {
             start: CHECKPOINT.period,
             end: CHECKPOINT.period.get_next(),
         },
+        Item::HistoryStart(end),
     ];
     let sync_messages = [
         sync::Message::ListOffers,

@@ -1,0 +1,77 @@
+//! History that a quorum lacks delays the completion for a bounded time, however it is sent.
+
+use std::sync::LazyLock;
+
+use vidalia_storage::{LogReader, Record};
+use vidalia_types::{OperatorId, Period};
+
+use super::{
+    history::{copy_source_disk, is_checkpoint},
+    start_client,
+};
+use crate::{
+    network::{Behavior::*, Network},
+    source::Source,
+};
+
+/// 128 pages of blocks and of checkpoints.
+const BLOCK_COUNT: u64 = 128 * 256;
+
+static SOURCE: LazyLock<Source> = LazyLock::new(|| {
+    let mut source = Source::create_with_snapshot();
+    for _ in 0..BLOCK_COUNT + 32 {
+        source.execute_requests(&[], false);
+    }
+    source.write_snapshot();
+    source
+});
+
+fn count_checkpoints(log: &LogReader) -> usize {
+    let periods = log.list_signed_periods(Period(0)..Period(u64::MAX), usize::MAX);
+    periods.unwrap().len()
+}
+
+/// Backfills the records up to `last_height` for which `is_missing` holds from one peer, which sends
+/// each page after `delay_ms`, before any timeout.
+fn check_backfill_from_sole_holder(
+    is_missing: fn(&Record) -> bool,
+    last_height: u64,
+    delay_ms: u64,
+) {
+    let (disk, log) = copy_source_disk(&SOURCE, |height, record| {
+        height > last_height || !is_missing(record)
+    });
+    let (_, mut client) = start_client(&disk, log.clone());
+    let mut behaviors = [Deny; 9];
+    behaviors[0] = Honest;
+    let mut network = Network::new(&SOURCE, &behaviors, 0);
+    // A prompt first page makes the holder the preferred source.
+    let holder = OperatorId(1);
+    network.run_until(&mut client, |network, _| {
+        network.received_bytes.get(&holder) > Some(&10_000)
+    });
+    network.servers.get_mut(&holder).unwrap().1 = Delay(delay_ms);
+    let has_all_records = || {
+        log.list_gaps().is_empty()
+            && count_checkpoints(&log) == count_checkpoints(&SOURCE.log.get_reader())
+    };
+    network.run_until(&mut client, |_, client| client.is_history_complete());
+    let completion_ms = network.now.monotonic_ms;
+    assert!((40_000..65_000).contains(&completion_ms), "{completion_ms}");
+    assert!(!has_all_records());
+    for _ in 0..600 {
+        network.run_for(&mut client, 100);
+        assert!(client.is_history_complete());
+    }
+    assert!(has_all_records());
+}
+
+#[test]
+fn complete_before_sole_holder_has_sent_all_blocks_and_fetch_the_rest() {
+    check_backfill_from_sole_holder(|record| !is_checkpoint(record), BLOCK_COUNT, 380);
+}
+
+#[test]
+fn complete_before_sole_holder_has_sent_all_checkpoints_and_fetch_the_rest() {
+    check_backfill_from_sole_holder(is_checkpoint, 56 * 256, 880);
+}
