@@ -6,7 +6,8 @@
 //! that matches the protocol time of an honest member.
 //!
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
-//! administrator has *confirmed* is replaced only by a time that is confirmed as well.
+//! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
+//! operator whose time is not confirmed takes over the confirmed time of an honest member.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally};
@@ -15,17 +16,20 @@ const MAX_STEP_MS: u64 = 2_000;
 /// Largest difference between the wall clock and a member's time that matches it. Members whose
 /// clocks have not stepped are further away.
 const MAX_MISMATCH_MS: u64 = MAX_STEP_MS / 2;
+/// Largest difference between two members' times that agree, and so the largest error that faulty
+/// members can add to a time that is taken over.
+const MAX_DISAGREEMENT_MS: u64 = 125;
 const REQUEST_INTERVAL_MS: u64 = 1_000;
 /// A report is uncertain by half of its round trip.
 const MAX_ROUND_TRIP_MS: u64 = MAX_MISMATCH_MS;
 
-/// The exchange by which an operator whose wall clock has stepped reads its peers' protocol time.
+/// The exchange by which an operator with a stepped clock or an unconfirmed time reads its peers' time.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum TimeMessage {
     /// `sent_ms` is the sender's monotonic time, which the report repeats.
     Request {
         sent_ms: u64,
-        /// Whether the sender's time is confirmed. If so, it requests only confirmed times.
+        /// Whether the sender requests only confirmed times.
         is_confirmed: bool,
     },
     Report {
@@ -70,7 +74,8 @@ pub(crate) struct ProtocolClock {
     step_ms: Option<i64>,
     /// What the members have reported since the last request.
     member_origins: Option<Tally<ClockOrigin>>,
-    next_request_ms: u64,
+    /// The `sent_ms` and `is_confirmed` of the last request.
+    last_request: Option<(u64, bool)>,
 }
 
 impl ProtocolClock {
@@ -80,7 +85,7 @@ impl ProtocolClock {
             is_confirmed: false,
             step_ms: None,
             member_origins: None,
-            next_request_ms: 0,
+            last_request: None,
         }
     }
 
@@ -115,13 +120,17 @@ impl ProtocolClock {
             _ => {}
         }
         let sent_ms = reading.monotonic_ms;
-        if step_ms.is_none() || sent_ms < self.next_request_ms {
+        if (self.is_confirmed && step_ms.is_none())
+            || (self.last_request)
+                .is_some_and(|(last_ms, _)| sent_ms < last_ms + REQUEST_INTERVAL_MS)
+        {
             return None;
         }
-        (self.next_request_ms, self.member_origins) = (sent_ms + REQUEST_INTERVAL_MS, None);
+        let is_confirmed = self.is_confirmed || step_ms.is_none();
+        (self.last_request, self.member_origins) = (Some((sent_ms, is_confirmed)), None);
         Some(TimeMessage::Request {
             sent_ms,
-            is_confirmed: self.is_confirmed,
+            is_confirmed,
         })
     }
 
@@ -146,20 +155,31 @@ impl ProtocolClock {
         };
         let round_trip_ms = reading.monotonic_ms.checked_sub(sent_ms)?;
         let committee = committee.filter(|_| round_trip_ms <= MAX_ROUND_TRIP_MS)?;
-        self.origin.find_step_ms(reading)?;
+        let (_, is_confirmed) = self
+            .last_request
+            .filter(|&(last_ms, _)| last_ms == sent_ms)?;
         let origins = (self.member_origins).get_or_insert_with(|| Tally::new(committee));
         let monotonic_ms = sent_ms + round_trip_ms / 2;
-        origins.set_value(
-            from,
-            ClockOrigin::from_reading(Now {
-                monotonic_ms,
-                unix_ms,
-            }),
-        );
-        let is_match =
-            |origin: &ClockOrigin| origin.get_lead_ms(reading).unsigned_abs() <= MAX_MISMATCH_MS;
-        if origins.count_matching(is_match).has_honest_member() {
+        let reported = Now {
+            monotonic_ms,
+            unix_ms,
+        };
+        if !origins.set_value(from, ClockOrigin::from_reading(reported)) {
+            return None;
+        }
+        let has_honest_match = |time: Now, tolerance_ms: u64| {
+            origins
+                .count_matching(|origin| origin.get_lead_ms(time).unsigned_abs() <= tolerance_ms)
+                .has_honest_member()
+        };
+        if has_honest_match(reading, MAX_MISMATCH_MS) {
             self.origin = ClockOrigin::from_reading(reading);
+            self.is_confirmed |= is_confirmed;
+        } else if is_confirmed
+            && !self.is_confirmed
+            && has_honest_match(reported, MAX_DISAGREEMENT_MS)
+        {
+            (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reported), true);
         }
         None
     }

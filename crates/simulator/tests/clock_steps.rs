@@ -172,3 +172,24 @@ fn confirm_no_wrong_clock_by_old_blocks_during_catch_up() -> Result<(), Violatio
     }
     Ok(())
 }
+
+#[test]
+fn sign_true_periods_after_each_operator_restarts_with_a_future_clock() -> Result<(), Violation> {
+    for reported_error_ms in [0, DAY_MS, DAY_MS / 2, -DAY_MS] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(2_000)?;
+        falsify_time_reports(&mut cluster, reported_error_ms);
+        set_all_clocks(&mut cluster, DAY_MS);
+        for operator in list_operators() {
+            cluster.restart_with_clock_error(operator)?;
+            cluster.run_for(4_000)?;
+        }
+        check_true_time(&mut cluster)?;
+        assert!(get_clock_step(&cluster, OperatorId(0)).is_some());
+        set_all_clocks(&mut cluster, 0);
+        check_true_time(&mut cluster)?;
+        assert_eq!(get_clock_step(&cluster, OperatorId(0)), None);
+    }
+    Ok(())
+}
