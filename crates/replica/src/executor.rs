@@ -32,6 +32,8 @@ pub(crate) enum Event {
     /// The last readable block of the log, at this height, is not the one that its stored
     /// certificate commits. It is not executed.
     MismatchedLastBlock(Height),
+    /// The last readable block of the log, at this height, has no certificate that checks its hash.
+    UncertifiedLastBlock(Height),
     /// The log holds no further block.
     ReplayEnded,
 }
@@ -160,11 +162,14 @@ fn replay_blocks(
             events.push(Event::ReplayEnded);
             break;
         };
-        if certificate.is_some_and(|certificate| certificate.data.parent_hash != block.hash)
+        if certificate.is_none_or(|certificate| certificate.data.parent_hash != block.hash)
             && read_complete_block(log, registry_id, height.get_next())?.is_none()
         {
-            events.push(Event::MismatchedLastBlock(height));
-            break;
+            if certificate.is_some() {
+                events.push(Event::MismatchedLastBlock(height));
+                break;
+            }
+            events.push(Event::UncertifiedLastBlock(height));
         }
         events.extend(
             ledger

@@ -107,6 +107,9 @@ impl Running {
                     tracing::error!(%height, "the log holds another block than its certificate commits");
                     return self.abandon_diverged_state(host, height);
                 }
+                Event::UncertifiedLastBlock(height) => {
+                    self.signed_chain.uncertified_height = Some(height)
+                }
                 Event::ReplayEnded => {}
             }
         }

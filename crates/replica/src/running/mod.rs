@@ -280,7 +280,7 @@ impl Running {
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
-        self.halt_on_conflict();
+        self.halt_on_conflict(host);
         self.update_serving_state(host, now);
         if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;

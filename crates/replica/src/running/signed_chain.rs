@@ -15,6 +15,8 @@ pub(super) struct SignedChain {
     pub has_reached_signed_block: bool,
     /// The chain has another block at that height, or a quorum has committed a conflicting one.
     pub has_conflict: bool,
+    /// The height of the last replayed block, if the log has no certificate for it.
+    pub uncertified_height: Option<Height>,
 }
 
 impl SignedChain {
@@ -25,6 +27,7 @@ impl SignedChain {
             latest: SignedBlock::default(),
             has_reached_signed_block: snapshot_height >= durable.height,
             has_conflict: false,
+            uncertified_height: None,
         }
     }
 
@@ -50,7 +53,8 @@ impl SignedChain {
 
     pub fn handle_epoch_start(&mut self, position: &ChainPosition) {
         // A final block that has just committed keeps its own epoch, because it may not be durable.
-        if self.latest.height == Height(0) {
+        // An uncertified block is stored only through a committed descendant.
+        if self.latest.height == Height(0) && self.uncertified_height != Some(position.height) {
             self.latest = SignedBlock {
                 height: position.height,
                 hash: position.block_hash,
@@ -93,9 +97,17 @@ impl Running {
         })
     }
 
-    /// Ends consensus for good after a conflict. The state and the log stay, as evidence.
-    pub(super) fn halt_on_conflict(&mut self) {
+    /// Ends consensus for good after a conflict. The state and the log stay, as evidence. A block
+    /// whose hash nothing has checked may be wrong itself, so its state is rebuilt instead.
+    pub(super) fn halt_on_conflict(&mut self, host: &mut Host) {
         let chain = &mut self.signed_chain;
+        if let (Some(consensus), Some(height)) = (&self.consensus, chain.uncertified_height)
+            && consensus.has_conflict()
+            && consensus.get_committed_height() == height
+            && height != host.signed_block_file.get_block().height
+        {
+            return self.abandon_diverged_state(host, height);
+        }
         if let Some(consensus) =
             (self.consensus).take_if(|consensus| chain.has_conflict || consensus.has_conflict())
         {

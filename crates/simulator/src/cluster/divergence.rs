@@ -33,14 +33,14 @@ fn read_commit(
 /// Rewrites the log on `disks`, with valid checksums, so that its last block but one differs. The
 /// replay then gives wrong roots, unless a snapshot already covers that block.
 pub(super) fn alter_log(disks: &Disks, registry_id: RegistryId) -> StorageResult<()> {
-    rewrite_log(disks, registry_id, 0)
+    rewrite_log(disks, registry_id, |_| {})
 }
 
-/// Alters the last block but one, and omits the last `omitted_block_count` blocks.
+/// Alters the last block but one, and passes all commit records to `edit_commits`.
 fn rewrite_log(
     disks: &Disks,
     registry_id: RegistryId,
-    omitted_block_count: u64,
+    edit_commits: impl FnOnce(&mut Vec<Record>),
 ) -> StorageResult<()> {
     let copy = disks.copy_files();
     let (old_log, recovered) = BlockLog::open(copy.get_data(), copy.get_bulk(), registry_id)?;
@@ -52,10 +52,12 @@ fn rewrite_log(
         log_names.try_for_each(|name| directory.remove_file(name))?;
     }
     let (reader, last) = (old_log.get_reader(), recovered.last_height.0);
-    let commits = (1..=last - omitted_block_count).filter_map(|height| {
+    let mut commits = Vec::from_iter((1..=last).filter_map(|height| {
         read_commit(&reader, &registry_id, Height(height), height + 1 == last)
-    });
+    }));
+    edit_commits(&mut commits);
     let records: Vec<_> = commits
+        .into_iter()
         .chain(
             recovered
                 .voted
@@ -81,7 +83,8 @@ mod tests {
     fn rebuild_state_if_the_log_ends_with_the_altered_block() -> Result<(), Violation> {
         let operator = OperatorId(1);
         // At some stop times the altered block is the signed one, which has its own check.
-        for stop_ms in [3_000, 3_500, 4_000] {
+        let cases = [3_000, 3_500, 4_000].map(|stop_ms| [(stop_ms, true), (stop_ms, false)]);
+        for (stop_ms, has_certificate) in cases.concat() {
             let scenario = Scenario {
                 load_ms: 0,
                 ..Scenario::new(0, Setup::new(4))
@@ -91,7 +94,13 @@ mod tests {
             cluster.run_for(stop_ms)?;
             cluster.stop_operator(operator);
             let registry_id = cluster.checker.registry_id;
-            rewrite_log(cluster.get_disks(operator), registry_id, 1)
+            let truncate_commits = |commits: &mut Vec<Record>| {
+                commits.pop();
+                if let Some(Record::Committed { certificate, .. }) = commits.last_mut() {
+                    certificate.take_if(|_| !has_certificate);
+                }
+            };
+            rewrite_log(cluster.get_disks(operator), registry_id, truncate_commits)
                 .expect("no write fault is armed");
             cluster.run_for(1_000)?;
             cluster.start_operator(operator)?;
