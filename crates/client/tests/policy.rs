@@ -235,6 +235,12 @@ fn copy_few_writes_while_the_registry_is_saturated() {
 }
 
 #[test]
+fn make_few_refused_calls_at_one_and_a_half_times_the_capacity() {
+    let (report, _) = run_queueing_operators(|operator, _| (operator >= 33).then_some(100));
+    assert!(report.calls.len() <= 50_000, "{}", report.calls.len());
+}
+
+#[test]
 fn bound_proof_latency_when_a_third_drops_writes_or_becomes_slow() {
     // A backlog that grows gradually is detected later.
     for (faulty_service_ms, limit_ms) in [
@@ -383,6 +389,22 @@ fn record_budget_scenario() -> Value {
     )
 }
 
+/// Operator 0 fails again after successes, and meanwhile the others refuse.
+fn record_breaker_scenario() -> Value {
+    let plans = Vec::from_iter((0..40).map(|index| Plan {
+        first_operator: Some(0),
+        ..build_plan(Traffic::Write, 500 * index)
+    }));
+    record_scenario(4, 400, &plans, &|operator, now_ms, _| {
+        let result = match (operator, now_ms) {
+            (0, 0 | 3_000 | 12_000) => CallResult::Failed,
+            (1.., 4_000..4_400) => CallResult::RetryAfter(1_000),
+            _ => CallResult::Accepted,
+        };
+        answer_after(operator, 100, result)
+    })
+}
+
 fn record_mixed_scenario() -> Value {
     let traffic = [
         Traffic::Read,
@@ -422,7 +444,11 @@ fn record_mixed_scenario() -> Value {
 
 #[test]
 fn match_shared_vectors() {
-    let vectors = json!([record_mixed_scenario(), record_budget_scenario()]);
+    let vectors = json!([
+        record_mixed_scenario(),
+        record_budget_scenario(),
+        record_breaker_scenario()
+    ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../packages/vectors/failover.json"

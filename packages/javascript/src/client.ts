@@ -1,17 +1,7 @@
 /** Verified reads and writes through any operator. */
 
-import { randomBytes } from "@noble/hashes/utils.js";
-
 import { DeviceClock, describeOffset } from "./clock.js";
-import {
-  type Codec,
-  type JsonInput,
-  U32,
-  U64,
-  checkFieldNames,
-  defineList,
-  defineOption,
-} from "./codec.js";
+import { type Codec, type JsonInput, U32, U64, checkFieldNames, throwMalformed } from "./codec.js";
 import {
   RefusedError,
   RejectedError,
@@ -46,7 +36,8 @@ import {
 } from "./formats.js";
 import { FreshReader, type ProofOptions } from "./freshness.js";
 import { type RequestLookup, searchHistory } from "./history.js";
-import { getField } from "./json.js";
+import { getField, parseBulkJson } from "./json.js";
+import { mapPages, splitIntoChunks } from "./pages.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
   type AccountSigner,
@@ -56,7 +47,7 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
-import { mapPages, splitIntoPages, submitPage } from "./submission.js";
+import { MAX_PAGE_REQUESTS, splitIntoPages, submitPage } from "./submission.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
@@ -216,7 +207,7 @@ export class Client {
     const [registryId, offsetMs] = [await this.fetchRegistryId(), await this.#clock.checkOffset()];
     const { message, attachSignature } = prepareRequest(key, registryId, {
       expires_at_ms: BigInt(this.#clock.getTimeMs() + offsetMs + REQUEST_LIFETIME_MS),
-      nonce: new DataView(randomBytes(4).buffer).getUint32(0),
+      nonce: Math.floor(Math.random() * 2 ** 32),
       operations,
     });
     return attachSignature(await key.signMessage(message));
@@ -250,27 +241,48 @@ export class Client {
   }
 
   /**
+   * Like `submitRequests`, for one request of each entry of `operationLists`. Each is signed just
+   * before it is sent, so none expires in a long list. If signing fails, that error is the result.
+   */
+  submitOperations(
+    key: AccountSigner,
+    operationLists: readonly (readonly Operation[])[],
+  ): Promise<(SubmitResult | Error)[]> {
+    const signEntry = (operations: readonly Operation[]) =>
+      this.signOperations(key, operations).catch((cause: unknown) =>
+        cause instanceof Error ? cause : new Error("signing failed", { cause }),
+      );
+    return mapPages(splitIntoChunks(operationLists, MAX_PAGE_REQUESTS), async (page) => {
+      const entries = await Promise.all(page.map(signEntry));
+      const results = await this.submitRequests(
+        entries.flatMap((entry) => (entry instanceof Error ? [] : entry)),
+      );
+      return entries.flatMap<SubmitResult | Error>((entry) =>
+        entry instanceof Error ? [entry] : results.splice(0, 1),
+      );
+    });
+  }
+
+  /**
    * Returns the version of each of `receipts` as one operator states it, and 0 if it knows none.
    * The ledger rejects a request with a false version or an unknown receipt.
    */
-  fetchVersions(receipts: readonly Integer[]): Promise<VersionedReceipt[]> {
-    const length = Math.ceil(receipts.length / MAX_PAGE_RECEIPTS);
-    const starts = Array.from({ length }, (_, index) => index * MAX_PAGE_RECEIPTS);
-    return mapPages(starts, (start) => {
-      const ids = receipts
-        .slice(start, start + MAX_PAGE_RECEIPTS)
-        .map((id) => U32.parseValue(id, "receipt"));
+  async fetchVersions(receipts: readonly Integer[]): Promise<VersionedReceipt[]> {
+    const allIds = receipts.map((id) => U32.parseValue(id, "receipt"));
+    return mapPages(splitIntoChunks(allIds, MAX_PAGE_RECEIPTS), (ids) => {
       const acceptResponse = (response: unknown) => {
-        const records = defineList(defineOption(RECEIPT)).parseValue(
-          getField(response, "receipts"),
-          "receipts",
-        );
-        checkEqual("malformed", "receipt count", ids.length, records.length);
-        return ids.map((id, index) => ({ id: BigInt(id), version: records[index]?.version ?? 0 }));
+        const records = getField(response, "receipts");
+        if (!Array.isArray(records) || records.length !== ids.length)
+          throwMalformed("receipts", `${ids.length} records`);
+        return ids.map((id, index) => ({
+          id: BigInt(id),
+          version: U32.parseValue(getField(records[index], "version") ?? 0, "version"),
+        }));
       };
       return this.#pool.runExchange({
         path: "/v1/receipts",
         buildBody: () => ({ receipts: ids }),
+        parseBody: parseBulkJson,
         acceptResponse,
       });
     });

@@ -1,10 +1,12 @@
 /** Codecs: each validates the JSON form of one type and produces its Borsh encoding. */
 
-import { numberToBytesLE } from "@noble/curves/utils.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { VerifyError } from "./errors.js";
 import { isObject, parseJson } from "./json.js";
+
+const INTEGER_BYTES = new Uint8Array(8);
+const INTEGER_VIEW = new DataView(INTEGER_BYTES.buffer);
 
 export interface Codec<T> {
   /** Returns a validated copy of `value`. `path` names it in errors. */
@@ -46,7 +48,10 @@ function defineInteger<T extends number | bigint>(
       }
       return throwMalformed(path, `an integer from 0 to ${maximum}`);
     },
-    encodeValue: (value) => numberToBytesLE(value, byteCount),
+    encodeValue(value) {
+      INTEGER_VIEW.setBigUint64(0, BigInt(value), true);
+      return INTEGER_BYTES.slice(0, byteCount);
+    },
   };
 }
 
@@ -129,13 +134,14 @@ export function checkFieldNames(
 
 /** Defines an object with exactly `fields`, encoded in their order. */
 export function defineStruct<F extends Fields>(fields: F): Codec<StructOf<F>> {
-  const entries = Object.entries(fields);
+  const [names, entries] = [Object.keys(fields), Object.entries(fields)];
   return {
     parseValue(value, path) {
-      checkFieldNames(value, Object.keys(fields), path);
-      return Object.fromEntries(
-        entries.map(([name, codec]) => [name, codec.parseValue(value[name], `${path}.${name}`)]),
-      ) as StructOf<F>;
+      checkFieldNames(value, names, path);
+      const result: Record<string, unknown> = {};
+      for (const [name, codec] of entries)
+        result[name] = codec.parseValue(value[name], `${path}.${name}`);
+      return result as StructOf<F>;
     },
     encodeValue: (value) =>
       concatBytes(...entries.map(([name, codec]) => codec.encodeValue(value[name]))),
@@ -144,13 +150,14 @@ export function defineStruct<F extends Fields>(fields: F): Codec<StructOf<F>> {
 
 /** Defines an object with exactly one of `variants`, encoded after its index. */
 export function defineUnion<F extends Fields>(variants: F): Codec<UnionOf<F>> {
-  const entries = Object.entries(variants);
-  const selectVariant = (value: unknown, path: string) => {
-    const index = entries.findIndex(([name]) => isObject(value) && Object.hasOwn(value, name));
-    const [name, codec] =
-      entries[index] ?? throwMalformed(path, `one of ${Object.keys(variants).join(", ")}`);
-    return { index, codec: defineStruct({ [name]: codec }) };
-  };
+  const entries = Object.entries(variants).map(([name, codec], index) => ({
+    name,
+    index,
+    codec: defineStruct({ [name]: codec }),
+  }));
+  const selectVariant = (value: unknown, path: string) =>
+    entries.find(({ name }) => isObject(value) && Object.hasOwn(value, name)) ??
+    throwMalformed(path, `one of ${Object.keys(variants).join(", ")}`);
   return {
     parseValue: (value, path) =>
       selectVariant(value, path).codec.parseValue(value, path) as UnionOf<F>,

@@ -1,12 +1,14 @@
 /** The group key and its BLS12-381 signatures. */
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
 
 import { VerifyError } from "./errors.js";
 
 /** Valid signatures that a `GroupKey` remembers; a pairing check takes tens of milliseconds. */
 const MAX_CACHED_SIGNATURES = 256;
+
+type G1Point = typeof bls12_381.G1.Point.BASE;
+type Lines = ReturnType<typeof bls12_381.utils.calcPairingPrecomputes>;
 
 interface Point {
   is0(): boolean;
@@ -26,6 +28,9 @@ function decodePoint<P extends Point>(group: { fromHex(hex: string): P }, hex: s
 /** The fixed public key of a registry. */
 export class GroupKey {
   readonly #point;
+  /** The lines of the Miller loop for the negated key, and for the generator. */
+  #keyLines: Lines | undefined;
+  static #generatorLines: Lines | undefined;
   readonly #verifiedSignatures = new Set<string>();
 
   constructor(hex: string) {
@@ -41,14 +46,29 @@ export class GroupKey {
 
   /** Throws unless `signature` is the group's on `message` under the hash-to-curve tag `dst`. */
   checkSignature(dst: string, message: Uint8Array, signature: string): void {
-    const cacheKey = `${signature} ${dst} ${bytesToHex(message)}`;
+    const cacheKey = `${signature} ${dst} ${String.fromCharCode(...message)}`;
     if (this.#verifiedSignatures.has(cacheKey)) return;
-    const scheme = bls12_381.shortSignatures;
     const point = decodePoint(bls12_381.G1.Point, signature);
-    if (point === null || !scheme.verify(point, scheme.hash(message, dst), this.#point)) {
+    if (
+      point === null ||
+      !this.#checkPairing(point, bls12_381.shortSignatures.hash(message, dst))
+    ) {
       throw new VerifyError("invalid_signature", "the signature is not valid under the group key");
     }
     if (this.#verifiedSignatures.size === MAX_CACHED_SIGNATURES) this.#verifiedSignatures.clear();
     this.#verifiedSignatures.add(cacheKey);
+  }
+
+  /** The library's `verify` would validate both G2 points and compute their lines at each call. */
+  #checkPairing(signature: G1Point, messageHash: G1Point): boolean {
+    const { G2, fields, utils } = bls12_381;
+    this.#keyLines ??= utils.calcPairingPrecomputes(this.#point.negate());
+    GroupKey.#generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE);
+    const [left, right] = [messageHash.toAffine(), signature.toAffine()];
+    const product = bls12_381.millerLoopBatch([
+      [this.#keyLines, left.x, left.y],
+      [GroupKey.#generatorLines, right.x, right.y],
+    ]);
+    return fields.Fp12.eql(fields.Fp12.finalExponentiate(product), fields.Fp12.ONE);
   }
 }

@@ -57,6 +57,14 @@ export function parseJson(input: string | Uint8Array): unknown {
   }
 }
 
+/**
+ * A faster `parseJson` for a response whose text no other program reads. The last of duplicate
+ * fields counts, and no codec accepts its integers from 2^53.
+ */
+export function parseBulkJson(input: Uint8Array): unknown {
+  return JSON.parse(decodeText(input));
+}
+
 /** Returns the JSON text of a checkpoint, proof or acknowledgment, with each `bigint` exact. */
 export function formatJson(value: unknown): string {
   if (typeof value === "bigint") return value.toString();

@@ -4,13 +4,26 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
 import type { TreeHead } from "./formats.js";
+import { NODE_CRYPTO } from "./node-crypto.js";
 
 const LEAF_PREFIX = Uint8Array.of(0);
 const NODE_PREFIX = Uint8Array.of(1);
 
 /** Returns the SHA-256 hash of the concatenation of `parts`, in hex. */
 export function hashParts(...parts: Uint8Array[]): string {
-  return bytesToHex(sha256(concatBytes(...parts)));
+  const message = concatBytes(...parts);
+  return NODE_CRYPTO?.hash("sha256", message, "hex") ?? bytesToHex(sha256(message));
+}
+
+/** The last hashed node at each index of a path. The paths of one batch share most of their nodes. */
+const lastNodes: { left: string; right: string; hash: string }[] = [];
+
+function hashNode(pathIndex: number, left: string, right: string): string {
+  const last = lastNodes[pathIndex];
+  if (last?.left === left && last.right === right) return last.hash;
+  const hash = hashParts(NODE_PREFIX, hexToBytes(left), hexToBytes(right));
+  lastNodes[pathIndex] = { left, right, hash };
+  return hash;
 }
 
 /** Returns whether `path`, the siblings from the leaf upward, proves `leaf` at `index`. */
@@ -27,9 +40,12 @@ export function verifyInclusion(
     const isRightChild = index % 2n === 1n;
     // The last node of a level with an odd node count moves up unchanged.
     if (!isRightChild && index === lastIndex) continue;
-    const sibling = path[siblingCount++];
+    const sibling = path[siblingCount];
     if (sibling === undefined) return false;
-    hash = hashParts(NODE_PREFIX, hexToBytes(isRightChild ? sibling + hash : hash + sibling));
+    hash = isRightChild
+      ? hashNode(siblingCount, sibling, hash)
+      : hashNode(siblingCount, hash, sibling);
+    siblingCount++;
   }
   return siblingCount === path.length && hash === tree.root;
 }

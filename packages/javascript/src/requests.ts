@@ -21,6 +21,7 @@ import {
 import { VerifyError } from "./errors.js";
 import { FORMAT_VERSION, HASH, PUBLIC_KEY, UNIT } from "./formats.js";
 import { hashParts } from "./merkle.js";
+import { NODE_CRYPTO } from "./node-crypto.js";
 
 const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
 const KEY_FILE_VERSION = 1;
@@ -65,15 +66,6 @@ const REQUEST_BODY = defineStruct({
   nonce: U32,
   operations: defineList(OPERATION),
 });
-
-interface NodeCrypto {
-  createPrivateKey(options: object): unknown;
-  sign(algorithm: null, message: Uint8Array, key: unknown): Uint8Array;
-}
-
-interface NodeGlobals {
-  process?: { getBuiltinModule?(name: "node:crypto"): NodeCrypto };
-}
 
 /** A receipt and the version at which an operation expects it. */
 export type VersionedReceipt = ValueOf<typeof VERSIONED_RECEIPT>;
@@ -124,9 +116,8 @@ export function prepareRequest(signer: AccountSigner, registryId: string, conten
   };
 }
 
-/** Node.js signs natively, which is many times faster. A browser has no synchronous equivalent. */
 function createSigningFunction(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
-  const crypto = (globalThis as NodeGlobals).process?.getBuiltinModule?.("node:crypto");
+  const crypto = NODE_CRYPTO;
   if (!crypto) return (message) => ed25519.sign(message, seed);
   const key = crypto.createPrivateKey({
     key: concatBytes(PKCS8_PREFIX, seed),

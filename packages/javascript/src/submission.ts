@@ -10,15 +10,15 @@ import {
 } from "./failover/driver.js";
 import { WRITE_WAIT_MS } from "./failover/policy.js";
 import type { Acknowledgment } from "./formats.js";
-import { getField, isObject } from "./json.js";
+import { getField, isObject, parseBulkJson } from "./json.js";
 import type { SignedRequest } from "./requests.js";
 import { OperatorError } from "./transport.js";
 import type { Verifier } from "./verifier.js";
 
 /** The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`. */
-const MAX_PAGE_REQUESTS = 100;
-const MAX_PAGE_CHARACTERS = 1_000_000;
-const MAX_CONCURRENT_PAGES = 32;
+export const MAX_PAGE_REQUESTS = 100;
+/** Half a second at 2 Mbit/s. */
+const MAX_PAGE_CHARACTERS = 125_000;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
 
 type PageResult = Acknowledgment | RefusedError | UnavailableError;
@@ -37,16 +37,6 @@ export function splitIntoPages(requests: readonly SignedRequest[]): SignedReques
     }
   }
   return pages;
-}
-
-/** Returns the concatenated results of `runPage`, of which a bounded number run together. */
-export async function mapPages<T, U>(pages: T[], runPage: (page: T) => Promise<U[]>): Promise<U[]> {
-  const [entries, results] = [pages.entries(), new Array<U[]>(pages.length)];
-  const runPages = async () => {
-    for (const [index, page] of entries) results[index] = await runPage(page);
-  };
-  await Promise.all(pages.slice(0, MAX_CONCURRENT_PAGES).map(runPages));
-  return results.flat();
 }
 
 /** Returns each request with its verified acknowledgment, or with the reason for its absence. */
@@ -99,6 +89,7 @@ export async function submitPage(
     await pool.runExchange({
       path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
       traffic: "write",
+      parseBody: parseBulkJson,
       buildBody,
       acceptResponse,
     });

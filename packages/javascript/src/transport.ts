@@ -12,6 +12,7 @@ interface CallObserver {
   recordHead(dateMs: number): void;
   /** Is called for each further part of a large response. */
   recordTransfer(): void;
+  readonly parseBody?: (content: Uint8Array) => unknown;
 }
 
 /** One operator's unproved error response. */
@@ -71,7 +72,7 @@ export async function fetchJson(
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
   const content = await readBody(response, signal, observer);
-  if (response.ok) return parseJson(content);
+  if (response.ok) return (observer?.parseBody ?? parseJson)(content);
   throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
 }
 

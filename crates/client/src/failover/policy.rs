@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::pool::{Operator, Phase, Pool, Traffic, retain_if_any};
+use super::pool::{Phase, Pool, Traffic, retain_if_any};
 
 /// Operators that a client without connections asks its first question.
 const COLD_CALL_COUNT: usize = 3;
@@ -87,6 +87,8 @@ pub struct Attempts {
     tried: BTreeSet<usize>,
     unconfirmed: BTreeSet<usize>,
     failure_count: usize,
+    /// Polls that found no operator to call.
+    wait_count: usize,
     retry_at_ms: u64,
 }
 
@@ -98,6 +100,7 @@ impl Attempts {
             tried: BTreeSet::new(),
             unconfirmed: BTreeSet::new(),
             failure_count: 0,
+            wait_count: 0,
             retry_at_ms: 0,
         }
     }
@@ -120,13 +123,8 @@ impl Attempts {
                 // An operator that lagged may answer differently now.
                 self.unconfirmed.clear();
             }
-            let is_full = |entry: &Operator| entry.open_count >= pool.max_open_count;
-            let delay_ms = if pool.operators.iter().any(is_full) {
-                MIN_BACKOFF_MS
-            } else {
-                MAX_BACKOFF_MS
-            };
-            self.delay_retry(pool, now_ms, delay_ms);
+            self.delay_retry(pool, now_ms, self.wait_count);
+            self.wait_count += 1;
         }
         (0..previous_count).for_each(|index| self.try_hedge_call(pool, now_ms, index));
         let checks_ms = (self.calls.iter().filter(|call| !call.is_replaced)).map(|call| {
@@ -157,13 +155,14 @@ impl Attempts {
         needed_count.saturating_sub(self.calls.iter().filter(|call| !call.is_replaced).count())
     }
 
-    fn delay_retry(&mut self, pool: &mut Pool, now_ms: u64, mean_ms: u64) {
+    fn delay_retry(&mut self, pool: &mut Pool, now_ms: u64, exponent: usize) {
+        let mean_ms = MAX_BACKOFF_MS.min(MIN_BACKOFF_MS << exponent.min(5));
         self.retry_at_ms = now_ms + mean_ms / 2 + pool.draw_number(mean_ms);
     }
 
     fn is_available(&self, pool: &Pool, now_ms: u64, index: usize) -> bool {
         let entry = &pool.operators[index];
-        entry.retry_at_ms[self.plan.traffic as usize] <= now_ms
+        entry.admissions[self.plan.traffic as usize].is_open(now_ms)
             && entry.open_count < pool.max_open_count
             && !self.unconfirmed.contains(&index)
             && self.calls.iter().all(|call| call.operator != index)
@@ -222,6 +221,7 @@ impl Attempts {
             is_replaced: false,
         });
         pool.operators[operator].open_count += 1;
+        pool.operators[operator].admissions[self.plan.traffic as usize].open_count += 1;
         self.calls.last_mut()
     }
 
@@ -325,8 +325,10 @@ impl Attempts {
     ) {
         let mut call = self.calls.remove(self.find_call(operator));
         self.release_call(pool, now_ms, call);
+        let admission = &mut pool.operators[operator].admissions[self.plan.traffic as usize];
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
+                admission.record_answer();
                 if self.plan.traffic == Traffic::Write && !self.calls.is_empty() {
                     // Another call may have committed the write, so this one proves no speed.
                     let latest_start_ms = now_ms.saturating_sub(call.timeout_ms / 2);
@@ -344,8 +346,7 @@ impl Attempts {
             CallResult::Pending => {}
             CallResult::Failed => pool.record_failure(now_ms, operator),
             CallResult::RetryAfter(delay_ms) => {
-                pool.operators[operator].retry_at_ms[self.plan.traffic as usize] =
-                    now_ms + delay_ms.min(MAX_RETRY_AFTER_MS);
+                admission.record_refusal(now_ms + delay_ms.min(MAX_RETRY_AFTER_MS));
             }
         }
         self.failure_count += 1;
@@ -358,11 +359,7 @@ impl Attempts {
             .failure_count
             .checked_sub(IMMEDIATE_RETRY_COUNT * answer_count + 1)
         {
-            self.delay_retry(
-                pool,
-                now_ms,
-                MAX_BACKOFF_MS.min(MIN_BACKOFF_MS << exponent.min(5)),
-            );
+            self.delay_retry(pool, now_ms, exponent);
         }
     }
 
@@ -381,6 +378,7 @@ impl Attempts {
 
     fn release_call(&self, pool: &mut Pool, now_ms: u64, call: OpenCall) {
         pool.operators[call.operator].open_count -= 1;
+        pool.operators[call.operator].admissions[self.plan.traffic as usize].open_count -= 1;
         if call.is_budgeted {
             pool.budgets[self.plan.traffic as usize].finish_hedge(now_ms);
         }

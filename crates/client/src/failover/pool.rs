@@ -19,6 +19,8 @@ const ALIVE_DURATION_MS: u64 = 100;
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
 const INITIAL_TIMEOUTS_MS: [u64; 2] = [300, 800];
 const MAX_TIMEOUT_MS: u64 = 3_000;
+/// Open calls that an operator still gets after a refusal.
+const MIN_WINDOW: usize = 4;
 /// Time after its end for which a hedge still counts against the budget.
 const BUDGET_HOLD_MS: u64 = 4_000;
 
@@ -47,6 +49,30 @@ struct Estimate {
     highest_rank: u64,
 }
 
+/// How much of one kind of traffic an operator admits, as far as its refusals show.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Admission {
+    pub open_count: usize,
+    /// The limit of `open_count` since a refusal. Without it, every waiting exchange would call the
+    /// operator when `retry_at_ms` passes.
+    window: Option<usize>,
+    retry_at_ms: u64,
+}
+
+impl Admission {
+    pub fn is_open(&self, now_ms: u64) -> bool {
+        self.retry_at_ms <= now_ms && self.window.is_none_or(|window| self.open_count < window)
+    }
+
+    pub fn record_refusal(&mut self, retry_at_ms: u64) {
+        (self.retry_at_ms, self.window) = (retry_at_ms, Some(self.open_count.max(MIN_WINDOW)));
+    }
+
+    pub fn record_answer(&mut self) {
+        self.window = self.window.map(|window| window.saturating_add(1));
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Operator {
     failure_count: u32,
@@ -56,7 +82,7 @@ pub(super) struct Operator {
     pub connected_until_ms: u64,
     pub open_count: usize,
     /// Indexed by `Traffic`.
-    pub retry_at_ms: [u64; 4],
+    pub admissions: [Admission; 4],
     /// Indexed by `Traffic` and `Phase`.
     estimates: [[Option<Estimate>; 2]; 4],
 }

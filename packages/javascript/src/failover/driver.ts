@@ -32,6 +32,8 @@ export interface Exchange<T> {
   readonly signal?: AbortSignal;
   /** Makes the call a POST. */
   readonly buildBody?: (apiUrl: string) => object;
+  /** Replaces `parseJson`. */
+  readonly parseBody?: (content: Uint8Array) => unknown;
   /** Returns the result that `response` establishes, or throws. */
   acceptResponse(response: unknown, apiUrl: string): T;
 }
@@ -155,7 +157,7 @@ export class OperatorPool {
 
   /** The call's controller is in `controllers` while the call is open. */
   async #sendCall(
-    { path, buildBody }: Exchange<unknown>,
+    { path, buildBody, parseBody }: Exchange<unknown>,
     attempts: Attempts,
     operator: number,
     apiUrl: string,
@@ -173,6 +175,7 @@ export class OperatorPool {
     try {
       const url = apiUrl + (typeof path === "string" ? path : path());
       return await fetchJson(url, controller.signal, buildBody?.(apiUrl), {
+        parseBody,
         recordHead: (dateMs) => {
           restartTimer();
           attempts.recordHead(getMonotonicMs(), operator);

@@ -46,6 +46,7 @@ export class Attempts {
   readonly #tried = new Set<Operator>();
   readonly #unconfirmed = new Set<Operator>();
   #failureCount = 0;
+  #waitCount = 0;
   #retryAtMs = 0;
 
   constructor(
@@ -67,8 +68,7 @@ export class Attempts {
     for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
       if (this.#tryStartCall(nowMs, false)) continue;
       if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();
-      const isFull = pool.listOpenCounts().includes(pool.maxOpenCount);
-      this.#delayRetry(nowMs, isFull ? MIN_BACKOFF_MS : MAX_BACKOFF_MS);
+      this.#delayRetry(nowMs, this.#waitCount++);
     }
     for (const call of previous) this.#tryHedgeCall(nowMs, call);
     const wakeAtMs = Math.min(
@@ -98,7 +98,9 @@ export class Attempts {
   finishCall(nowMs: number, operator: number, result: CallResult): void {
     const call = this.#findCall(operator);
     this.#releaseCall(nowMs, call);
+    const admission = call.operator.admissions[this.plan.traffic];
     if (result === "accepted" || result === "unconfirmed") {
+      admission.recordAnswer();
       if (this.plan.traffic === "write" && this.#calls.length > 0)
         call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - call.timeoutMs / 2, 0));
       this.#recordLatency(nowMs, call);
@@ -108,12 +110,11 @@ export class Attempts {
     }
     if (result === "failed") call.operator.recordFailure(nowMs);
     if (typeof result === "number") {
-      call.operator.retryAtMs[this.plan.traffic] = nowMs + Math.min(result, MAX_RETRY_AFTER_MS);
+      admission.recordRefusal(nowMs + Math.min(result, MAX_RETRY_AFTER_MS));
     }
     const answerCount = this.plan.needsAgreement ? this.pool.agreementCount : 1;
     const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT * answerCount;
-    if (exponent >= 0)
-      this.#delayRetry(nowMs, Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** exponent));
+    if (exponent >= 0) this.#delayRetry(nowMs, exponent);
   }
 
   /** Ends the exchange. The driver cancels the open calls, which closes their connections. */
@@ -140,13 +141,14 @@ export class Attempts {
     return neededCount - this.#listActiveCalls().length;
   }
 
-  #delayRetry(nowMs: number, meanMs: number): void {
+  #delayRetry(nowMs: number, exponent: number): void {
+    const meanMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** exponent);
     this.#retryAtMs = nowMs + meanMs / 2 + this.pool.drawNumber(meanMs);
   }
 
   #isAvailable(nowMs: number, operator: Operator): boolean {
     return (
-      operator.retryAtMs[this.plan.traffic] <= nowMs &&
+      operator.admissions[this.plan.traffic].isOpen(nowMs) &&
       operator.openCount < this.pool.maxOpenCount &&
       !this.#unconfirmed.has(operator) &&
       this.#calls.every((call) => call.operator !== operator)
@@ -187,6 +189,7 @@ export class Attempts {
     this.#calls.push({ operator, isBudgeted: false, phase: "head", isReplaced: false, ...times });
     this.#tried.add(operator);
     operator.openCount++;
+    operator.admissions[plan.traffic].openCount++;
     return this.#calls.at(-1);
   }
 
@@ -212,7 +215,7 @@ export class Attempts {
       return nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
     operator.recordFailure(nowMs);
     if (!isResponsive) return Infinity;
-    const openCount = pool.listOpenCounts().reduce((sum, count) => sum + count);
+    const openCount = pool.countOpenCalls();
     return MAX_SPECULATIVE_HEDGES + Math.floor((openCount * BUDGET_DURATION_MS) / timeoutMs);
   }
 
@@ -249,6 +252,7 @@ export class Attempts {
   #releaseCall(nowMs: number, call: OpenCall): void {
     this.#calls = this.#calls.filter((other) => other !== call);
     call.operator.openCount--;
+    call.operator.admissions[this.plan.traffic].openCount--;
     if (call.isBudgeted) this.pool.getBudget(this.plan.traffic).finishHedge(nowMs);
   }
 }

@@ -4,6 +4,7 @@ const FIRST_AVOIDANCE_MS = 2_000;
 const MAX_FAILURE_COUNT = 6;
 const RECURRENCE_MS = 4_000;
 const BUDGET_HOLD_MS = 4_000;
+const MIN_WINDOW = 4;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
@@ -19,6 +20,25 @@ interface Estimate {
   readonly highestRank: number;
 }
 
+/** How much of one kind of traffic an operator admits, as far as its refusals show. */
+class Admission {
+  openCount = 0;
+  #window = Infinity;
+  #retryAtMs = 0;
+
+  isOpen(nowMs: number): boolean {
+    return this.#retryAtMs <= nowMs && this.openCount < this.#window;
+  }
+
+  recordRefusal(retryAtMs: number): void {
+    [this.#retryAtMs, this.#window] = [retryAtMs, Math.max(this.openCount, MIN_WINDOW)];
+  }
+
+  recordAnswer(): void {
+    this.#window++;
+  }
+}
+
 /** The circuit breaker of one operator. */
 export class Operator {
   #failureCount = 0;
@@ -26,7 +46,12 @@ export class Operator {
   avoidedUntilMs = 0;
   connectedUntilMs = 0;
   openCount = 0;
-  readonly retryAtMs = { checkpoint: 0, proof: 0, read: 0, write: 0 };
+  readonly admissions = {
+    checkpoint: new Admission(),
+    proof: new Admission(),
+    read: new Admission(),
+    write: new Admission(),
+  };
 
   constructor(readonly index: number) {}
 
@@ -106,8 +131,8 @@ export class Pool {
     return this.operators.filter((item) => item.isTrusted(nowMs)).length >= this.agreementCount;
   }
 
-  listOpenCounts(): number[] {
-    return [...this.operators, ...this.mirrors].map(({ openCount }) => openCount);
+  countOpenCalls(): number {
+    return [...this.operators, ...this.mirrors].reduce((sum, item) => sum + item.openCount, 0);
   }
 
   getBudget(traffic: Traffic): HedgeBudget {

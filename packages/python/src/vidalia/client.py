@@ -30,8 +30,9 @@ from vidalia.formats import (
 )
 from vidalia.freshness import FreshReader
 from vidalia.history import RequestLookup, search_history
-from vidalia.json_text import get_field
+from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
+from vidalia.pages import map_pages, split_into_chunks
 from vidalia.registry import parse_registry
 from vidalia.signing import (
     AccountSigner,
@@ -40,7 +41,7 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.submission import PageResult, Submission, map_pages, split_into_pages
+from vidalia.submission import MAX_PAGE_REQUESTS, PageResult, Submission, split_into_pages
 from vidalia.verifier import Verifier
 
 _REQUEST_LIFETIME_MS = 20_000
@@ -219,16 +220,37 @@ class Client:
         """Submits independent `requests`, which may execute in any order. Returns their results."""
         return map_pages(split_into_pages(requests), self._submit_page)
 
+    def submit_operations(
+        self, key: AccountSigner, operation_lists: Sequence[Sequence[Operation]]
+    ) -> list[SubmitResult | Exception]:
+        """Like `submit_requests`, for one request of each entry of `operation_lists`.
+
+        Each is signed just before it is sent, so none expires in a long list. If signing fails,
+        that error is the result.
+        """
+
+        def sign_entry(operations: Sequence[Operation]) -> SignedRequest | Exception:
+            try:
+                return self.sign_operations(key, operations)
+            except Exception as error:  # Raising it would lose the results of earlier entries.
+                return error
+
+        def submit_page(entries: list[SignedRequest | Exception]) -> list[SubmitResult | Exception]:
+            requests = [entry for entry in entries if isinstance(entry, SignedRequest)]
+            results = iter(self.submit_requests(requests))
+            return [entry if isinstance(entry, Exception) else next(results) for entry in entries]
+
+        # This thread signs: many threads would contend for the interpreter lock at each signature.
+        chunks = split_into_chunks(operation_lists, MAX_PAGE_REQUESTS)
+        return map_pages((list(map(sign_entry, chunk)) for chunk in chunks), submit_page)
+
     def fetch_versions(self, receipts: Sequence[int]) -> list[VersionedReceipt]:
         """Returns the version of each receipt as one operator states it, and 0 if it knows none.
 
         The ledger rejects a request with a false version or an unknown receipt.
         """
         ids = [U32_CODEC.parse_value(receipt, "receipt") for receipt in receipts]
-        starts = range(0, len(ids), _MAX_PAGE_RECEIPTS)
-        return map_pages(
-            [ids[start : start + _MAX_PAGE_RECEIPTS] for start in starts], self._fetch_version_page
-        )
+        return map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), self._fetch_version_page)
 
     def write_receipt(
         self,
@@ -266,7 +288,7 @@ class Client:
     def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
 
-    def _fetch_version_page(self, ids: list[int]) -> list[VersionedReceipt]:
+    def _fetch_version_page(self, ids: Sequence[int]) -> list[VersionedReceipt]:
         def accept_response(response: object, _: str) -> list[VersionedReceipt]:
             records = get_field(response, "receipts")
             if not isinstance(records, list) or len(records) != len(ids):
@@ -278,7 +300,12 @@ class Client:
             return list(map(VersionedReceipt, ids, versions))
 
         return self._pool.run_exchange(
-            Exchange("/v1/receipts", accept_response, lambda _: {"receipts": ids})
+            Exchange(
+                "/v1/receipts",
+                accept_response,
+                lambda _: {"receipts": ids},
+                parse_body=parse_bulk_json,
+            )
         )
 
     def _submit_page(self, requests: list[SignedRequest]) -> list[SubmitResult]:

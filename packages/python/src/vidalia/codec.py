@@ -42,9 +42,8 @@ class IntegerCodec:
     byte_count: int
 
     def parse_value(self, value: object, path: str) -> int:
-        maximum = 256**self.byte_count - 1
-        if isinstance(value, bool) or not isinstance(value, int) or not 0 <= value <= maximum:
-            raise_malformed(path, f"an integer from 0 to {maximum}")
+        if isinstance(value, bool) or not isinstance(value, int) or value >> 8 * self.byte_count:
+            raise_malformed(path, f"an integer from 0 to {256**self.byte_count - 1}")
         return value
 
     def encode_value(self, value: int) -> bytes:
@@ -58,10 +57,13 @@ class HexCodec:
     byte_count: int | None = None
 
     def parse_value(self, value: object, path: str) -> bytes:
-        repetition = "*" if self.byte_count is None else f"{{{self.byte_count}}}"
-        if not isinstance(value, str) or not re.fullmatch(f"(?:[0-9a-f]{{2}}){repetition}", value):
-            raise_malformed(path, f"{self.byte_count or 'whole'} bytes in lowercase hex")
-        return bytes.fromhex(value)
+        try:
+            data = bytes.fromhex(cast(str, value))
+            if data.hex() == value and self.byte_count in (len(data), None):
+                return data
+        except (TypeError, ValueError):
+            pass
+        raise_malformed(path, f"{self.byte_count or 'whole'} bytes in lowercase hex")
 
     def encode_value(self, value: bytes) -> bytes:
         return _encode_length(len(value)) + value if self.byte_count is None else value

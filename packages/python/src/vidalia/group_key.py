@@ -1,6 +1,7 @@
 """The group key and its BLS12-381 signatures."""
 
 from functools import lru_cache
+from threading import Lock
 from typing import TypeVar
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
@@ -35,10 +36,16 @@ class GroupKey:
                 "expected a compressed G2 subgroup point other than the identity, in lowercase hex",
             )
         self._point = point
-        self.check_signature = lru_cache(_MAX_CACHED_SIGNATURES)(self._check_signature)
+        self._check_cached = lru_cache(_MAX_CACHED_SIGNATURES)(self._check_pairing)
+        self._lock = Lock()
 
-    def _check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
+    def check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
         """Raises unless `signature` is the group's on `message` under the tag `dst`."""
+        # Threads that receive the same block together share one pairing.
+        with self._lock:
+            self._check_cached(dst, message, signature)
+
+    def _check_pairing(self, dst: bytes, message: bytes, signature: bytes) -> None:
         point = _decode_point(G1Point, signature.hex())
         if point is None or not GT.pairing_check(
             [point, -G1Point.hash_to_curve(message, dst)], [G2Point(), self._point]

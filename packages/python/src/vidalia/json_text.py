@@ -35,6 +35,14 @@ def parse_json(text: str | bytes) -> object:
         raise VerifyError("malformed", f"malformed JSON: {error}") from None
 
 
+def parse_bulk_json(data: bytes) -> object:
+    """A faster `parse_json` for a response whose text no other program reads.
+
+    The last of duplicate fields counts.
+    """
+    return json.loads(data.decode())
+
+
 def _convert_value(value: object) -> object:
     if isinstance(value, bytes):
         return value.hex()

@@ -1,11 +1,10 @@
 """The operations that an account can sign. Field order is encoding order."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, is_dataclass
 from typing import TypeAlias, get_args
 
 from vidalia.codec import U16, U32, U64, Bytes32, ByteString, encode_struct, parse_struct
 from vidalia.formats import Unit
-from vidalia.json_text import format_json
 
 
 @dataclass(frozen=True)
@@ -97,8 +96,18 @@ Operation: TypeAlias = (
 """In the order of the variant numbers."""
 
 
+def _build_json_value(value: object) -> object:
+    if isinstance(value, bytes):
+        return value.hex()
+    if isinstance(value, list | tuple):
+        return list(value)
+    if not is_dataclass(value):
+        return value
+    return {name: _build_json_value(field) for name, field in vars(value).items()}
+
+
 def encode_operation(operation: Operation) -> bytes:
     """Returns the encoding of `operation`. Raises a `VerifyError` if a field is out of range."""
     variant_number = get_args(Operation).index(type(operation))
-    validated = parse_struct(type(operation), format_json(operation), "operation")
+    validated = parse_struct(type(operation), _build_json_value(operation), "operation")
     return bytes([variant_number]) + encode_struct(validated)

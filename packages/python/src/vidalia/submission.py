@@ -1,8 +1,6 @@
 """The submission of the requests of one HTTP body."""
 
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from collections.abc import Sequence
 
 from vidalia.codec import raise_malformed
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
@@ -16,18 +14,15 @@ from vidalia.failover.driver import (
 )
 from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.formats import Acknowledgment
-from vidalia.json_text import get_field
+from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.signing import SignedRequest
 from vidalia.transport import OperatorError
 from vidalia.verifier import Verifier
 
-T = TypeVar("T")
-U = TypeVar("U")
-
-_MAX_PAGE_REQUESTS = 100
+MAX_PAGE_REQUESTS = 100
 """The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`."""
-_MAX_PAGE_BYTES = 500_000
-_MAX_CONCURRENT_PAGES = 32
+_MAX_PAGE_BYTES = 62_500
+"""In hex, half a second at 2 Mbit/s."""
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
 
 PageResult = Acknowledgment | RefusedError | UnavailableError
@@ -38,19 +33,11 @@ def split_into_pages(requests: Sequence[SignedRequest]) -> list[list[SignedReque
     byte_count = 0
     for request in requests:
         byte_count += len(request.encoding)
-        if not pages or len(pages[-1]) == _MAX_PAGE_REQUESTS or byte_count > _MAX_PAGE_BYTES:
+        if not pages or len(pages[-1]) == MAX_PAGE_REQUESTS or byte_count > _MAX_PAGE_BYTES:
             pages.append([])
             byte_count = len(request.encoding)
         pages[-1].append(request)
     return pages
-
-
-def map_pages(pages: Sequence[T], run_page: Callable[[T], list[U]]) -> list[U]:
-    """Returns the concatenated results of `run_page`, of which a bounded number run together."""
-    if len(pages) == 1:
-        return run_page(pages[0])
-    with ThreadPoolExecutor(_MAX_CONCURRENT_PAGES) as executor:
-        return [result for results in executor.map(run_page, pages) for result in results]
 
 
 class Submission:
@@ -67,7 +54,13 @@ class Submission:
         path = f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}"
         try:
             self._pool.run_exchange(
-                Exchange(path, self._accept_response, self._build_body, traffic="write")
+                Exchange(
+                    path,
+                    self._accept_response,
+                    self._build_body,
+                    traffic="write",
+                    parse_body=parse_bulk_json,
+                )
             )
         except (RefusedError, UnavailableError) as error:
             # A refusal of the whole body does not say which of several requests can never apply.

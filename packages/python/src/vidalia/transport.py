@@ -1,9 +1,11 @@
 """One HTTP call to one operator."""
 
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from threading import Lock
+from typing import NoReturn
 
 import httpx
 
@@ -14,6 +16,7 @@ from vidalia.json_text import MAX_DOCUMENT_BYTES, get_field, parse_json
 WAIT_MS = 5_000
 """Longest time for which an operator holds a read until it can answer."""
 _SOCKET_TIMEOUT_S = WRITE_WAIT_MS / 1_000 + 2
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 _LARGE_RESPONSE_BYTES = 8 * 1024
 """A response above this size may fill a slow link."""
 
@@ -41,11 +44,11 @@ class Transport:
                 client.close()
 
     def _get_client(self, api_url: str) -> httpx.Client:
-        """Returns a client that follows no redirect and accepts no compression."""
+        """Returns a client that follows no redirect."""
         with self._clients_lock:
             if api_url not in self._clients:
                 self._clients[api_url] = httpx.Client(
-                    headers={"accept-encoding": "identity"},
+                    headers={"accept-encoding": "gzip"},
                     verify=self._ssl_context,
                     timeout=_SOCKET_TIMEOUT_S,
                     limits=httpx.Limits(
@@ -59,30 +62,41 @@ class Transport:
         api_url: str,
         path: str,
         body: object,
+        parse_body: Callable[[bytes], object],
         record_head: Callable[[], None],
         record_transfer: Callable[[], None],
     ) -> object:
         """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`."""
-        content, method = bytearray(), "GET" if body is None else "POST"
+        method = "GET" if body is None else "POST"
         with self._get_client(api_url).stream(method, api_url + path, json=body) as response:
             record_head()
             with suppress(ValueError, OverflowError):
                 date = parsedate_to_datetime(response.headers.get("date", ""))
                 self._record_date(int(1_000 * date.timestamp()))
-            for chunk in response.iter_raw():
-                if len(content) >= _LARGE_RESPONSE_BYTES:
-                    record_transfer()
-                content += chunk
-                if len(content) > MAX_DOCUMENT_BYTES:
-                    raise OperatorError(None, f"abandoned a response after {len(content)} bytes")
-        return _parse_response(response, content)
+            content = _read_body(response, record_transfer)
+        if not response.is_success:
+            _raise_error(response, content)
+        return parse_body(content)
 
 
-def _parse_response(response: httpx.Response, content: bytearray) -> object:
-    if response.is_success:
-        return parse_json(bytes(content))
+def _read_body(response: httpx.Response, record_transfer: Callable[[], None]) -> bytes:
+    """Decompresses within `MAX_DOCUMENT_BYTES`, which `httpx` cannot do."""
+    is_compressed = response.headers.get("content-encoding") == "gzip"
+    content, decoder = bytearray(), zlib.decompressobj(_GZIP_WINDOW_BITS)
+    received_count = 0
+    for chunk in response.iter_raw():
+        if received_count >= _LARGE_RESPONSE_BYTES:
+            record_transfer()
+        received_count += len(chunk)
+        content += decoder.decompress(chunk, MAX_DOCUMENT_BYTES + 1) if is_compressed else chunk
+        if max(len(content), received_count) > MAX_DOCUMENT_BYTES:
+            raise OperatorError(None, f"expected a response of at most {MAX_DOCUMENT_BYTES} bytes")
+    return bytes(content)
+
+
+def _raise_error(response: httpx.Response, content: bytes) -> NoReturn:
     with suppress(VerifyError):  # The error page of a proxy is not JSON.
-        value = parse_json(bytes(content))
+        value = parse_json(content)
         if isinstance(code := get_field(value, "code"), str):
             # `repr` escapes the control characters of the operator's text.
             raise OperatorError(code, repr(get_field(value, "message")))

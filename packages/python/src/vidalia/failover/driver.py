@@ -11,6 +11,7 @@ from typing import Generic, TypeVar, get_args
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.policy import Attempts, CallResult, Plan
 from vidalia.failover.pool import Pool, Traffic
+from vidalia.json_text import parse_json
 from vidalia.transport import WAIT_MS, OperatorError, Transport
 
 T = TypeVar("T")
@@ -61,6 +62,7 @@ class Exchange(Generic[T]):
     ready_in_s: float = 0
     """Time until an answer can exist. The timeout starts then."""
     timeout_s: float | None = None
+    parse_body: Callable[[bytes], object] = parse_json
 
 
 def _get_monotonic_ms() -> int:
@@ -96,12 +98,20 @@ class _Calls:
             self._is_closed = True
             self._attempts.close_calls(_get_monotonic_ms())
 
-    def send_call(self, operator: int, api_url: str, path: str, body: object) -> None:
+    def send_call(
+        self,
+        operator: int,
+        api_url: str,
+        path: str,
+        body: object,
+        parse_body: Callable[[bytes], object],
+    ) -> None:
         try:
             response = self._transport.fetch_json(
                 api_url,
                 path,
                 body,
+                parse_body,
                 lambda: self.update_policy(Attempts.record_head, operator),
                 lambda: self.update_policy(Attempts.record_transfer, operator),
             )
@@ -171,7 +181,7 @@ class OperatorPool:
                 api_url = self._api_urls[operator]
                 path = exchange.path if isinstance(exchange.path, str) else exchange.path()
                 body = exchange.build_body(api_url) if exchange.build_body else None
-                arguments = (operator, api_url, path, body)
+                arguments = (operator, api_url, path, body, exchange.parse_body)
                 Thread(target=calls.send_call, args=arguments, daemon=True).start()
             try:
                 operator, response = calls.responses.get(

@@ -55,7 +55,7 @@ class Attempts:
         self._calls: dict[int, _OpenCall] = {}
         self._tried: set[Operator] = set()
         self._unconfirmed: set[Operator] = set()
-        self._failure_count = self._retry_at_ms = 0
+        self._failure_count = self._wait_count = self._retry_at_ms = 0
 
     def poll_calls(self, now_ms: int) -> tuple[list[int], int]:
         """Returns the operators to call now, and the time of the next poll unless a call ends."""
@@ -68,8 +68,8 @@ class Attempts:
         if now_ms >= self._retry_at_ms and not all(starts):
             if all(call.late_at_ms <= now_ms for call in self._calls.values()):
                 self._unconfirmed.clear()
-            is_full = pool.max_open_count in pool.list_open_counts()
-            self._delay_retry(now_ms, _MIN_BACKOFF_MS if is_full else _MAX_BACKOFF_MS)
+            self._delay_retry(now_ms, self._wait_count)
+            self._wait_count += 1
         for call in previous:
             self._try_hedge_call(now_ms, call)
         times_ms = [
@@ -95,7 +95,9 @@ class Attempts:
 
     def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
         call = self._release_call(now_ms, operator)
+        admission = call.operator.admissions[self._plan.traffic]
         if result in ("accepted", "unconfirmed"):
+            admission.record_answer()
             if self._plan.traffic == "write" and self._calls:
                 call.started_at_ms = min(call.started_at_ms, max(now_ms - call.timeout_ms // 2, 0))
             self._record_latency(now_ms, call)
@@ -107,13 +109,12 @@ class Attempts:
         if result == "failed":
             call.operator.record_failure(now_ms)
         if isinstance(result, int):
-            delay_ms = min(result, _MAX_RETRY_AFTER_MS)
-            call.operator.retry_at_ms[self._plan.traffic] = now_ms + delay_ms
+            admission.record_refusal(now_ms + min(result, _MAX_RETRY_AFTER_MS))
         answer_count = self._pool.agreement_count if self._plan.needs_agreement else 1
         exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT * answer_count
         self._failure_count += 1
         if exponent >= 0:
-            self._delay_retry(now_ms, min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent))
+            self._delay_retry(now_ms, exponent)
 
     def close_calls(self, now_ms: int) -> None:
         """Ends the exchange. The driver abandons the open calls, with their connections."""
@@ -133,12 +134,13 @@ class Attempts:
             needed_count = min(max(len(self._unconfirmed), 1), remaining_count)
         return needed_count - sum(not call.is_replaced for call in self._calls.values())
 
-    def _delay_retry(self, now_ms: int, mean_ms: int) -> None:
+    def _delay_retry(self, now_ms: int, exponent: int) -> None:
+        mean_ms = min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent)
         self._retry_at_ms = now_ms + mean_ms // 2 + self._pool.draw_number(mean_ms)
 
     def _is_available(self, now_ms: int, operator: Operator) -> bool:
         return (
-            operator.retry_at_ms.get(self._plan.traffic, 0) <= now_ms
+            operator.admissions[self._plan.traffic].is_open(now_ms)
             and operator.open_count < self._pool.max_open_count
             and operator not in self._unconfirmed
             and operator.index not in self._calls
@@ -179,6 +181,7 @@ class Attempts:
         )
         self._tried.add(operator)
         operator.open_count += 1
+        operator.admissions[plan.traffic].open_count += 1
         return self._calls[operator.index]
 
     def _assess_late_call(self, now_ms: int, call: _OpenCall) -> float:
@@ -202,7 +205,7 @@ class Attempts:
         ):
             return 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
         operator.record_failure(now_ms)
-        burst_count = sum(pool.list_open_counts()) * _BUDGET_DURATION_MS // call.timeout_ms
+        burst_count = pool.count_open_calls() * _BUDGET_DURATION_MS // call.timeout_ms
         return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf
 
     def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
@@ -232,6 +235,7 @@ class Attempts:
     def _release_call(self, now_ms: int, operator: int) -> _OpenCall:
         call = self._calls.pop(operator)
         call.operator.open_count -= 1
+        call.operator.admissions[self._plan.traffic].open_count -= 1
         if call.is_budgeted:
             self._pool.budgets[self._plan.traffic].finish_hedge(now_ms)
         return call

@@ -14,6 +14,7 @@ _FIRST_AVOIDANCE_MS = 2_000
 _MAX_FAILURE_COUNT = 6
 _RECURRENCE_MS = 4_000
 _BUDGET_HOLD_MS = 4_000
+_MIN_WINDOW = 4
 _CONNECTION_LIFETIME_MS = 10_000
 _ALIVE_DURATION_MS = 100
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
@@ -27,6 +28,22 @@ class Estimate(NamedTuple):
     highest_rank: int
 
 
+class Admission:
+    """How much of one kind of traffic an operator admits, as far as its refusals show."""
+
+    def __init__(self) -> None:
+        self.open_count, self._window, self._retry_at_ms = 0, math.inf, 0
+
+    def is_open(self, now_ms: int) -> bool:
+        return self._retry_at_ms <= now_ms and self.open_count < self._window
+
+    def record_refusal(self, retry_at_ms: int) -> None:
+        self._retry_at_ms, self._window = retry_at_ms, max(self.open_count, _MIN_WINDOW)
+
+    def record_answer(self) -> None:
+        self._window += 1
+
+
 @dataclass(eq=False)
 class Operator:
     """The circuit breaker of one operator."""
@@ -37,7 +54,7 @@ class Operator:
     avoided_until_ms: int = 0
     connected_until_ms: int = 0
     open_count: int = 0
-    retry_at_ms: dict[Traffic, int] = field(default_factory=dict)
+    admissions: dict[Traffic, Admission] = field(default_factory=lambda: defaultdict(Admission))
 
     def is_trusted(self, now_ms: int) -> bool:
         return self.avoided_until_ms <= now_ms and not (self.is_half_open and self.open_count)
@@ -105,8 +122,8 @@ class Pool:
     def has_enough_trusted(self, now_ms: int) -> bool:
         return sum(item.is_trusted(now_ms) for item in self.operators) >= self.agreement_count
 
-    def list_open_counts(self) -> list[int]:
-        return [item.open_count for item in self.operators + self.mirrors]
+    def count_open_calls(self) -> int:
+        return sum(item.open_count for item in self.operators + self.mirrors)
 
     def has_passed(self, operator: Operator, traffic: Traffic, phase: Phase, after_ms: int) -> bool:
         estimate = self._estimates[traffic, phase].get(operator)

@@ -1,0 +1,13 @@
+/** Node.js hashes and signs natively, which is faster. A browser has no synchronous equivalent. */
+
+interface NodeCrypto {
+  createPrivateKey(options: object): unknown;
+  sign(algorithm: null, message: Uint8Array, key: unknown): Uint8Array;
+  hash(algorithm: "sha256", message: Uint8Array, encoding: "hex"): string;
+}
+
+interface NodeGlobals {
+  process?: { getBuiltinModule?(name: "node:crypto"): NodeCrypto };
+}
+
+export const NODE_CRYPTO = (globalThis as NodeGlobals).process?.getBuiltinModule?.("node:crypto");
