@@ -13,19 +13,8 @@ use vidalia_types::{
 
 use crate::{
     Body, CONSENSUS_DST, ChainLimits, CommittedBlock, Message, Statement, VerifiedBatches,
-    VotedBlock, timing::Timing,
+    VotedBlock, limits::LaneLimits, timing::Timing,
 };
-
-/// Encoded size of a single transfer in a batch; converts request rates to byte rates.
-pub(crate) const TRANSFER_BYTES: u64 = 139;
-
-/// Returns the payload bytes that blocks may order in `duration_ms`.
-pub(crate) fn compute_ordered_bytes(parameters: &Parameters, duration_ms: u64) -> usize {
-    (parameters
-        .max_requests_per_second
-        .saturating_mul(TRANSFER_BYTES * duration_ms)
-        / 1_000) as usize
-}
 
 /// The identity of this operator, and the parameters of the epoch.
 #[derive(Clone)]
@@ -71,6 +60,7 @@ pub(crate) struct Context {
     /// `None` for a follower outside the committee.
     pub own_member: Option<usize>,
     pub timing: Timing,
+    pub limits: LaneLimits,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     signers: Signers,
@@ -97,9 +87,11 @@ impl Context {
             &mut rng,
         )
         .expect("governance validates vote keys");
+        let timing = Timing::new(&local.parameters);
         Self {
             own_member: committee.find_index(local.id),
-            timing: Timing::new(&local.parameters),
+            limits: LaneLimits::new(&local.parameters, &timing, committee.members.len()),
+            timing,
             rng,
             actions: Vec::new(),
             score: PeerScore::default(),
@@ -119,11 +111,6 @@ impl Context {
 
     pub fn count_members<'a>(&self, members: impl IntoIterator<Item = &'a usize>) -> MemberCount {
         (self.committee).count_members(members.into_iter().map(|member| self.get_operator(*member)))
-    }
-
-    /// Returns the payload bytes that blocks may order per second.
-    pub fn get_bytes_per_second(&self) -> u64 {
-        compute_ordered_bytes(&self.local.parameters, 1_000).max(1) as u64
     }
 
     pub fn build_message(&self, body: Body) -> Message {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use vidalia_crypto::ShareSet;
 use vidalia_types::{
     Block, BlsSignature, ComplaintCertificate, Multisignature, Now, Period, QuorumCertificate,
-    Round, VoteData,
+    Round, VoteData, limits::MAX_BLOCK_BATCHES,
 };
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
     chain::Chain,
     context::Context,
     lanes::Lanes,
-    ordering::{Selector, compute_allowance, may_order_batches},
+    ordering::{Selector, may_order_batches},
     peers::Peers,
     safety::{MAX_OPENING_INDEX, build_vote_data},
 };
@@ -25,8 +25,8 @@ pub(crate) struct ProposalInputs<'a> {
     pub peers: &'a Peers,
     pub view_certificate: ComplaintCertificate,
     pub is_switch_ready: bool,
-    /// False while execution is behind, so that blocks carry only time.
-    pub has_capacity: bool,
+    /// True while a period is late, so that blocks carry only time.
+    pub is_closing_urgent: bool,
 }
 
 /// A proposal that waits for its certificate.
@@ -80,13 +80,24 @@ impl Leader {
         }
     }
 
-    pub fn record_fetch(&mut self, context: &Context, queries: &[BatchQuery]) {
-        if let Some(ballot) = &mut self.ballot {
-            let for_vote = queries.iter().filter(|query| query.digest.is_some());
-            ballot
-                .fetched_lanes
-                .extend(for_vote.filter_map(|query| context.committee.find_index(query.lane)));
-        }
+    /// Records the `queries` for batches of the outstanding proposal, and returns whether there are any.
+    pub fn record_fetch(&mut self, context: &Context, queries: &[BatchQuery]) -> bool {
+        let Some(ballot) = &mut self.ballot else {
+            return false;
+        };
+        let digests = BTreeSet::from_iter(
+            queries
+                .iter()
+                .take(MAX_BLOCK_BATCHES)
+                .filter_map(|query| query.digest),
+        );
+        let mut lanes = (ballot.proposal.block.batches.iter())
+            .filter(|reference| digests.contains(&reference.digest))
+            .filter_map(|reference| context.committee.find_index(reference.lane))
+            .peekable();
+        let has_any = lanes.peek().is_some();
+        ballot.fetched_lanes.extend(lanes);
+        has_any
     }
 
     /// Returns the certificate of the outstanding proposal once a quorum has voted. Fetches demote
@@ -97,12 +108,12 @@ impl Leader {
         let ballot = self.ballot.take()?;
         let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, context.timing.round_ms);
         self.selector.last_quorum = votes.signers;
-        if duration_ms > interval_ms * 3 / 2 {
+        if duration_ms > context.timing.slow_round_ms {
             let (round, fetched_lane_count) = (ballot.data.round, ballot.fetched_lanes.len());
             let last_voter = context.get_operator(ballot.last_voter);
             tracing::debug!(%round, duration_ms, %last_voter, fetched_lane_count, "slow round");
             self.selector
-                .record_slow_round(context, now_ms, &ballot.fetched_lanes);
+                .record_slow_round(context, now_ms, ballot.sent_ms, &ballot.fetched_lanes);
         }
         self.batch_delay_ms =
             u16::try_from(interval_ms.saturating_sub(duration_ms) / 2).unwrap_or(u16::MAX);
@@ -126,6 +137,12 @@ impl Leader {
         {
             context.broadcast_message(Body::Certificate(chain.highest));
         }
+    }
+
+    /// Returns from when batches must be verified at once to reach the next proposal.
+    pub fn get_preparation_ms(&self, context: &Context, now: Now) -> u64 {
+        let proposal_ms = u64::from(!self.should_skip_pacing(now)) * self.next_proposal_ms;
+        proposal_ms.saturating_sub(context.timing.tick_ms)
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
@@ -215,12 +232,14 @@ impl Leader {
         let tip = inputs.chain.compute_tip(&inputs.chain.highest).ok()?;
         let timestamp_ms = now.unix_ms.max(tip.position.timestamp_ms + 1);
         let batches = if tip.is_final
-            || !inputs.has_capacity
+            || inputs.is_closing_urgent
             || !may_order_batches(round, inputs.chain.committed.round)
         {
             Vec::new()
         } else {
-            let allowance = compute_allowance(context, timestamp_ms - tip.position.timestamp_ms);
+            let allowance = context
+                .limits
+                .compute_allowance(timestamp_ms - tip.position.timestamp_ms);
             self.selector.select_batches(
                 context,
                 now.monotonic_ms,

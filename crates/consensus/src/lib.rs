@@ -32,7 +32,7 @@ mod voter;
 
 pub use chain::{CommittedBlock, VotedBlock};
 pub use context::{Action, LocalOperator};
-pub use engine::{Consensus, ConsensusStatus, EpochStart, MAX_UNEXECUTED_BLOCKS};
-pub use lanes::{VerifiedBatches, compute_batch_limit, compute_request_weight, sign_batch};
-pub use limits::ChainLimits;
+pub use engine::{Consensus, ConsensusStatus, EpochStart};
+pub use lanes::{VerifiedBatches, sign_batch};
+pub use limits::{ChainLimits, MAX_UNEXECUTED_BLOCKS, compute_batch_limit, compute_request_weight};
 pub use message::*;

@@ -1,4 +1,121 @@
-//! The limits of the uncommitted chain.
+//! Every limit of lanes and consensus on bytes, batches and blocks.
+//!
+//! Those of flow control derive from the ordering rate and `Timing`. The constants bound memory.
+
+use std::ops::Range;
+
+use vidalia_types::{
+    Parameters,
+    limits::{MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES},
+    split_payload,
+};
+
+use crate::timing::Timing;
+
+/// Encoded size of a single transfer in a batch; converts request rates to byte rates.
+pub(crate) const TRANSFER_BYTES: usize = 139;
+/// Most uncommitted batches of one lane that an operator stores.
+pub(crate) const MAX_LANE_BATCHES: u64 = 64;
+/// Uncommitted bytes of all lanes together, unless that leaves a lane below `MIN_LANE_BYTES`.
+const MAX_STORED_BYTES: usize = 64 * 1024 * 1024;
+const MIN_LANE_BYTES: usize = 4 * MAX_BATCH_BYTES;
+pub(crate) const MAX_RUNNING_JOBS: usize = 4;
+/// Committed but unexecuted blocks at which an operator accepts no more, which bounds its memory.
+/// At half as many it stops voting.
+pub const MAX_UNEXECUTED_BLOCKS: u64 = 128;
+
+/// Returns the bytes for which `request` counts. One that is shorter than a transfer costs a
+/// signature check all the same.
+pub fn compute_request_weight(request: &[u8]) -> usize {
+    (size_of::<u32>() + request.len()).max(TRANSFER_BYTES)
+}
+
+/// Returns the bytes for which `payload` counts, which are at least its length and at least 1.
+pub(crate) fn compute_weight(payload: &[u8]) -> usize {
+    let weights = split_payload(payload).flatten().map(compute_request_weight);
+    payload.len().max(weights.sum()).max(1)
+}
+
+/// Returns the largest weight of a batch with more than one request.
+pub fn compute_batch_limit(parameters: &Parameters, member_count: usize) -> usize {
+    LaneLimits::new(parameters, &Timing::new(parameters), member_count).batch_bytes
+}
+
+/// The limits that follow from the ordering rate and the size of the committee.
+#[derive(Debug)]
+pub(crate) struct LaneLimits {
+    /// The ordering rate.
+    pub bytes_per_second: u64,
+    /// One lane's equal share of it.
+    pub share_bytes_per_second: u64,
+    /// Bytes of all lanes between verification and commit.
+    pub window_bytes: usize,
+    /// One lane's equal share of them.
+    pub quota_bytes: usize,
+    /// See `compute_batch_limit`.
+    pub batch_bytes: usize,
+    /// Most bytes of one lane that an operator stores, and most unverified ones that one peer relays.
+    pub lane_bytes: usize,
+    /// A verification job is full at the lower bound, and grows to the upper one under a backlog.
+    pub job_bytes: Range<usize>,
+    /// Committed but unexecuted blocks beyond which the window closes.
+    pub max_backlog_blocks: u64,
+    /// Small requests that one peer may send per second.
+    pub peer_requests_per_second: u64,
+    max_allowance_ms: u64,
+    /// Keeps the batches that become due in one round within a third of `MAX_BLOCK_BATCHES`.
+    min_service_ms: u64,
+}
+
+impl LaneLimits {
+    pub fn new(parameters: &Parameters, timing: &Timing, member_count: usize) -> Self {
+        let bytes_per_second = parameters
+            .max_requests_per_second
+            .saturating_mul(TRANSFER_BYTES as u64);
+        let compute_bytes =
+            |duration_ms| (bytes_per_second.saturating_mul(duration_ms) / 1_000) as usize;
+        let window_bytes =
+            compute_bytes(timing.window_ms).clamp(2 * member_count, MAX_STORED_BYTES);
+        let compute_job_bytes = |duration_ms| compute_bytes(duration_ms).clamp(1, MIN_LANE_BYTES);
+        let limits = Self {
+            bytes_per_second,
+            share_bytes_per_second: (bytes_per_second / member_count as u64).max(1),
+            window_bytes,
+            quota_bytes: window_bytes / member_count,
+            batch_bytes: (compute_bytes(timing.max_batch_ms) / member_count).min(MAX_BATCH_BYTES),
+            lane_bytes: (MAX_STORED_BYTES / member_count).max(MIN_LANE_BYTES),
+            job_bytes: compute_job_bytes(timing.job_ms.start)..compute_job_bytes(timing.job_ms.end),
+            max_backlog_blocks: (timing.timeout_ms / timing.round_ms)
+                .clamp(4, MAX_UNEXECUTED_BLOCKS / 4),
+            peer_requests_per_second: 5_000 / timing.block_request_ms,
+            max_allowance_ms: timing.max_allowance_ms,
+            min_service_ms: (3 * timing.round_ms * member_count as u64)
+                .div_ceil(MAX_BLOCK_BATCHES as u64),
+        };
+        assert!(
+            limits.batch_bytes <= limits.quota_bytes / 2 && limits.quota_bytes <= limits.lane_bytes,
+            "expected a quota of at least two batches and at most lane_bytes in {limits:?}"
+        );
+        limits
+    }
+
+    /// Returns the bytes that the ordering rate carries in `duration_ms`.
+    pub fn compute_ordered_bytes(&self, duration_ms: u64) -> usize {
+        (self.bytes_per_second.saturating_mul(duration_ms) / 1_000) as usize
+    }
+
+    /// Returns the payload bytes after which a block, `elapsed_ms` after its parent, is full. Its
+    /// last batch may end beyond that.
+    pub fn compute_allowance(&self, elapsed_ms: u64) -> usize {
+        self.compute_ordered_bytes(elapsed_ms.min(self.max_allowance_ms))
+            .clamp(1, MAX_BLOCK_BYTES - MAX_BATCH_BYTES)
+    }
+
+    /// Returns the time in which an equal share of the ordering rate carries a batch of `weight`.
+    pub fn compute_service_ms(&self, weight: usize) -> u64 {
+        (weight as u64 * 1_000 / self.share_bytes_per_second).max(self.min_service_ms)
+    }
+}
 
 /// How far consensus follows a commit by itself, before it relies on catch-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +132,32 @@ impl Default for ChainLimits {
         Self {
             max_uncommitted_blocks: 32,
             max_unvoted_blocks: 128,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::limits::MAX_OPERATORS;
+
+    use super::*;
+
+    #[test]
+    fn satisfy_relations_for_every_committee_size() {
+        for max_requests_per_second in [1, 3, 500, 100_000, 1_000_000, u64::MAX] {
+            for leader_timeout_ms in [2, 3, 61, 600, 60_000] {
+                let parameters = Parameters {
+                    max_requests_per_second,
+                    leader_timeout_ms,
+                    round_interval_ms: 1,
+                    ..Parameters::default()
+                };
+                for member_count in 1..=MAX_OPERATORS {
+                    let limits =
+                        LaneLimits::new(&parameters, &Timing::new(&parameters), member_count);
+                    assert!(limits.quota_bytes / 2 > 0 && limits.compute_service_ms(1) > 0);
+                }
+            }
         }
     }
 }

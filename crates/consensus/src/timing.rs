@@ -39,8 +39,6 @@ pub(crate) struct Timing {
     /// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator
     /// can prevent.
     pub quorum_report_timeout_ms: u64,
-    /// Waiting time of a batch from which slow execution or commits no longer postpone its deadline.
-    pub max_postponement_ms: u64,
 
     /// Least time between two proposals.
     pub round_ms: u64,
@@ -72,43 +70,46 @@ pub(crate) struct Timing {
     pub relay_window_ms: u64,
     /// Reports older than this are ignored.
     pub max_report_age_ms: u64,
-    /// Voters are behind while no quorum reports a batch that the leader has held for this long.
-    pub max_report_delay_ms: u64,
     /// Time after a restart in which peers return the own lane's unordered batches.
     pub lane_restart_ms: u64,
 
-    /// A lane may use its equal share of this much time at once.
-    pub burst_ms: u64,
-    /// Time after its last commit from which the quota of an empty lane goes to the others.
-    pub lane_activity_ms: u64,
-    /// How long every lane is ordered only from reports after a slow round.
-    pub pessimistic_ms: u64,
-    /// How long a lane is ordered only from reports after a voter had to fetch one of its batches.
+    /// The window holds this much time of the ordering rate.
+    pub window_ms: u64,
+    /// A batch holds at most this much time of an equal share.
+    pub max_batch_ms: u64,
+    /// A verification job holds this much time of the ordering rate: by default 2,000 to 5,000
+    /// requests, beyond which the cost of a signature no longer falls.
+    pub job_ms: Range<u64>,
+    /// A block holds at most this much time of the ordering rate.
+    pub max_allowance_ms: u64,
+    /// Bounds of the time between two batches of an owner that are not full.
+    pub batch_interval_ms: Range<u64>,
+    /// A round is slow if it takes longer.
+    pub slow_round_ms: u64,
+    /// How long only ready batches are ordered after a slow round. It doubles while that recurs.
+    pub pessimistic_ms: Range<u64>,
+    /// The same for a lane of which a voter had to fetch a batch in a slow round.
     pub demotion_ms: u64,
-    /// A lane is starved once its next batch has waited this much longer than its equal share needs.
+    /// While the window is closed, a lane gets one batch this long after its last commit.
     pub starvation_ms: u64,
     /// How long a lane is throttled after evidence of a fork. An honest owner forks after a restart
     /// if it has forgotten unordered batches, so the penalty starts at the lower bound and doubles.
     pub fork_penalty_ms: Range<u64>,
     /// Least time between two batches of forked lanes, each of which voters may have to fetch.
     pub forked_batch_interval_ms: u64,
-    /// Least time between two discards of a lane's deferred batches.
-    pub discard_interval_ms: u64,
     /// Longest pause of a peer's lane traffic for one batch.
     pub max_throttle_ms: u64,
     /// How long an owner defers a request that a verified batch contains. It exceeds a loaded commit.
     pub copy_deferral_ms: u64,
     /// Time after a commit by which admission knows the results of its requests.
     pub execution_ms: u64,
-    /// Requests are refused while commits have passed over an own batch for this long.
-    pub max_queueing_ms: u64,
     /// Requests are refused while an own batch has waited this long, for whatever reason.
     pub max_waiting_ms: u64,
 }
 
 impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
-        let timeout_ms = parameters.leader_timeout_ms;
+        let (timeout_ms, round_ms) = (parameters.leader_timeout_ms, parameters.round_interval_ms);
         let step_ms = (timeout_ms / STEPS_PER_TIMEOUT).clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
         let timing = Self {
             timeout_ms,
@@ -118,11 +119,10 @@ impl Timing {
             backoff_decay_ms: 5 * PERIOD_MS,
             min_absence_ms: PERIOD_MS,
             complaint_lifetime_ms: MAX_CHECKPOINT_LAG_MS,
-            report_scan_ms: step_ms,
+            report_scan_ms: step_ms / 2,
             quorum_report_timeout_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
-            max_postponement_ms: 5 * PERIOD_MS,
 
-            round_ms: parameters.round_interval_ms,
+            round_ms,
             tick_ms: step_ms / 4,
             progress_ms: step_ms * 7 / 5..step_ms * 5 / 2,
             resend_ms: step_ms * 5 / 2,
@@ -139,21 +139,22 @@ impl Timing {
             repair_grace_ms: 3 * step_ms,
             relay_window_ms: PERIOD_MS,
             max_report_age_ms: PERIOD_MS / 2,
-            max_report_delay_ms: step_ms * 7 / 2,
             lane_restart_ms: 7 * step_ms,
 
-            burst_ms: PERIOD_MS / 4,
-            lane_activity_ms: PERIOD_MS / 2,
-            pessimistic_ms: PERIOD_MS / 2,
+            window_ms: timeout_ms * 5 / 3,
+            max_batch_ms: timeout_ms / 3,
+            job_ms: PERIOD_MS / 100..PERIOD_MS / 40,
+            max_allowance_ms: 3 * round_ms,
+            batch_interval_ms: round_ms / 2..2 * round_ms,
+            slow_round_ms: round_ms * 3 / 2,
+            pessimistic_ms: PERIOD_MS / 2..8 * PERIOD_MS,
             demotion_ms: 15 * PERIOD_MS,
             starvation_ms: PERIOD_MS,
             fork_penalty_ms: PERIOD_MS / 2..8 * PERIOD_MS,
             forked_batch_interval_ms: PERIOD_MS / 2,
-            discard_interval_ms: 5 * PERIOD_MS,
             max_throttle_ms: PERIOD_MS,
             copy_deferral_ms: PERIOD_MS,
             execution_ms: PERIOD_MS / 5,
-            max_queueing_ms: PERIOD_MS * 9 / 20,
             max_waiting_ms: PERIOD_MS * 5 / 4,
         };
         timing.assert_relations();
@@ -168,7 +169,9 @@ impl Timing {
             ("a complaint is repeated before it lapses", 2 * self.resend_ms, self.complaint_lifetime_ms),
             ("a scan runs on a tick", self.tick_ms, self.repair_scan_ms),
             ("a report outlasts one lost successor", 2 * self.progress_ms.end, self.max_report_age_ms),
-            ("a timely report is no backlog", self.progress_ms.end + self.tick_ms, self.max_report_delay_ms),
+            ("the window covers the slowest commit without a complaint", 3 * (self.timeout_ms / 2), self.window_ms),
+            ("a quota holds two batches", 2 * self.max_batch_ms, self.window_ms),
+            ("a copy is deferred for longer than its execution takes", self.execution_ms, self.copy_deferral_ms),
             ("the grace covers one fetch", self.repair_scan_ms + self.repair_timeout_ms, self.repair_grace_ms),
             ("a restarted owner fetches its batches", self.progress_ms.end + repair_ms, self.lane_restart_ms),
             ("a late reply is accepted", 2 * self.repair_timeout_ms, self.relay_window_ms),

@@ -12,8 +12,8 @@ use crate::{
     BatchQuery, Body, Statement,
     chain::{AncestryError, Chain, Tip},
     context::Context,
-    lanes::{Lanes, Repair, Verifier},
-    ordering::{compute_allowance, may_order_batches},
+    lanes::{Lanes, Repair, Scheduler},
+    ordering::may_order_batches,
     safety::{self, VoteRefusal},
 };
 
@@ -56,7 +56,7 @@ pub(crate) struct VoteInputs<'a> {
     pub chain: &'a mut Chain,
     pub lanes: &'a Lanes,
     pub repair: &'a mut Repair,
-    pub verifier: &'a Verifier,
+    pub scheduler: &'a Scheduler,
     pub is_switch_ready: bool,
     pub timeout_ms: u64,
     pub min_parent_round: Round,
@@ -70,6 +70,8 @@ pub(crate) struct Candidate {
     pub has_opening: bool,
     pub needs_report: bool,
     pub received_ms: u64,
+    /// From when its batches are verified beyond the window, and fetched.
+    pub urgent_ms: u64,
 }
 
 pub(crate) struct Voter {
@@ -92,9 +94,14 @@ impl Voter {
         }
     }
 
-    pub fn set_candidate(&mut self, context: &Context, now_ms: u64, candidate: Candidate) {
+    pub fn set_candidate(&mut self, context: &Context, candidate: Candidate) {
+        self.fetch_ms = Some(candidate.urgent_ms + context.timing.vote_fetch_delay_ms);
         self.candidate = Some(candidate);
-        self.fetch_ms = Some(now_ms + context.timing.vote_fetch_delay_ms);
+    }
+
+    pub fn is_vote_urgent(&self, now_ms: u64) -> bool {
+        self.is_undecided()
+            && (self.candidate.as_ref()).is_some_and(|candidate| now_ms >= candidate.urgent_ms)
     }
 
     pub fn is_undecided(&self) -> bool {
@@ -215,7 +222,9 @@ impl Voter {
             .skip(1)
             .map(|batch| batch.get_batch().payload.len())
             .sum();
-        let allowance = compute_allowance(context, block.timestamp_ms - tip.position.timestamp_ms);
+        let allowance = context
+            .limits
+            .compute_allowance(block.timestamp_ms - tip.position.timestamp_ms);
         if bytes_before_last >= allowance {
             return Err(ProposalError::TooLarge {
                 byte_count: bytes_before_last,
@@ -279,9 +288,9 @@ impl Voter {
         }
         if self.fetch_ms.is_some_and(|fetch_ms| now_ms >= fetch_ms) {
             self.fetch_ms = Some(now_ms + context.timing.vote_fetch_interval_ms);
-            missing.retain(|(lane, _, digest)| {
-                !inputs.verifier.is_pending(*lane, digest)
-                    && !inputs.verifier.is_pending(candidate.leader, digest)
+            missing.retain(|(lane, query, digest)| {
+                (inputs.scheduler.iterate_versions(*lane, query.sequence))
+                    .all(|received| received.digest != *digest)
             });
             if !missing.is_empty() {
                 inputs.repair.request_batches(

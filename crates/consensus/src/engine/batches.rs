@@ -1,32 +1,26 @@
 //! The path of a received batch: limits, flow control and verification.
 
-use vidalia_types::{Batch, BatchDigest, Now};
+use std::sync::Arc;
+
+use vidalia_types::{
+    Batch, BatchDigest, Now, ParsedBatch,
+    limits::{MAX_BATCH_BYTES, MAX_BLOCK_BATCHES},
+    split_payload,
+};
 
 use super::Consensus;
 use crate::{
-    Action, ForkEvidence, VerifiedBatches,
-    lanes::{InFlight, compute_service_ms, is_within_batch_limit},
+    Action, CommittedBlock, ForkEvidence, VerifiedBatches,
+    lanes::{Demand, ReceivedBatch},
 };
 
 impl Consensus {
-    pub(super) fn get_in_flight(&self) -> InFlight<'_> {
-        InFlight {
-            context: &self.context,
-            lanes: &self.lanes,
-            verifier: &self.verifier,
-        }
-    }
-
     /// Queues `batch`, or stops reading `sender` for as long as an equal share needs to carry it.
     pub(super) fn handle_batch(&mut self, now_ms: u64, sender: usize, batch: Batch) {
-        let byte_count = batch.payload.len();
+        let service_ms = self.context.limits.compute_service_ms(batch.payload.len());
         if !self.try_accept_batch(now_ms, sender, batch) {
             let peer = self.context.get_operator(sender);
-            let duration_ms = self
-                .context
-                .timing
-                .max_throttle_ms
-                .min(compute_service_ms(&self.context, byte_count));
+            let duration_ms = service_ms.min(self.context.timing.max_throttle_ms);
             (self.context.actions).push(Action::Throttle { peer, duration_ms });
         }
     }
@@ -35,10 +29,15 @@ impl Consensus {
     /// a batch that is only late, may be dropped too but are not the fault of `sender`.
     fn try_accept_batch(&mut self, now_ms: u64, sender: usize, batch: Batch) -> bool {
         let (header, committee) = (batch.header, &self.context.committee);
-        let Some(lane) = committee.find_index(header.lane) else {
+        let lane = committee.find_index(header.lane);
+        let Some(lane) = lane
+            .filter(|_| header.epoch == committee.epoch && batch.payload.len() <= MAX_BATCH_BYTES)
+        else {
             return false;
         };
-        if header.epoch != committee.epoch || !is_within_batch_limit(&self.context, &batch) {
+        let has_one_request = split_payload(&batch.payload).nth(1).is_none();
+        let received = ReceivedBatch::new(&self.context, sender, lane, batch);
+        if !has_one_request && received.weight > self.context.limits.batch_bytes {
             return false;
         }
         let is_first_copy =
@@ -47,104 +46,137 @@ impl Consensus {
         if sender != lane && !self.repair.is_requested(now_ms, sender, lane) {
             return is_reply;
         }
-        let digest = header.compute_digest(&self.context.local.registry_id);
-        if sender == lane && !is_reply {
-            self.intake.discard_replaced_batches(
-                &self.context,
-                now_ms,
-                lane,
-                header.sequence,
-                &digest,
-            );
-        }
         let state = &self.lanes.lanes[lane];
-        let is_late = header.sequence <= state.committed_sequence
-            || (self.lanes.find_batch(lane, header.sequence, &digest)).is_some();
-        let must_wait = self.lanes.has_room(lane, header.sequence)
-            && !self.lanes.is_required(&digest)
-            && !self
-                .get_in_flight()
-                .may_verify(sender, lane, header.sequence);
-        let is_queued = if must_wait {
-            let max_bytes = self.lanes.window_bytes.saturating_sub(state.byte_count);
-            sender == lane && self.intake.try_defer_batch(lane, digest, batch, max_bytes)
-        } else {
-            self.try_verify_batch(now_ms, sender, (lane, digest, batch))
-        };
-        is_queued || is_reply || (is_first_copy && is_late)
-    }
-
-    /// Passes a batch of `lane` from `sender` to the verifier, if it is still needed.
-    fn try_verify_batch(
-        &mut self,
-        now_ms: u64,
-        sender: usize,
-        (lane, digest, batch): (usize, BatchDigest, Batch),
-    ) -> bool {
-        let (state, sequence) = (&self.lanes.lanes[lane], batch.header.sequence);
-        if let Some(slot) = state.get_slot(sequence)
-            && !self.lanes.is_required(&digest)
+        if header.sequence <= state.committed_sequence
+            || (self
+                .lanes
+                .find_batch(lane, header.sequence, &received.digest))
+            .is_some()
         {
-            // The signed headers prove a fork, so the payload is not verified.
-            let headers =
-                [slot.batch.get_batch(), &batch].map(|batch| (batch.header, batch.signature));
-            if slot.batch.get_digest() != digest
-                && state.is_new_fork(now_ms, sequence)
-                && self.request_budgets.try_take(now_ms, sender, 1)
-            {
-                return self.handle_fork_evidence(now_ms, &ForkEvidence(headers), true);
-            }
+            return is_reply || is_first_copy;
         }
-        // Two versions of a batch suffice as evidence of a fork.
-        let version_count = self
-            .verifier
-            .count_pending(sender, batch.header.lane, sequence);
-        let is_needed = (self.lanes.has_room(lane, sequence) && version_count < 2)
-            || self.lanes.is_required(&digest);
-        let max_bytes = self.lanes.window_bytes;
-        is_needed
-            && self.lanes.find_batch(lane, sequence, &digest).is_none()
-            && (self.verifier).try_enqueue_batch(
-                &self.context,
-                now_ms,
-                sender,
-                digest,
-                batch,
-                max_bytes,
-            )
+        let is_needed =
+            state.is_vacant(header.sequence) || self.lanes.is_required(&received.digest);
+        let is_fork = self.try_prove_fork(now_ms, &received);
+        let is_queued = is_needed
+            && self
+                .scheduler
+                .try_enqueue_batch(&self.context, now_ms, &self.lanes, received);
+        is_queued || is_fork || is_reply
     }
 
-    /// Starts the verification of the deferred batches for which there is room in flight.
-    pub(super) fn release_batches(&mut self, now_ms: u64) {
-        while let Some(entry) = self.intake.take_next_batch(InFlight {
-            context: &self.context,
-            lanes: &self.lanes,
-            verifier: &self.verifier,
-        }) {
-            self.try_verify_batch(now_ms, entry.0, entry);
-        }
+    /// Returns whether `received` is new evidence of a fork, together with the verified batch of its
+    /// sequence or an earlier one from its sender. The signed headers suffice for that.
+    fn try_prove_fork(&mut self, now_ms: u64, received: &ReceivedBatch) -> bool {
+        let (state, sequence) = (
+            &self.lanes.lanes[received.lane],
+            received.batch.header.sequence,
+        );
+        let mut versions = self.scheduler.iterate_versions(received.lane, sequence);
+        let earlier = versions.find(|earlier| earlier.sender == received.sender);
+        let other = (state.get_slot(sequence).map(|slot| slot.batch.get_batch()))
+            .or(earlier.map(|earlier| &*earlier.batch))
+            .filter(|other| {
+                other.header != received.batch.header && state.is_new_fork(now_ms, sequence)
+            });
+        let evidence = other.map(|other| {
+            ForkEvidence([other, &received.batch].map(|batch| (batch.header, batch.signature)))
+        });
+        drop(versions);
+        evidence.is_some_and(|evidence| {
+            self.request_budgets.try_take(now_ms, received.sender, 1)
+                && self.handle_fork_evidence(now_ms, &evidence, true)
+        })
     }
 
-    /// Starts the verification of the deferred batches that the current proposal names.
-    pub(super) fn release_required_batches(&mut self, now_ms: u64) {
-        for entry in self.intake.take_required_batches(&self.lanes) {
-            self.try_verify_batch(now_ms, entry.0, entry);
-        }
+    /// Returns how long the batches of a new proposal wait for the window. An operator whose execution
+    /// is behind verifies only for a round that needs its vote. That round is slow, so the leader then
+    /// waits for reports.
+    pub(super) fn get_verification_delay_ms(&self) -> u64 {
+        u64::from(self.is_execution_behind()) * self.context.timing.slow_round_ms
+    }
+
+    pub(super) fn start_verification(&mut self, now: Now) {
+        let now_ms = now.monotonic_ms;
+        let preparation_ms =
+            (self.leader.as_ref()).map(|leader| leader.get_preparation_ms(&self.context, now));
+        let demand = if self.voter.is_vote_urgent(now_ms) && self.is_voting() {
+            Demand::Vote
+        } else if preparation_ms.is_some_and(|ms| ms <= now_ms) {
+            Demand::Proposal
+        } else {
+            Demand::Report
+        };
+        self.scheduler
+            .start_jobs(&mut self.context, now_ms, &self.lanes, demand);
     }
 
     pub fn handle_verified_batches(&mut self, now: Now, result: VerifiedBatches) {
-        for (_, batch) in self
-            .verifier
-            .finish_job(&self.context, now.monotonic_ms, result)
-        {
-            let lane = self
-                .context
-                .committee
-                .find_index(batch.get_batch().header.lane)
-                .expect("the owner's signature is verified");
-            if let Some(evidence) = self.lanes.insert_batch(now.monotonic_ms, lane, batch) {
-                self.handle_fork_evidence(now.monotonic_ms, &evidence, true);
+        let now_ms = now.monotonic_ms;
+        for (lane, batch) in self.scheduler.finish_job(&self.context, now_ms, result) {
+            if let Some(evidence) = self.lanes.insert_batch(now_ms, lane, batch) {
+                self.handle_fork_evidence(now_ms, &evidence, true);
             }
         }
+        let superseded = self.scheduler.extract_waiting(|received| {
+            let slot = self.lanes.lanes[received.lane].get_slot(received.batch.header.sequence);
+            slot.is_some() && !self.lanes.is_required(&received.digest)
+        });
+        for received in superseded {
+            self.try_prove_fork(now_ms, &received);
+        }
+    }
+
+    /// Returns the batch with `digest` that commits next in `lane`, if it has arrived. A quorum has
+    /// verified its requests, so one that still waits here needs no signature checks.
+    fn take_committed_batch(
+        &mut self,
+        now_ms: u64,
+        lane: usize,
+        digest: BatchDigest,
+    ) -> Option<Arc<ParsedBatch>> {
+        let sequence = self.lanes.lanes[lane].committed_sequence + 1;
+        let unverified = self.scheduler.remove_committed(lane, sequence, digest);
+        self.lanes
+            .find_batch(lane, sequence, &digest)
+            .cloned()
+            .or_else(|| {
+                let registry_id = &self.context.local.registry_id;
+                let parse_batch =
+                    |batch| ParsedBatch::parse(registry_id, Arc::unwrap_or_clone(batch)).ok();
+                let batch = Arc::new(unverified.into_iter().find_map(parse_batch)?);
+                self.own_lane
+                    .backlog
+                    .recent
+                    .lock()
+                    .insert_valid_batch(now_ms, &batch);
+                Some(batch)
+            })
+    }
+
+    /// Completes `commit` with the batches that have arrived, and advances their lanes. Returns the due
+    /// time that it passes over; see `omission`.
+    pub(super) fn commit_batches(&mut self, now_ms: u64, commit: &mut CommittedBlock) -> u64 {
+        let (mut byte_count, mut last_due_ms) = (0, 0);
+        for (reference, batch) in commit.block.batches.iter().zip(&mut commit.batches) {
+            let lane = self.context.committee.find_index(reference.lane);
+            let lane = lane.expect("honest voters check lanes");
+            *batch = batch
+                .take()
+                .or(self.take_committed_batch(now_ms, lane, reference.digest));
+            if let Some((weight, due_ms)) =
+                self.lanes
+                    .commit_head(&self.context, now_ms, lane, reference.digest)
+            {
+                (byte_count, last_due_ms) = (byte_count + weight, due_ms.max(last_due_ms));
+            }
+        }
+        let parent_ms = std::mem::replace(&mut self.last_timestamp_ms, commit.block.timestamp_ms);
+        let allowance = self
+            .context
+            .limits
+            .compute_allowance(commit.block.timestamp_ms.saturating_sub(parent_ms));
+        let is_full = byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
+        if is_full { last_due_ms } else { now_ms }
     }
 }

@@ -196,36 +196,15 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         self.persist_commit_certificate(&committed);
         for mut commit in committed {
-            let (mut first_ms, last_ms) = self.commit_run_ms.clone().into_inner();
-            if now_ms > last_ms + self.monitor.get_timeout_ms() {
-                (self.omissions).postpone_deadlines(&self.context, now_ms, &self.lanes);
-                first_ms = now_ms;
-            }
-            self.commit_run_ms = first_ms..=now_ms;
-            for (reference, batch) in commit.block.batches.iter().zip(&mut commit.batches) {
-                let lane = self
-                    .context
-                    .committee
-                    .find_index(reference.lane)
-                    .expect("honest voters check lanes");
-                let sequence = self.lanes.lanes[lane].committed_sequence + 1;
-                *batch = batch.take().or_else(|| {
-                    self.lanes
-                        .find_batch(lane, sequence, &reference.digest)
-                        .cloned()
-                });
-                if let Some(slot) = self.lanes.commit_head(now_ms, lane, reference.digest) {
-                    self.omissions
-                        .record_commit(&self.context, now_ms, lane, &slot);
-                }
-            }
+            let passed_ms = self.commit_batches(now_ms, &mut commit);
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);
                 let highest_ms = highest.map(|block| block.timestamp_ms);
                 let excess_ms = self.latency.compute_round_excess_ms(&self.context, now_ms);
                 self.monitor
                     .record_commit(now, commit.block.timestamp_ms, highest_ms, excess_ms);
-                self.omissions.record_block(now_ms);
+                self.omissions
+                    .record_commit(now_ms, passed_ms, self.monitor.get_timeout_ms());
             }
             tracing::debug!(height = %commit.block.height, batch_count = commit.batches.len(), held_bytes = self.lanes.byte_count, backlog_blocks = self.get_backlog_blocks(), "committed");
             self.context.actions.push(Action::Commit(commit));

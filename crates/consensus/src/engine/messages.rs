@@ -2,9 +2,9 @@
 
 use vidalia_types::{BlsSignature, Now, OperatorId, VoteData};
 
-use super::{Consensus, MAX_UNEXECUTED_BLOCKS};
+use super::Consensus;
 use crate::{
-    Body, ForkEvidence, Message, ProbeReply, Progress, Proposal, Statement,
+    Body, ForkEvidence, MAX_UNEXECUTED_BLOCKS, Message, ProbeReply, Progress, Proposal, Statement,
     voter::{Candidate, Voter},
 };
 
@@ -27,16 +27,16 @@ impl Consensus {
                 if self.get_backlog_blocks() >= MAX_UNEXECUTED_BLOCKS => {}
             Body::Batch(batch) => self.handle_batch(now_ms, sender, batch),
             Body::BatchRequest(queries) => {
+                let is_vote_awaited = (self.leader.as_mut())
+                    .is_some_and(|leader| leader.record_fetch(&self.context, &queries));
                 self.repair.serve_batches(
                     &mut self.context,
                     now_ms,
                     (&self.lanes, &self.chain),
                     sender,
                     &queries,
+                    is_vote_awaited,
                 );
-                self.leader
-                    .iter_mut()
-                    .for_each(|leader| leader.record_fetch(&self.context, &queries));
             }
             Body::Progress(progress) | Body::Report(progress) => {
                 self.handle_progress(now, sender, progress)
@@ -202,7 +202,7 @@ impl Consensus {
             .schedule_cut(now_ms + u64::from(batch_delay_ms));
         self.lanes
             .set_required(block.batches.iter().map(|reference| reference.digest));
-        self.release_required_batches(now_ms);
+        self.scheduler.update_required(&self.lanes);
         let hash = block.compute_hash(&self.context.local.registry_id);
         self.handle_block(now, block.clone());
         self.monitor.record_proposal();
@@ -213,8 +213,9 @@ impl Consensus {
             has_opening: opening.is_some(),
             needs_report,
             received_ms: now_ms,
+            urgent_ms: now_ms + self.get_verification_delay_ms(),
         };
-        self.voter.set_candidate(&self.context, now_ms, candidate);
+        self.voter.set_candidate(&self.context, candidate);
     }
 
     fn answer_probe(&mut self, now_ms: u64, from: OperatorId, nonce: u128) {

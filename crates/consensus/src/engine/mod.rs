@@ -6,7 +6,7 @@ mod messages;
 mod takeover;
 mod views;
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
@@ -16,10 +16,10 @@ use vidalia_types::{
 };
 
 use crate::{
-    Action, Body, LocalOperator, Progress, VotedBlock,
+    Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,
     context::Context,
-    lanes::{Intake, Lanes, OwnLane, RecentRequests, Repair, Verifier},
+    lanes::{Lanes, OwnLane, RecentRequests, Repair, Scheduler},
     latency::Latency,
     leader::{Leader, ProposalInputs},
     leader_monitor::LeaderMonitor,
@@ -29,15 +29,6 @@ use crate::{
     probe::{Probe, VoteEvidence},
     voter::{VoteInputs, Voter},
 };
-
-/// Committed but unexecuted blocks at which a leader stops ordering batches.
-const MAX_LEADER_BACKLOG_BLOCKS: u64 = 8;
-/// Committed but unexecuted blocks at which an operator stops voting.
-const MAX_VOTER_BACKLOG_BLOCKS: u64 = 64;
-/// Committed but unexecuted blocks at which an operator accepts no more, which bounds its memory.
-pub const MAX_UNEXECUTED_BLOCKS: u64 = 128;
-/// Small requests that one peer may send per second.
-const PEER_REQUESTS_PER_SECOND: u64 = 50;
 
 /// The state from which an epoch starts or resumes.
 pub struct EpochStart {
@@ -81,8 +72,7 @@ pub struct Consensus {
     lanes: Lanes,
     own_lane: OwnLane,
     last_poll: Now,
-    intake: Intake,
-    verifier: Verifier,
+    scheduler: Scheduler,
     repair: Repair,
     peers: Peers,
     voter: Voter,
@@ -111,8 +101,9 @@ pub struct Consensus {
     switch_ready_ms: Option<u64>,
     is_abstaining: bool,
     min_parent_round: Round,
-    /// The times of the first and the last commit since the last stall.
-    commit_run_ms: RangeInclusive<u64>,
+    /// The timestamp of the last block that was handed over.
+    last_timestamp_ms: u64,
+    next_report_scan_ms: u64,
     last_progress_sent_ms: u64,
     next_tick_ms: u64,
     next_new_view_ms: u64,
@@ -145,33 +136,34 @@ impl Consensus {
         let first_cut_ms =
             now_ms + u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
         let recent = RecentRequests::create_shared(&mut context);
+        let request_rate = context.limits.peer_requests_per_second;
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
             own_lane: OwnLane::new(recent.clone(), first_cut_ms),
             last_poll: now,
-            intake: Intake::default(),
-            verifier: Verifier::new(recent),
-            repair: Repair::new(&mut context, &lanes),
+            scheduler: Scheduler::new(recent, member_count),
+            repair: Repair::new(&mut context),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),
             leader: None,
             pacemaker: Pacemaker::new(safety.view_certificate.view, member_count),
             monitor: LeaderMonitor::new(now_ms, context.timing.clone()),
             latency: Latency::new(member_count),
-            omissions: OmissionMonitor::new(now_ms, member_count),
+            omissions: OmissionMonitor::default(),
             evidence: VoteEvidence::new(member_count),
             schedule: start.schedule,
             certified_leader: None,
             previous_leader: None,
             relayed_blocks: vec![None; member_count],
             new_views: vec![None; member_count],
-            request_budgets: RateLimiter::new(PEER_REQUESTS_PER_SECOND, PEER_REQUESTS_PER_SECOND),
-            probe_budgets: RateLimiter::new(PEER_REQUESTS_PER_SECOND, PEER_REQUESTS_PER_SECOND),
+            request_budgets: RateLimiter::new(request_rate, request_rate),
+            probe_budgets: RateLimiter::new(request_rate, request_rate),
             executed_height: start.position.height,
             switch_ready_ms: None,
             is_abstaining: false,
             min_parent_round: start.min_parent_round,
-            commit_run_ms: now_ms..=now_ms,
+            last_timestamp_ms: start.position.timestamp_ms,
+            next_report_scan_ms: now_ms,
             last_progress_sent_ms: 0,
             next_tick_ms: now_ms,
             next_new_view_ms: now_ms,
@@ -244,17 +236,17 @@ impl Consensus {
         let own = self.context.own_member.filter(|_| self.is_voting());
         own.map_or(0, |own| {
             self.own_lane.compute_budget(
-                self.get_in_flight(),
-                own,
+                &self.context,
                 now.monotonic_ms,
-                self.commit_run_ms.clone(),
+                (&self.lanes, &self.scheduler),
+                own,
             )
         })
     }
 
     /// Returns one lane's equal share of the ordering rate.
     pub fn get_lane_bytes_per_second(&self) -> u64 {
-        self.context.get_bytes_per_second() / self.context.get_member_count() as u64
+        self.context.limits.share_bytes_per_second
     }
 
     /// Submits to `next`, the following epoch, the own requests that this epoch did not order.
@@ -301,12 +293,11 @@ impl Consensus {
 
     /// Returns whether execution is close to the highest certificate that this operator knows.
     pub fn is_caught_up(&self) -> bool {
-        self.get_backlog_blocks() <= MAX_VOTER_BACKLOG_BLOCKS && self.is_near_commit()
+        self.get_backlog_blocks() <= MAX_UNEXECUTED_BLOCKS / 2 && self.is_near_commit()
     }
 
-    /// Returns whether this operator would order batches if it led.
-    fn has_execution_capacity(&self) -> bool {
-        self.get_backlog_blocks() <= MAX_LEADER_BACKLOG_BLOCKS
+    fn is_execution_behind(&self) -> bool {
+        self.get_backlog_blocks() > self.context.limits.max_backlog_blocks
     }
 
     fn get_backlog_blocks(&self) -> u64 {
@@ -349,7 +340,8 @@ impl Consensus {
     pub fn get_deadline_ms(&self, now: Now) -> u64 {
         let deadlines = [
             Some(self.own_lane.get_deadline_ms()),
-            self.verifier.get_deadline_ms(),
+            self.scheduler.get_deadline_ms(),
+            (self.leader.as_ref()).map(|leader| leader.get_preparation_ms(&self.context, now)),
             self.leader.as_ref().map(Leader::get_deadline_ms),
         ];
         deadlines
@@ -363,12 +355,13 @@ impl Consensus {
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         let now_ms = now.monotonic_ms;
         self.last_poll = now;
+        self.lanes.is_window_closed = self.is_execution_behind();
         let mut is_cut_due = false;
         if !self.has_ended() {
             let own = self.context.own_member.filter(|_| self.probe.is_none());
             is_cut_due = self.own_lane.cut_batches(
                 &mut self.context,
-                (&mut self.lanes, &self.verifier),
+                (&mut self.lanes, &self.scheduler),
                 now,
                 own,
             );
@@ -379,13 +372,7 @@ impl Consensus {
         }
         if !self.has_ended() {
             self.advance_voter(now);
-            self.release_batches(now_ms);
-            self.verifier.try_start_jobs(
-                &mut self.context,
-                now_ms,
-                &self.lanes,
-                self.voter.is_undecided() || self.leader.is_some(),
-            );
+            self.start_verification(now);
             if now_ms >= self.next_tick_ms {
                 self.next_tick_ms = now_ms + self.context.timing.tick_ms;
                 self.run_timers(now);
@@ -438,18 +425,17 @@ impl Consensus {
             self.monitor.restart_deadlines(now_ms);
             self.broadcast_progress(now_ms);
         }
-        self.lanes.update_active_quota(&self.context, now_ms);
         self.repair.scan_lanes(
             &mut self.context,
             now_ms,
-            (&self.lanes, &self.verifier),
+            (&self.lanes, &self.scheduler),
             &self.peers,
             self.chain.committed.height,
         );
-        if !self.has_execution_capacity() {
-            (self.omissions).postpone_deadlines(&self.context, now_ms, &self.lanes);
+        if now_ms >= self.next_report_scan_ms {
+            self.next_report_scan_ms = now_ms + self.context.timing.report_scan_ms;
+            self.lanes.scan_reports(&self.context, now_ms, &self.peers);
         }
-        (self.omissions).scan_reports(&self.context, now_ms, &self.lanes, &self.peers);
         self.send_new_view(now_ms);
         self.monitor_leader(now);
     }
@@ -476,7 +462,7 @@ impl Consensus {
             peers: &self.peers,
             view_certificate: self.safety.view_certificate,
             is_switch_ready: self.switch_ready_ms.is_some(),
-            has_capacity: self.has_execution_capacity() && !self.is_closing_urgent(now),
+            is_closing_urgent: self.is_closing_urgent(now),
         };
         if let Some(proposal) = self
             .leader
@@ -496,7 +482,7 @@ impl Consensus {
             chain: &mut self.chain,
             lanes: &self.lanes,
             repair: &mut self.repair,
-            verifier: &self.verifier,
+            scheduler: &self.scheduler,
             is_switch_ready: self.switch_ready_ms.is_some(),
             timeout_ms: self.monitor.get_timeout_ms(),
             min_parent_round: self.min_parent_round,

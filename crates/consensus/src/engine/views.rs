@@ -3,7 +3,9 @@
 use vidalia_types::{ComplaintCertificate, Now, Round, View};
 
 use super::Consensus;
-use crate::{Body, Statement, leader::Leader, leader_monitor::Observations};
+use crate::{
+    Body, Statement, leader::Leader, leader_monitor::Observations, omission::OmissionMonitor,
+};
 
 impl Consensus {
     pub(super) fn get_view(&self) -> View {
@@ -83,7 +85,7 @@ impl Consensus {
         self.next_new_view_ms = now_ms;
         self.pacemaker
             .start_view(&self.context, now_ms, certificate.view);
-        self.omissions.reset_deadlines(now_ms);
+        self.omissions = OmissionMonitor::default();
         tracing::info!(view = %certificate.view, leader = %self.get_leader(), "entered a view");
         if has_voted {
             self.relay_voted_blocks();
@@ -127,7 +129,6 @@ impl Consensus {
             switch_ready_ms: self.switch_ready_ms,
             batch_deadline_ms: self.omissions.find_batch_deadline_ms(
                 context,
-                now_ms,
                 &self.lanes,
                 self.monitor.get_timeout_ms(),
             ),

@@ -8,8 +8,8 @@ use std::{
 use borsh::BorshDeserialize;
 use vidalia_types::{Now, PublicKey, RawRequest, Signer, append_request};
 
-use super::{Lanes, compute_request_weight, recent::SharedRequests};
-use crate::context::Context;
+use super::{Lanes, recent::SharedRequests};
+use crate::{context::Context, limits::compute_request_weight};
 
 /// What an owner does with an admitted request.
 enum Disposition {
@@ -65,12 +65,13 @@ impl Backlog {
         requests.map(|request| &*request.bytes)
     }
 
-    /// Queues the request `bytes`, unless it is queued already or the backlog has two windows.
-    /// Admission stops at one, but it counts lengths, not weights.
+    /// Queues the request `bytes`, unless it is queued already or the backlog has twice `lane_bytes`.
+    /// Admission stops at half of that, but it counts lengths, not weights.
     pub fn enqueue_request(&mut self, state: (&Context, &Lanes), now: Now, bytes: &[u8]) {
         let request = RawRequest::parse(bytes).expect("admitted requests have a valid length");
         let encoding = Arc::<[u8]>::from(bytes);
-        if self.total_bytes >= 2 * state.1.window_bytes || !self.encodings.insert(encoding.clone())
+        if self.total_bytes >= 2 * state.0.limits.lane_bytes
+            || !self.encodings.insert(encoding.clone())
         {
             return;
         }
@@ -94,7 +95,11 @@ impl Backlog {
         now: Now,
         request: &QueuedRequest,
     ) -> Disposition {
-        if request.expires_at_ms <= now.unix_ms {
+        // A block's timestamp decides the expiry, and is set about halfway to the commit.
+        let latency_ms = context
+            .own_member
+            .map_or(0, |own| lanes.lanes[own].commit_latency_ms);
+        if request.expires_at_ms <= now.unix_ms + context.timing.window_ms.min(latency_ms) / 2 {
             return Disposition::Drop;
         }
         let (recent, timing) = (self.recent.lock(), &context.timing);

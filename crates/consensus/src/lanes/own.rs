@@ -1,17 +1,19 @@
 //! This operator's lane: collects admitted requests into batches.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId,
-    hash_parts,
+    hash_parts, limits::MAX_BATCH_BYTES,
 };
 
-use super::{
-    InFlight, Lanes, Verifier, backlog::Backlog, compute_batch_limit, recent::SharedRequests,
-};
-use crate::{Body, context::Context};
+use super::{Lanes, Scheduler, backlog::Backlog, recent::SharedRequests};
+use crate::{Body, context::Context, limits::MAX_LANE_BATCHES};
+
+/// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
+/// costs a packet to every peer, so a loaded registry sends fewer and larger ones.
+const BATCHES_PER_COMMIT_LATENCY: u64 = 5;
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
 pub fn sign_batch(
@@ -33,8 +35,29 @@ pub fn sign_batch(
     }
 }
 
+/// Returns the bytes that the owner of the lane `own` may send now: what receivers will verify.
+///
+/// Only half of its quota may be unreported, so the backlog of slow links and slow peers stays here.
+/// It fills only half of what receivers store, because they may learn of a commit later.
+fn compute_sendable_bytes(
+    context: &Context,
+    now_ms: u64,
+    (lanes, scheduler): (&Lanes, &Scheduler),
+    own: usize,
+) -> usize {
+    let (lane, limits) = (&lanes.lanes[own], &context.limits);
+    if lane.held_sequence - lane.committed_sequence >= MAX_LANE_BATCHES / 2 {
+        return 0;
+    }
+    let ready_bytes = lane.byte_count - lane.unready_bytes;
+    let quota_bytes = limits.quota_bytes.min(ready_bytes + limits.quota_bytes / 2);
+    let room = scheduler.compute_room(context, now_ms, lanes, own, quota_bytes);
+    room.min((limits.lane_bytes / 2).saturating_sub(lane.byte_count))
+}
+
 pub(crate) struct OwnLane {
     pub backlog: Backlog,
+    first_cut_ms: u64,
     next_cut_ms: u64,
     earliest_cut_ms: u64,
 }
@@ -45,33 +68,35 @@ impl OwnLane {
     pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
+            first_cut_ms,
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
         }
     }
 
-    /// Returns the bytes of requests that the lane `own` can admit. Queueing counts only during
-    /// `commit_run_ms`, the latest commits without a stall, so a leader change causes no refusal.
+    /// Returns the bytes of requests that the lane `own` can admit: what it can send now, and
+    /// a quota for the backlog.
     pub fn compute_budget(
         &self,
-        in_flight: InFlight<'_>,
-        own: usize,
+        context: &Context,
         now_ms: u64,
-        commit_run_ms: RangeInclusive<u64>,
+        (lanes, scheduler): (&Lanes, &Scheduler),
+        own: usize,
     ) -> usize {
-        let (lanes, timing) = (in_flight.lanes, &in_flight.context.timing);
-        let (lane, (first_ms, last_ms)) = (&lanes.lanes[own], commit_run_ms.into_inner());
-        let is_delayed = lane.get_head().is_some_and(|head| {
-            last_ms > head.available_ms.max(first_ms) + timing.max_queueing_ms
-                || now_ms > head.available_ms + timing.max_waiting_ms
-        });
-        if is_delayed || lane.is_forked(now_ms) {
+        let (lane, limits) = (&lanes.lanes[own], &context.limits);
+        let is_stalled = (lane.get_head())
+            .is_some_and(|head| now_ms > head.held_ms + context.timing.max_waiting_ms);
+        if is_stalled || lane.is_forked(now_ms) {
             return 0;
         }
-        lanes
-            .window_bytes
-            .saturating_sub(lane.byte_count + self.backlog.total_bytes)
-            .min(in_flight.compute_admission_limit(own, self.backlog.waiting_bytes))
+        let max_bytes =
+            compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) + limits.quota_bytes;
+        let free_bytes = match max_bytes.saturating_sub(self.backlog.waiting_bytes) {
+            0 => 0,
+            // The largest request must fit.
+            free_bytes => free_bytes.max(MAX_BATCH_BYTES),
+        };
+        free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }
 
     /// Aligns the next batch with the leader's rounds, so that it arrives just before a proposal.
@@ -84,33 +109,32 @@ impl OwnLane {
     }
 
     /// Broadcasts the batches that are due or full, while receivers have room to verify them. Returns
-    /// whether the scheduled cut was due.
+    /// whether the scheduled cut was due or a batch was sent.
     pub fn cut_batches(
         &mut self,
         context: &mut Context,
-        (lanes, verifier): (&mut Lanes, &Verifier),
+        (lanes, scheduler): (&mut Lanes, &Scheduler),
         now: Now,
         own: Option<usize>,
     ) -> bool {
         let now_ms = now.monotonic_ms;
-        let is_due = now_ms >= self.next_cut_ms;
-        let own = own.filter(|_| is_due || now_ms >= self.earliest_cut_ms);
+        let (is_due, mut has_sent) = (now_ms >= self.next_cut_ms, false);
+        let own = own.filter(|_| now_ms >= self.first_cut_ms);
         if is_due {
-            let interval_ms = context.timing.round_ms;
-            (self.earliest_cut_ms, self.next_cut_ms) =
-                (now_ms + interval_ms / 2, now_ms + interval_ms * 3 / 2);
+            let bounds_ms = &context.timing.batch_interval_ms;
+            let latency_ms = own.map_or(0, |own| lanes.lanes[own].commit_latency_ms);
+            self.earliest_cut_ms = now_ms
+                + (latency_ms / BATCHES_PER_COMMIT_LATENCY).clamp(bounds_ms.start, bounds_ms.end);
+            self.next_cut_ms = self
+                .earliest_cut_ms
+                .max(now_ms + context.timing.slow_round_ms);
             self.backlog.review_deferred_requests((context, lanes), now);
         }
-        let max_bytes = compute_batch_limit(&context.local.parameters, context.get_member_count());
+        let max_bytes = context.limits.batch_bytes;
         let retained_bytes = if is_due { 0 } else { max_bytes };
         while let Some(own) = own
             && self.backlog.waiting_bytes > retained_bytes
-            && (InFlight {
-                context,
-                lanes,
-                verifier,
-            })
-            .may_send(own)
+            && compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) > 0
         {
             let payload = self.backlog.take_payload((context, lanes), now, max_bytes);
             if payload.is_empty() {
@@ -125,12 +149,15 @@ impl OwnLane {
             );
             let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())
                 .expect("admitted requests are well-formed");
-            let (parsed, mut recent) = (Arc::new(parsed), self.backlog.recent.lock());
-            let insertion = recent.insert_batches(now_ms, &[&parsed]);
-            recent.mark_valid(insertion);
+            let parsed = Arc::new(parsed);
+            self.backlog
+                .recent
+                .lock()
+                .insert_valid_batch(now_ms, &parsed);
+            has_sent = true;
             lanes.insert_batch(now_ms, own, parsed);
             context.broadcast_message(Body::Batch(batch));
         }
-        is_due
+        is_due || has_sent
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use vidalia_types::{ParsedBatch, PublicKey, Signature, limits::MAX_BATCH_BYTES, split_payload};
 
-use crate::context::{Context, TRANSFER_BYTES, compute_ordered_bytes};
+use crate::{context::Context, limits::TRANSFER_BYTES};
 
 /// An entry has, from its lowest bits: an offset in a payload, a tag, and the number of a batch.
 const OFFSET_BITS: u32 = MAX_BATCH_BYTES.next_power_of_two().ilog2();
@@ -57,9 +57,11 @@ pub(crate) struct RecentRequests {
 impl RecentRequests {
     pub fn create_shared(context: &mut Context) -> SharedRequests {
         let retention_ms = context.timing.copy_deferral_ms;
-        let max_bytes = compute_ordered_bytes(&context.local.parameters, retention_ms)
+        let max_bytes = context
+            .limits
+            .compute_ordered_bytes(retention_ms)
             .clamp(MAX_BATCH_BYTES, MAX_INDEXED_BYTES);
-        let bucket_count = max_bytes / TRANSFER_BYTES as usize / BUCKET_ENTRIES;
+        let bucket_count = max_bytes / TRANSFER_BYTES / BUCKET_ENTRIES;
         Arc::new(Mutex::new(Self {
             multiplier: context.rng.random::<u64>() | 1,
             buckets: vec![Bucket::default(); bucket_count.next_power_of_two()],
@@ -135,6 +137,12 @@ impl RecentRequests {
             batch_numbers: first_number..first_number + batches.len() as u64,
             are_new,
         }
+    }
+
+    /// Indexes `batch`, whose request signatures are known to be valid.
+    pub fn insert_valid_batch(&mut self, now_ms: u64, batch: &Arc<ParsedBatch>) {
+        let insertion = self.insert_batches(now_ms, &[batch]);
+        self.mark_valid(insertion);
     }
 
     /// Records that every new request of `insertion` has a valid signature.

@@ -12,21 +12,22 @@ use vidalia_types::{
     limits::{MAX_BLOCK_BATCHES, MAX_OPERATORS},
 };
 
-use super::{InFlight, Lanes, Verifier, WINDOW_BATCHES, compute_quota};
-use crate::{BatchQuery, Body, chain::Chain, context::Context, peers::Peers};
+use super::{Lanes, Scheduler};
+use crate::{
+    BatchQuery, Body, chain::Chain, context::Context, limits::MAX_LANE_BATCHES, peers::Peers,
+};
 
 /// A batch is *overdue* once an honest peer has reported it for this many scans. It is then fetched
 /// although its lane advances, or an owner could delay the leader alone and so frame it.
 const OVERDUE_SCANS: usize = 4;
 /// Peers that have committed this many more blocks no longer hold what this operator lacks.
 const MAX_HEIGHT_LEAD: u64 = 3;
-const MAX_BATCHES_PER_LANE: u64 = 8;
+/// Most batches of a lane that are requested before any is overdue.
+const MAX_EARLY_QUERIES: u64 = 8;
 /// Most unanswered queries that are remembered for one peer and lane.
-const MAX_UNANSWERED_QUERIES: u64 = 2 * WINDOW_BATCHES;
-/// Multiple of a lane's window that one peer may fetch per second.
-const SERVED_WINDOWS_PER_SECOND: u64 = 2;
-/// Charged for each query, so that misses are limited too.
-const QUERY_COST_BYTES: usize = 256;
+const MAX_UNANSWERED_QUERIES: u64 = 2 * MAX_LANE_BATCHES;
+/// Each query costs this fraction of what a peer may fetch in a second, so misses are limited too.
+const MAX_QUERIES_PER_SECOND: u64 = 2 * MAX_BLOCK_BATCHES as u64;
 
 /// A request for batches of one lane.
 struct LaneRequest {
@@ -76,35 +77,23 @@ struct PendingRequest {
     unanswered_count: u64,
 }
 
-/// Returns the most batches of `lane` that one request names.
-fn compute_query_limit(in_flight: InFlight<'_>, lane: usize, is_overdue: bool) -> u64 {
-    // Without idle capacity, relayed batches beyond the quota are dropped.
-    let batch_bytes = in_flight.lanes.lanes[lane].last_held_bytes.max(1);
-    let quota_count = compute_quota(in_flight.context).div_ceil(batch_bytes) as u64;
-    if Some(lane) == in_flight.context.own_member {
-        // A restarted owner must learn all its earlier batches before its first cut.
-        WINDOW_BATCHES
-    } else if is_overdue {
-        WINDOW_BATCHES.min(quota_count)
-    } else if in_flight.has_idle_capacity(0) {
-        MAX_BATCHES_PER_LANE
-    } else {
-        MAX_BATCHES_PER_LANE.min(quota_count)
-    }
-}
-
 pub(crate) struct Repair {
     gaps: BTreeMap<usize, Gap>,
     /// Keyed by `(sender, lane)`.
     pending_requests: BTreeMap<(usize, usize), PendingRequest>,
     /// Its items are lanes.
     fetcher: Fetcher<usize>,
+    /// Each peer gets two equal shares of the ordering rate, so `f` slow or faulty ones cost less
+    /// than the own lane at its share.
     served: RateLimiter<usize>,
+    /// The higher limit for batches of a proposal that lacks its certificate.
+    served_for_votes: RateLimiter<usize>,
+    query_bytes: usize,
     next_scan_ms: u64,
 }
 
 impl Repair {
-    pub fn new(context: &mut Context, lanes: &Lanes) -> Self {
+    pub fn new(context: &mut Context) -> Self {
         // The timeout is fixed, because the deadline of the leader depends on it. One peer may be
         // the only holder for every lane.
         let limits = FetchLimits {
@@ -115,7 +104,8 @@ impl Repair {
             max_window: MAX_OPERATORS,
             max_fanout: 6,
         };
-        let rate = lanes.window_bytes as u64 * SERVED_WINDOWS_PER_SECOND;
+        let vote_rate = 2 * context.limits.lane_bytes as u64;
+        let rate = vote_rate.min(context.limits.share_bytes_per_second.saturating_mul(2));
         Self {
             gaps: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
@@ -126,6 +116,8 @@ impl Repair {
                 context.rng.random(),
             ),
             served: RateLimiter::new(rate, rate),
+            query_bytes: rate.div_ceil(MAX_QUERIES_PER_SECOND) as usize,
+            served_for_votes: RateLimiter::new(vote_rate, vote_rate),
             next_scan_ms: 0,
         }
     }
@@ -175,7 +167,7 @@ impl Repair {
         &mut self,
         context: &mut Context,
         now_ms: u64,
-        (lanes, verifier): (&Lanes, &Verifier),
+        (lanes, scheduler): (&Lanes, &Scheduler),
         peers: &Peers,
         committed_height: Height,
     ) {
@@ -195,25 +187,28 @@ impl Repair {
                 .map(|(peer, progress)| (*peer, progress.held_sequences[index]))
                 .filter(|(_, held)| *held > lane.held_sequence)
                 .peekable();
-            let in_flight = InFlight {
-                context,
-                lanes,
-                verifier,
+            self.judge_requests(context, now_ms, (lanes, scheduler), index);
+            let room = match claims.peek() {
+                // An owner that has lost its log must learn all its earlier batches before its first cut.
+                Some(_) if Some(index) == context.own_member => usize::MAX,
+                Some(_) => scheduler.compute_room(
+                    context,
+                    now_ms,
+                    lanes,
+                    index,
+                    context.limits.quota_bytes,
+                ),
+                None => 0,
             };
-            self.judge_requests(in_flight, now_ms, index);
-            let sequence = lane.held_sequence + 1;
-            if (claims.peek())
-                .is_none_or(|(holder, _)| !in_flight.may_verify(*holder, index, sequence))
-                || lane.is_forked(now_ms)
-                || !lanes.has_room(index, sequence)
-            {
+            if room == 0 || lane.is_forked(now_ms) || !lane.is_vacant(lane.held_sequence + 1) {
                 self.gaps.remove(&index);
                 self.fetcher.remove_item(&index);
                 continue;
             }
             let claims = claims.map(|(peer, held)| (context.get_operator(peer), held));
             let claims = context.committee.tally_values(claims);
-            if let Some(plan) = self.plan_request(in_flight, index, claims) {
+            if let Some(plan) = self.plan_request(context, (lanes, scheduler), index, room, claims)
+            {
                 self.fetcher.add_item(index);
                 plans.insert(index, plan);
             }
@@ -224,24 +219,30 @@ impl Repair {
     }
 
     /// Tells the fetcher which peers have delivered what they owe of `lane`, and which only a part.
-    fn judge_requests(&mut self, in_flight: InFlight<'_>, now_ms: u64, lane: usize) {
+    fn judge_requests(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        (lanes, scheduler): (&Lanes, &Scheduler),
+        lane: usize,
+    ) {
         let Some(gap) = self.gaps.get_mut(&lane) else {
             return;
         };
-        let (context, held_sequence) =
-            (in_flight.context, in_flight.lanes.lanes[lane].held_sequence);
+        let held_sequence = lanes.lanes[lane].held_sequence;
         let is_met = |request: &LaneRequest| request.owed_sequence <= held_sequence;
         for (member, request) in &mut gap.requests {
-            let (peer, owner) = (context.get_operator(*member), context.get_operator(lane));
-            let is_pending = in_flight
-                .verifier
-                .count_pending(*member, owner, held_sequence + 1)
-                > 0;
+            let peer = context.get_operator(*member);
+            let is_pending = (scheduler.iterate_versions(lane, held_sequence + 1))
+                .any(|received| received.sender == *member);
             if request.has_reply || is_pending {
                 request.is_accepted |= self.fetcher.accept_response(now_ms, peer, &lane);
             }
             if now_ms >= request.deadline_ms
-                && !is_pending
+                && scheduler
+                    .iterate_versions(lane, held_sequence + 1)
+                    .next()
+                    .is_none()
                 && !is_met(request)
                 && std::mem::take(&mut request.is_accepted)
             {
@@ -264,19 +265,16 @@ impl Repair {
         }
     }
 
-    /// Updates the gap of `lane` with `claims`, and returns what to request: nothing while the
-    /// lane advances and no batch is overdue.
+    /// Updates the gap of `lane` with `claims`, and returns what to request within `room` bytes:
+    /// nothing while the lane advances and no batch is overdue.
     fn plan_request(
         &mut self,
-        in_flight: InFlight<'_>,
+        context: &Context,
+        (lanes, scheduler): (&Lanes, &Scheduler),
         lane: usize,
+        room: usize,
         claims: Tally<u64>,
     ) -> Option<Plan> {
-        let InFlight {
-            context,
-            lanes,
-            verifier,
-        } = in_flight;
         let (owner, first) = (
             context.get_operator(lane),
             lanes.lanes[lane].held_sequence + 1,
@@ -285,15 +283,20 @@ impl Repair {
         let last_overdue = gap.record_claims(&claims);
         // Fetching what only waits for verification would add load to a busy operator. An
         // invalid batch delays the fetch once, because its sender is then ignored.
-        let is_pending = |sender, sequence| verifier.count_pending(sender, owner, sequence) > 0;
-        if gap.requests.keys().any(|peer| is_pending(*peer, first)) {
-            return None;
-        }
-        // Deferred batches are requested too, because replies are verified only in sequence.
-        let is_missing =
-            |sequence: &u64| lanes.has_room(lane, *sequence) && !is_pending(lane, *sequence);
-        let compute_last =
-            |is_overdue| first - 1 + compute_query_limit(in_flight, lane, is_overdue);
+        let is_missing = |sequence: &u64| {
+            lanes.lanes[lane].is_vacant(*sequence)
+                && scheduler.iterate_versions(lane, *sequence).next().is_none()
+        };
+        let compute_last = |is_overdue: bool| {
+            let is_unlimited = is_overdue || Some(lane) == context.own_member;
+            let max_count = if is_unlimited {
+                MAX_LANE_BATCHES
+            } else {
+                MAX_EARLY_QUERIES
+            };
+            first - 1
+                + max_count.min(room.div_ceil(lanes.lanes[lane].last_held_bytes.max(1)) as u64)
+        };
         let (last, owed_sequence) =
             match (first..=last_overdue.min(compute_last(true))).rfind(is_missing) {
                 Some(last) => (last, last),
@@ -362,6 +365,7 @@ impl Repair {
     }
 
     /// Sends `peer` the batches of `queries` that this operator holds, within the rate limit.
+    /// `is_vote_awaited` says that a round waits for them.
     pub fn serve_batches(
         &mut self,
         context: &mut Context,
@@ -369,12 +373,16 @@ impl Repair {
         (lanes, chain): (&Lanes, &Chain),
         peer: usize,
         queries: &[BatchQuery],
+        is_vote_awaited: bool,
     ) {
+        let limiter = if is_vote_awaited {
+            &mut self.served_for_votes
+        } else {
+            &mut self.served
+        };
         for query in queries.iter().take(MAX_BLOCK_BATCHES) {
-            let Some(lane) = context
-                .committee
-                .find_index(query.lane)
-                .filter(|_| self.served.try_take(now_ms, peer, QUERY_COST_BYTES))
+            let lane = context.committee.find_index(query.lane);
+            let Some(lane) = lane.filter(|_| limiter.try_take(now_ms, peer, self.query_bytes))
             else {
                 return;
             };
@@ -389,8 +397,7 @@ impl Repair {
                     .map(|slot| &slot.batch),
             };
             if let Some(batch) = batch {
-                self.served
-                    .charge_tokens(now_ms, peer, batch.get_batch().payload.len());
+                limiter.charge_tokens(now_ms, peer, batch.get_batch().payload.len());
                 context.send_message(peer, Body::Batch(batch.get_batch().clone()));
             }
         }

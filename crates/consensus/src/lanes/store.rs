@@ -1,7 +1,8 @@
 //! The verified, unordered batches of every lane.
 //!
-//! A lane holds one batch per sequence within a window above its last committed sequence. The
-//! window bounds the memory that a faulty owner can cause.
+//! A lane holds one batch for each of the next `MAX_LANE_BATCHES` sequences, which bounds the memory
+//! that a faulty owner can use. A batch is *held* once it and all earlier ones are verified, and
+//! *ready* once a quorum reports to hold its sequence.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,27 +11,19 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
-use super::intake::{compute_quota, compute_weight};
-use crate::{ForkEvidence, context::Context};
-
-/// Most unordered batches of one lane.
-pub(crate) const WINDOW_BATCHES: u64 = 64;
-/// Unordered bytes of all lanes together, unless that leaves a lane below `MIN_WINDOW_BYTES`.
-const TOTAL_WINDOW_BYTES: usize = 64 * 1024 * 1024;
-const MIN_WINDOW_BYTES: usize = 1024 * 1024;
+use crate::{
+    ForkEvidence,
+    context::Context,
+    limits::{MAX_LANE_BATCHES, compute_weight},
+    peers::Peers,
+};
 
 pub(crate) struct Slot {
     pub batch: Arc<ParsedBatch>,
-    /// When this batch and all earlier ones of the lane were held.
-    pub available_ms: u64,
-    weight: usize,
-}
-
-impl Slot {
-    /// Returns the bytes for which the batch counts; see `compute_weight`.
-    pub fn get_weight(&self) -> usize {
-        self.weight
-    }
+    pub held_ms: u64,
+    pub ready_ms: Option<u64>,
+    /// See `compute_weight`.
+    pub weight: usize,
 }
 
 /// The commit of one sequence of a lane.
@@ -47,10 +40,17 @@ pub(crate) struct Lane {
     pub held_sequence: u64,
     /// Weight of those batches.
     pub byte_count: usize,
+    /// Weight of those among them that are not ready.
+    pub unready_bytes: usize,
     slots: BTreeMap<u64, Slot>,
+    /// When an equal share of the ordering rate would have finished the committed batches, or their
+    /// commit if that was earlier: the use of idle capacity leaves no debt.
+    pub served_ms: u64,
+    /// Time for which the last committed batch was held.
+    pub commit_latency_ms: u64,
     /// Weight of the batch by which `held_sequence` last advanced.
     pub last_held_bytes: usize,
-    /// The last `WINDOW_BATCHES` commits, newest first.
+    /// The last `MAX_LANE_BATCHES` commits, newest first.
     commits: VecDeque<LaneCommit>,
     /// The highest sequence that the owner has sent to this operator.
     broadcast_sequence: u64,
@@ -58,7 +58,7 @@ pub(crate) struct Lane {
     forked_ms: u64,
     fork_penalty_ms: u64,
     /// When the longest penalty for the last accepted evidence would end.
-    max_penalty_end_ms: u64,
+    pub max_penalty_end_ms: u64,
     fork_evidence: Option<ForkEvidence>,
     /// The recent sequences for which evidence was accepted.
     forked_sequences: BTreeSet<u64>,
@@ -80,9 +80,15 @@ impl Lane {
         is_new
     }
 
-    pub fn has_large_batch(&self, context: &Context) -> bool {
-        self.iterate_slots()
-            .any(|slot| slot.get_weight() > compute_quota(context))
+    /// Iterates over the held batches and their sequences.
+    pub fn iterate_held(&self) -> impl Iterator<Item = (u64, &Slot)> {
+        (self.slots.range(..=self.held_sequence)).map(|(sequence, slot)| (*sequence, slot))
+    }
+
+    /// Returns whether `sequence` is one of the next `MAX_LANE_BATCHES` and has no batch.
+    pub fn is_vacant(&self, sequence: u64) -> bool {
+        let distance = sequence.saturating_sub(self.committed_sequence);
+        (1..=MAX_LANE_BATCHES).contains(&distance) && self.get_slot(sequence).is_none()
     }
 
     /// Returns the next batch to commit.
@@ -90,14 +96,15 @@ impl Lane {
         self.get_slot(self.committed_sequence + 1)
     }
 
-    /// Returns since when the next batch to commit has been both held and next.
-    pub fn get_waiting_since_ms(&self) -> Option<u64> {
-        Some(self.get_head()?.available_ms.max(self.get_committed_ms()))
-    }
-
-    /// Returns when `committed_sequence` last advanced, or 0.
-    fn get_committed_ms(&self) -> u64 {
-        self.find_commit_ms(self.committed_sequence).unwrap_or(0)
+    /// Returns when an equal share of the ordering rate would have carried the next batch to commit,
+    /// from when it is ready.
+    pub fn find_due_ms(&self, context: &Context) -> Option<u64> {
+        let head = self.get_head()?;
+        let latest_ms = head.held_ms + context.timing.quorum_report_timeout_ms;
+        let ready_ms = head
+            .ready_ms
+            .map_or(latest_ms, |ready_ms| ready_ms.min(latest_ms));
+        Some(self.served_ms.max(ready_ms) + context.limits.compute_service_ms(head.weight))
     }
 
     pub fn is_forked(&self, now_ms: u64) -> bool {
@@ -114,7 +121,7 @@ impl Lane {
         self.fork_evidence.filter(|_| self.is_forked(now_ms))
     }
 
-    /// Returns the commit of `sequence`, if it is one of the last `WINDOW_BATCHES`.
+    /// Returns the commit of `sequence`, if it is one of the last `MAX_LANE_BATCHES`.
     pub fn find_commit(&self, sequence: u64) -> Option<LaneCommit> {
         let index = self.committed_sequence.checked_sub(sequence)?;
         self.commits.get(index as usize).copied()
@@ -131,7 +138,7 @@ impl Lane {
         let (penalty_ms, sequence) = (&context.timing.fork_penalty_ms, evidence.0[0].0.sequence);
         self.max_penalty_end_ms = now_ms + penalty_ms.end;
         self.forked_sequences
-            .retain(|sequence| sequence + WINDOW_BATCHES > self.committed_sequence);
+            .retain(|sequence| sequence + MAX_LANE_BATCHES > self.committed_sequence);
         self.forked_sequences.insert(sequence);
         if now_ms > self.find_commit_ms(sequence).unwrap_or(now_ms) + penalty_ms.start {
             return;
@@ -149,9 +156,9 @@ impl Lane {
     /// Returns whether evidence of a fork at `sequence` would be accepted. Each piece of evidence
     /// counts once, and a penalty is renewed only in its second half.
     pub fn is_new_fork(&self, now_ms: u64, sequence: u64) -> bool {
-        let is_recent = sequence.saturating_add(WINDOW_BATCHES) > self.committed_sequence;
+        let is_recent = sequence.saturating_add(MAX_LANE_BATCHES) > self.committed_sequence;
         is_recent
-            && sequence <= self.committed_sequence + 2 * WINDOW_BATCHES
+            && sequence <= self.committed_sequence + 2 * MAX_LANE_BATCHES
             && !self.forked_sequences.contains(&sequence)
             && !self.is_forked(now_ms + self.fork_penalty_ms / 2)
     }
@@ -160,16 +167,17 @@ impl Lane {
     fn compute_detached_bytes(&self) -> usize {
         self.slots
             .range(self.held_sequence + 1..)
-            .map(|(_, slot)| slot.get_weight())
+            .map(|(_, slot)| slot.weight)
             .sum()
     }
 
     fn advance_held_sequence(&mut self, now_ms: u64) {
         self.held_sequence = self.held_sequence.max(self.committed_sequence);
         while let Some(slot) = self.slots.get_mut(&(self.held_sequence + 1)) {
-            slot.available_ms = now_ms;
-            self.last_held_bytes = slot.get_weight();
-            self.byte_count += slot.get_weight();
+            slot.held_ms = now_ms;
+            self.unready_bytes += slot.weight;
+            self.last_held_bytes = slot.weight;
+            self.byte_count += slot.weight;
             self.held_sequence += 1;
         }
     }
@@ -178,9 +186,9 @@ impl Lane {
 pub(crate) struct Lanes {
     /// In committee order.
     pub lanes: Vec<Lane>,
-    pub window_bytes: usize,
-    /// The quota of a lane, including its part of the quotas of inactive lanes.
-    pub active_quota: usize,
+    max_lane_bytes: usize,
+    /// Set while execution is behind.
+    pub is_window_closed: bool,
     /// The sum of `byte_count` over `lanes`.
     pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
@@ -204,33 +212,67 @@ impl Lanes {
                     ..Lane::default()
                 })
                 .collect(),
-            window_bytes: (TOTAL_WINDOW_BYTES / context.get_member_count()).max(MIN_WINDOW_BYTES),
-            active_quota: compute_quota(context),
+            max_lane_bytes: context.limits.lane_bytes,
+            is_window_closed: false,
             byte_count: 0,
             required: BTreeMap::new(),
         }
     }
 
-    /// Divides all quotas among the lanes that hold or have recently committed a batch. They count
-    /// as at least a quorum, so `f` flooding lanes never get more than half.
-    pub fn update_active_quota(&mut self, context: &Context, now_ms: u64) {
-        let is_active = |lane: &&Lane| {
-            lane.byte_count > 0
-                || now_ms < lane.get_committed_ms() + context.timing.lane_activity_ms
-        };
-        let active_count = self.lanes.iter().filter(is_active).count();
-        self.active_quota = compute_quota(context) * self.lanes.len()
-            / active_count.max(context.committee.get_quorum());
+    /// Returns the bytes by which `lane` may grow after `added_bytes` more in it and in all lanes:
+    /// up to `quota_bytes`, or until half of the window is in use.
+    ///
+    /// A closed window still admits a batch now and then. Otherwise a leader could hide an omission
+    /// by keeping execution busy.
+    pub fn compute_room(
+        &self,
+        context: &Context,
+        now_ms: u64,
+        lane: usize,
+        quota_bytes: usize,
+        added_bytes: (usize, usize),
+    ) -> usize {
+        let lane = &self.lanes[lane];
+        let lane_bytes = lane.byte_count + added_bytes.0;
+        if self.is_window_closed {
+            let commit_ms = lane.find_commit_ms(lane.committed_sequence);
+            let is_starved = commit_ms.is_none_or(|ms| now_ms >= ms + context.timing.starvation_ms);
+            return usize::from(lane_bytes == 0 && is_starved);
+        }
+        (context.limits.window_bytes / 2)
+            .saturating_sub(self.byte_count + added_bytes.1)
+            .max(quota_bytes.saturating_sub(lane_bytes))
+            .min(self.max_lane_bytes.saturating_sub(lane_bytes))
     }
 
-    /// Returns whether the empty slot `sequence` of `lane` is within the window. Batches after
-    /// a gap do not count, so that they cannot block the lane at one operator.
-    pub fn has_room(&self, lane: usize, sequence: u64) -> bool {
-        let lane = &self.lanes[lane];
-        let distance = sequence.saturating_sub(lane.committed_sequence);
-        let is_in_window =
-            (1..=WINDOW_BATCHES).contains(&distance) && lane.byte_count < self.window_bytes;
-        is_in_window && lane.get_slot(sequence).is_none()
+    /// Iterates over the sequences up to which the members report to hold `lane`.
+    pub fn iterate_reports(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        lane: usize,
+    ) -> impl Iterator<Item = u64> {
+        (0..self.lanes.len()).map(move |member| match peers.get_progress(member) {
+            _ if Some(member) == context.own_member => self.lanes[lane].held_sequence,
+            progress => progress.map_or(0, |progress| progress.held_sequences[lane]),
+        })
+    }
+
+    /// Marks the held batches that a quorum reports as ready.
+    pub fn scan_reports(&mut self, context: &Context, now_ms: u64, peers: &Peers) {
+        for index in 0..self.lanes.len() {
+            if self.lanes[index].unready_bytes == 0 {
+                continue;
+            }
+            let mut reports = Vec::from_iter(self.iterate_reports(context, peers, index));
+            let (_, sequence, _) = reports.select_nth_unstable(context.committee.get_fault_limit());
+            let lane = &mut self.lanes[index];
+            let slots = lane.slots.range_mut(..=lane.held_sequence.min(*sequence));
+            for (_, slot) in slots.filter(|(_, slot)| slot.ready_ms.is_none()) {
+                slot.ready_ms = Some(now_ms);
+                lane.unready_bytes -= slot.weight;
+            }
+        }
     }
 
     /// Returns whether the current proposal waits for the batch with `digest`.
@@ -271,15 +313,16 @@ impl Lanes {
         if let Some(required) = self.required.get_mut(&batch.get_digest()) {
             *required = Some(batch.clone());
         }
-        if self.has_room(lane, header.sequence) {
-            let state = &self.lanes[lane];
+        let state = &self.lanes[lane];
+        if state.is_vacant(header.sequence) && state.byte_count < self.max_lane_bytes {
             let slot = Slot {
                 weight: compute_weight(&batch.get_batch().payload),
                 batch,
-                available_ms: now_ms,
+                held_ms: now_ms,
+                ready_ms: None,
             };
             if header.sequence == state.held_sequence + 1
-                || state.compute_detached_bytes() < self.window_bytes
+                || state.compute_detached_bytes() < self.max_lane_bytes
             {
                 self.update_lane(now_ms, lane, |lane| {
                     lane.slots.insert(header.sequence, slot)
@@ -331,18 +374,29 @@ impl Lanes {
         is_valid
     }
 
-    /// Moves the window of `lane` past its next sequence. Returns the batch that was held there.
-    pub fn commit_head(&mut self, now_ms: u64, lane: usize, digest: BatchDigest) -> Option<Slot> {
+    /// Commits the next sequence of `lane` with `digest`. Returns the weight and the due time of the
+    /// batch that was held there.
+    pub fn commit_head(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        lane: usize,
+        digest: BatchDigest,
+    ) -> Option<(usize, u64)> {
         self.update_lane(now_ms, lane, |lane| {
+            let due_ms = lane.find_due_ms(context);
+            lane.served_ms = due_ms.unwrap_or(now_ms).min(now_ms);
             lane.committed_sequence += 1;
-            lane.commits.truncate(WINDOW_BATCHES as usize - 1);
+            lane.commits.truncate(MAX_LANE_BATCHES as usize - 1);
             lane.commits.push_front(LaneCommit {
                 time_ms: now_ms,
                 digest,
             });
-            let slot = lane.slots.remove(&lane.committed_sequence);
-            lane.byte_count -= slot.as_ref().map_or(0, Slot::get_weight);
-            slot
+            let slot = lane.slots.remove(&lane.committed_sequence)?;
+            lane.byte_count -= slot.weight;
+            lane.unready_bytes -= usize::from(slot.ready_ms.is_none()) * slot.weight;
+            lane.commit_latency_ms = now_ms - slot.held_ms;
+            Some((slot.weight, due_ms?))
         })
     }
 

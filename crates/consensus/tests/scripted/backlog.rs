@@ -129,3 +129,17 @@ fn send_request_of_quiet_account_before_backlog_of_busy_one() {
     // A batch has 20 requests.
     assert!(sent[..20].contains(&quiet) && sent.len() < 1_000);
 }
+
+#[test]
+fn drop_request_that_expires_before_a_block_can_order_it() {
+    let (mut harness, batch) = start_with_full_window();
+    harness.advance_time(800);
+    let requests = [300, 2_000].map(|lifetime_ms| {
+        build_account_request(AccountId(0), harness.now.unix_ms + lifetime_ms, 1, 0)
+    });
+    for request in &requests {
+        harness.consensus.submit_request(request);
+    }
+    commit_batches(&mut harness, &[batch]);
+    assert_eq!(collect_sent_requests(&mut harness, 300), requests[1..]);
+}

@@ -1,5 +1,5 @@
-//! The limits on bytes in flight. With 4 members at `RATE`, a quota is 69,500 bytes, all lanes may
-//! exceed theirs below 139,000 bytes, and a batch of several requests has at most 27,800.
+//! The limits on bytes in flight. With 4 members at `RATE`, a quota is 139,000 bytes, all lanes may
+//! exceed theirs below 278,000 bytes, and a batch of several requests has at most 27,800.
 
 use vidalia_consensus::*;
 use vidalia_governance::testing::derive_identity_key;
@@ -11,7 +11,7 @@ const RATE: u64 = 4_000;
 
 /// Three of these fill a quota, and five the idle capacity.
 fn build_large_batch(lane: u16, sequence: u64) -> Batch {
-    build_batch(lane, sequence, &build_request(0, 30_000))
+    build_batch(lane, sequence, &build_request(0, 60_000))
 }
 
 /// Returns operator 3 after lanes 1 and 2 have each sent 20 batches.
@@ -51,14 +51,6 @@ fn verify_beyond_quota_only_while_capacity_is_idle() {
     harness.advance_time(5_000);
     assert_eq!(harness.read_held_sequences(), [10, 5, 3, 1]);
     assert!(harness.throttled_peers.is_empty());
-}
-
-#[test]
-fn give_quotas_of_inactive_lanes_to_at_least_a_quorum() {
-    let mut harness = start_flooded();
-    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 0]);
-    harness.advance_time(1_000);
-    assert_eq!(harness.read_held_sequences(), [0, 5, 4, 0]);
 }
 
 #[test]
@@ -199,26 +191,6 @@ fn fetch_own_earlier_batches_beyond_quota() {
     assert_eq!(harness.read_held_sequences(), [0, 5, 3, 20]);
 }
 
-#[test]
-fn discard_deferred_batches_that_owner_replaces() {
-    let mut harness = start_flooded();
-    harness.deliver_message(1, Body::Batch(build_batch(1, 6, &build_request(1, 0))));
-    let block = propose_batches(&mut harness, None, 5);
-    harness.extend_chain(Some(block), 2, 100);
-    assert_eq!(harness.read_held_sequences()[1], 6);
-    assert!(harness.throttled_peers.is_empty());
-}
-
-#[test]
-fn throttle_owner_that_replaces_deferred_batches_repeatedly() {
-    let mut harness = start_flooded();
-    for (nonce, delay_ms, expected_count) in [(1, 0, 0), (2, 0, 1), (3, 10_000, 1)] {
-        harness.advance_time(delay_ms);
-        harness.deliver_message(1, Body::Batch(build_batch(1, 6, &build_request(nonce, 0))));
-        assert_eq!(harness.throttled_peers.len(), expected_count);
-    }
-}
-
 /// A leader without idle capacity can verify batch 4 only once batch 1 has committed.
 #[test]
 fn count_batch_as_omitted_only_from_when_it_is_within_quota() {
@@ -238,16 +210,24 @@ fn count_batch_as_omitted_only_from_when_it_is_within_quota() {
 #[test]
 fn release_deferred_batches_on_commit() {
     let mut harness = start_flooded();
-    let block = propose_batches(&mut harness, None, 4);
+    let block = propose_batches(&mut harness, None, 3);
     harness.extend_chain(Some(block), 2, 100);
-    assert_eq!(harness.read_held_sequences(), [0, 7, 3, 0]);
+    assert_eq!(harness.read_held_sequences(), [0, 6, 3, 0]);
 }
 
 #[test]
 fn vote_for_deferred_batch_without_fetching() {
     let mut harness = start_flooded();
-    let block = propose_batches(&mut harness, None, 6);
-    assert_eq!(harness.take_votes(), [build_vote(&block)]);
+    let first = propose_batches(&mut harness, None, 3);
+    harness.advance_time(300);
+    let second = Block {
+        batches: Vec::from_iter(
+            (4..=6).map(|sequence| build_reference(&build_large_batch(1, sequence))),
+        ),
+        ..harness.build_block(Some(&first), 0, 2)
+    };
+    harness.deliver_block(&second, None);
+    assert_eq!(harness.take_votes(), [&first, &second].map(build_vote));
 }
 
 #[test]
@@ -283,15 +263,15 @@ fn apply_quota_to_fetched_batches() {
 }
 
 #[test]
-fn refuse_requests_beyond_two_quotas_unless_capacity_is_idle() {
+fn refuse_requests_beyond_the_quota_unless_capacity_is_idle() {
     // The same quota, with more idle capacity.
     let idle = Harness::start_with_members_and_rate(3, 100, 25 * RATE);
-    for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 5)] {
+    for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 4)] {
         let admitted = (1..=10).take_while(|nonce| {
             let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
             harness
                 .consensus
-                .submit_request(&build_request(*nonce, 30_000));
+                .submit_request(&build_request(*nonce, 60_000));
             has_budget
         });
         assert_eq!(admitted.count(), expected_count);
@@ -320,4 +300,124 @@ fn split_own_requests_and_refuse_batches_above_batch_limit() {
     receiver.deliver_message(2, Body::Batch(batch));
     assert_eq!(receiver.read_held_sequences(), [0, 2, 0, 0]);
     assert_eq!(receiver.throttled_peers, [2]);
+}
+
+/// Returns the number of batches that the operator sends in `duration_ms`.
+fn count_sent_batches(harness: &mut Harness, duration_ms: u64) -> usize {
+    harness.advance_time(duration_ms);
+    harness
+        .take_sent(|body| matches!(body, Body::Batch(_)).then_some(()))
+        .len()
+}
+
+#[test]
+fn send_half_a_quota_before_peers_report_and_the_rest_before_a_commit() {
+    let mut harness = start_flooded();
+    for nonce in 1..=10 {
+        harness
+            .consensus
+            .submit_request(&build_request(nonce, 30_000));
+    }
+    assert_eq!(count_sent_batches(&mut harness, 500), 3);
+    for (held_sequence, expected_count) in [(3, 2), (5, 0)] {
+        harness.deliver_reports(&[0, 1], [0, 0, 0, held_sequence]);
+        assert_eq!(count_sent_batches(&mut harness, 500), expected_count);
+    }
+}
+
+#[test]
+fn send_fewer_batches_after_a_slow_commit() {
+    for (delay_count, expected_count) in [(1, 10), (10, 5)] {
+        let mut harness = Harness::start_fresh(3);
+        harness.consensus.submit_request(&build_request(0, 0));
+        let parent = harness.extend_chain(None, delay_count, 100);
+        let mut block = harness.build_block(Some(&parent), 0, parent.round.index + 1);
+        block.batches = vec![build_reference(&build_batch(3, 1, &build_request(0, 0)))];
+        harness.deliver_block(&block, None);
+        block = harness.extend_chain(Some(block), 4, 100);
+        count_sent_batches(&mut harness, 0);
+        for nonce in 1..=10 {
+            harness.consensus.submit_request(&build_request(nonce, 0));
+            block = harness.extend_chain(Some(block), 1, 100);
+        }
+        assert_eq!(count_sent_batches(&mut harness, 0), expected_count);
+    }
+}
+
+#[test]
+fn fetch_only_as_many_batches_as_the_window_has_room_for() {
+    let mut harness = start_flooded();
+    harness.deliver_message(0, Body::Batch(build_large_batch(0, 1)));
+    harness.deliver_reports(&[1, 2], [20, 0, 0, 0]);
+    harness.advance_time(900);
+    let queries = take_queries(&mut harness);
+    assert_eq!(queries.iter().map(|query| query.sequence).max(), Some(3));
+}
+
+/// Returns operator 3 with 8 unexecuted blocks, and the last proposal.
+fn start_with_slow_execution() -> (Harness, Block) {
+    let mut harness = Harness::start_fresh(3);
+    harness.is_execution_stalled = true;
+    let block = harness.extend_chain(None, 10, 100);
+    for sequence in 1..=3 {
+        harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+    }
+    (harness, block)
+}
+
+#[test]
+fn close_window_while_execution_is_behind() {
+    let (mut harness, _) = start_with_slow_execution();
+    harness.deliver_reports(&[0, 2], [0, 5, 0, 0]);
+    harness.advance_time(500);
+    assert!(take_queries(&mut harness).is_empty());
+    assert_eq!(harness.read_held_sequences(), [0, 1, 0, 0]);
+    let height = harness.consensus.get_committed_height();
+    (harness.consensus).set_executed_state(harness.now, height, &Harness::build_schedule(), false);
+    assert_eq!(harness.read_held_sequences(), [0, 3, 0, 0]);
+}
+
+#[test]
+fn vote_for_unreported_batches_only_in_a_slow_round_while_execution_is_behind() {
+    let (mut harness, parent) = start_with_slow_execution();
+    let block = propose_batches(&mut harness, Some(&parent), 3);
+    harness.advance_time(140);
+    assert!(!harness.take_votes().contains(&build_vote(&block)));
+    harness.advance_time(20);
+    assert_eq!(harness.take_votes(), [build_vote(&block)]);
+}
+
+#[test]
+fn commit_waiting_batches_without_verifying_them_unless_their_payload_differs() {
+    let mut harness = Harness::start_with_rate(3, RATE);
+    harness.is_verifier_stalled = true;
+    for sequence in 1..=3 {
+        let mut batch = build_large_batch(1, sequence);
+        batch.payload[1_000] ^= u8::from(sequence == 2);
+        harness.deliver_message(1, Body::Batch(batch));
+    }
+    let block = propose_batches(&mut harness, None, 3);
+    harness.extend_chain(Some(block), 2, 100);
+    let batches = harness.commits[0].batches.iter();
+    assert_eq!(
+        Vec::from_iter(batches.map(Option::is_some)),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn serve_a_peer_at_two_equal_shares() {
+    let mut harness = start_flooded();
+    let query = BatchQuery {
+        lane: OperatorId(1),
+        sequence: 1,
+        digest: None,
+    };
+    let counts = (0..100).map(|_| {
+        harness.deliver_message(0, Body::BatchRequest(vec![query; 10]));
+        count_sent_batches(&mut harness, 100)
+    });
+    // Two shares of 10 s are 46 batches, and the burst adds 1 s.
+    let count: usize = counts.sum();
+    assert!((46..=52).contains(&count), "{count} batches");
 }

@@ -108,6 +108,7 @@ pub fn build_proposal(block: &Block, opening: Option<Opening>) -> Body {
 pub struct Harness {
     /// Verification jobs never finish.
     pub is_verifier_stalled: bool,
+    pub is_execution_stalled: bool,
     pub consensus: Consensus,
     pub now: Now,
     pub safety: SafetyState,
@@ -202,6 +203,7 @@ impl Harness {
             throttled_peers: Vec::new(),
             sent: Vec::new(),
             is_verifier_stalled: false,
+            is_execution_stalled: false,
             id,
         };
         harness.run_until_idle();
@@ -249,6 +251,7 @@ impl Harness {
             Action::Run(_) if self.is_verifier_stalled => {}
             Action::Run(job) => self.consensus.handle_verified_batches(self.now, job.run()),
             Action::Throttle { peer, .. } => self.throttled_peers.push(peer.0),
+            Action::Commit(commit) if self.is_execution_stalled => self.commits.push(commit),
             Action::Commit(commit) => {
                 self.consensus.set_executed_state(
                     self.now,

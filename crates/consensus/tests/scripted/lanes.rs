@@ -120,12 +120,12 @@ fn vote_for_other_fork_and_report_evidence() {
 }
 
 #[test]
-fn refuse_requests_while_own_batch_is_passed_over() {
+fn refuse_requests_while_own_batch_does_not_commit() {
     let mut harness = Harness::start_fresh(3);
     harness.consensus.submit_request(&build_request(0, 0));
-    let block = harness.extend_chain(None, 5, 100);
+    let block = harness.extend_chain(None, 24, 100);
     assert!(harness.consensus.compute_admission_budget(harness.now) > 0);
-    harness.extend_chain(Some(block), 8, 100);
+    harness.extend_chain(Some(block), 2, 100);
     assert_eq!(harness.consensus.compute_admission_budget(harness.now), 0);
 }
 
@@ -164,8 +164,7 @@ fn fetch_no_batch_that_waits_for_verification() {
     };
     assert_eq!(
         [(1, 1), (2, 1), (2, 2)].map(is_requested),
-        // Batch 2 of lane 2 is deferred behind a gap, and replies must be contiguous.
-        [false, true, true]
+        [false, true, false]
     );
 }
 

@@ -108,11 +108,11 @@ fn order_quiet_lane_beside_flood_within_rate() {
 fn order_batches_within_equal_share_before_large_ones() {
     let mut harness = Harness::start_fresh(0);
     let large = build_request(0, 150_000);
-    // Flow control lets 24 batches of the first lane and 12 of the second pass.
+    harness.advance_time(1_000);
     for (lane, sequence) in (1..=2).flat_map(|lane| (1..=60).map(move |index| (lane, index))) {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
-    open_view(&mut harness);
+    deliver_new_views(&mut harness, 1..3);
     let block = take_proposal(&mut harness).unwrap();
     for sequence in 1..=3 {
         harness.deliver_message(
@@ -127,18 +127,8 @@ fn order_batches_within_equal_share_before_large_ones() {
         .iter()
         .map(|reference| reference.lane.0)
         .collect();
-    assert!(
-        lanes.windows(3).any(|window| window == [3, 3, 3]),
-        "{lanes:?}"
-    );
-    // Each flooding lane has spent its burst of 11 batches before fair queueing alternates them.
-    assert!(
-        block.batches[..11]
-            .iter()
-            .all(|reference| reference.lane.0 == 1)
-    );
-    assert_eq!([1, 2].map(|lane| count_batches(&block, lane)), [16, 12]);
-    assert_eq!([22, 23].map(|index| block.batches[index].lane.0), [1, 2]);
+    assert_eq!(lanes[..5], [3, 3, 3, 1, 2]);
+    assert_eq!([1, 2].map(|lane| count_batches(&block, lane)), [14, 14]);
 }
 
 #[test]
@@ -210,11 +200,12 @@ fn order_backlog_from_reports_after_slow_round() {
 #[test]
 fn charge_excess_of_last_batch_to_next_block() {
     let mut harness = Harness::start_fresh(0);
+    harness.advance_time(1_000);
     let large = build_request(0, 190_000);
     for (lane, sequence) in (1..=50).flat_map(|sequence| [1, 2, 3].map(|lane| (lane, sequence))) {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
-    open_view(&mut harness);
+    deliver_new_views(&mut harness, 1..3);
     let mut block = take_proposal(&mut harness).unwrap();
     // The first block has the allowance of three round intervals.
     let (start_ms, mut batch_count) = (block.timestamp_ms - 300, block.batches.len());

@@ -7,7 +7,7 @@ use vidalia_types::*;
 
 use crate::harness::*;
 
-/// Three batches with this padding fill a job.
+/// Three batches with this padding fill a job, which grows to a quarter of a longer backlog.
 const PADDING_BYTES: usize = 100_000;
 
 /// Handles `body` without a poll, so that no job starts.
@@ -60,7 +60,7 @@ fn verify_backlog_in_four_bounded_jobs_that_alternate_between_senders() {
     let actual: Vec<_> = jobs.map(|job| finish_job(&mut harness, job)).collect();
     assert_eq!(
         actual,
-        [[1, 1, 1, 0], [2, 2, 2, 0], [4, 3, 2, 0], [5, 5, 2, 0]]
+        [[2, 2, 1, 0], [4, 3, 2, 0], [5, 5, 2, 0], [7, 6, 2, 0]]
     );
 }
 
@@ -114,6 +114,7 @@ fn verify_copies_once_but_another_signature_of_the_same_id_again() {
                 Body::Batch(build_batch(*lane, sequence, request)),
             );
         }
+        assert!(take_jobs(&mut harness).is_empty());
         harness.now.monotonic_ms += 25;
         let result = take_jobs(&mut harness).remove(0).run();
         assert_eq!(result.signature_count, expected_count);
@@ -144,4 +145,31 @@ fn refuse_known_signature_with_another_key_or_body() {
         }
         assert_eq!(harness.read_held_sequences(), [1, 0, 0, 0]);
     }
+}
+
+#[test]
+fn combine_lanes_that_arrive_during_a_job_and_isolate_a_former_culprit() {
+    let mut harness = Harness::start_with_members(99, 100);
+    let build_body = |lane: u16| {
+        let mut request = build_request(lane.into(), 0);
+        *request.last_mut().unwrap() ^= u8::from(lane == 1);
+        Body::Batch(build_batch(lane, 1, &request))
+    };
+    harness.deliver_message(1, build_body(1));
+    harness.advance_time(11_000);
+    harness.is_verifier_stalled = true;
+    let mut jobs = Vec::new();
+    for lane in 0..40 {
+        enqueue_message(&mut harness, lane, build_body(lane));
+        for _ in 0..2 {
+            jobs.extend(take_jobs(&mut harness));
+            harness.now.monotonic_ms += 25;
+        }
+    }
+    assert_eq!(jobs.len(), 1);
+    (harness.consensus).handle_verified_batches(harness.now, jobs.remove(0).run());
+    let result = take_jobs(&mut harness).remove(0).run();
+    assert_eq!(result.signature_count, 2 * 39);
+    (harness.consensus).handle_verified_batches(harness.now, result);
+    assert_eq!(harness.read_held_sequences().iter().sum::<u64>(), 39);
 }

@@ -107,6 +107,7 @@ fn complain_early_only_if_many_commits_omit_most_lanes() {
                 Body::Batch(build_batch(lane, 1, &build_request(0, 0))),
             );
         }
+        harness.deliver_reports(&[1, 2], [1, 1, 1, 0]);
         harness.extend_chain(None, block_count, interval_ms);
         assert_eq!(
             harness.has_complained(),
@@ -127,7 +128,8 @@ fn complain_about_omitted_lane_only_after_timeout() {
     assert!(harness.has_complained());
 }
 
-/// At 500 requests a second, the committed batch uses the ordering rate of 2.7 s.
+/// At 500 requests a second, the committed batch uses the ordering rate of 2.7 s, and an equal
+/// share of 11 s.
 #[test]
 fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
     for (padding, expected_complaint) in [(0, true), (190_000, false)] {
@@ -144,7 +146,7 @@ fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
         harness.deliver_block(&block, None);
         let block = harness.extend_chain(Some(block), 30, 100);
         assert_eq!(harness.has_complained(), expected_complaint);
-        harness.extend_chain(Some(block), 20, 100);
+        harness.extend_chain(Some(block), 97, 100);
         assert!(harness.has_complained());
     }
 }
@@ -259,17 +261,13 @@ fn ignore_overtaken_progress_but_accept_that_of_a_restarted_leader() {
 }
 
 #[test]
-fn count_no_omission_while_own_execution_would_stop_a_leader_too() {
+fn complain_about_omitted_lane_although_own_execution_is_behind() {
     let mut harness = Harness::start_fresh(3);
+    harness.is_execution_stalled = true;
+    let block = harness.extend_chain(None, 20, 100);
     harness.deliver_reports(&[1, 2], [0, 1, 0, 0]);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
-    let (mut block, schedule) = (None, Harness::build_schedule());
-    for _ in 0..40 {
-        block = Some(harness.extend_chain(block, 1, 0));
-        (harness.consensus).set_executed_state(harness.now, Height(0), &schedule, false);
-        harness.advance_time(100);
-    }
-    let block = harness.extend_chain(block, 17, 100);
+    let block = harness.extend_chain(Some(block), 15, 100);
     assert!(!harness.has_complained());
     harness.extend_chain(Some(block), 3, 100);
     assert!(harness.has_complained());
@@ -282,7 +280,7 @@ fn complain_about_omitted_lane_although_commits_arrive_in_bursts() {
     harness.deliver_reports(&[1, 2], [0, 1, 0, 0]);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
     let (mut block, schedule) = (None, Harness::build_schedule());
-    while harness.now.monotonic_ms < 12_400 {
+    while harness.now.monotonic_ms < 2_000 {
         let old_height = harness.consensus.get_committed_height();
         block = Some(harness.extend_chain(block, 10, 0));
         let new_height = harness.consensus.get_committed_height();
@@ -312,7 +310,7 @@ fn complain_about_omitted_lane_although_commits_pause_within_their_deadline() {
         }
     };
     let mut block = None;
-    for (end_ms, expected_complaint) in [(10_000, false), (12_000, true)] {
+    for (end_ms, expected_complaint) in [(2_000, false), (4_000, true)] {
         while harness.now.monotonic_ms < end_ms {
             block = Some(harness.extend_chain(block, 4, 130));
             harness.advance_time(200);
