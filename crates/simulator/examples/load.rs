@@ -10,6 +10,9 @@ use clap::Parser;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 use vidalia_simulator::{LoadTest, run_load_test};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Each option without a default overrides the case's value.
 #[derive(Parser)]
 struct Arguments {

@@ -12,6 +12,9 @@ use clap::Parser;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 use vidalia_simulator::{Scenario, run_scenario, run_schedule};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// One of this many seeds is an adversarial schedule, which costs about as much as the others together.
 const SCHEDULE_INTERVAL: u64 = 8;
 

@@ -121,6 +121,9 @@ impl Cluster<'_> {
     }
 
     pub(super) fn schedule_poll(&mut self, index: usize, at_ms: u64) {
+        let at_ms = at_ms
+            .checked_next_multiple_of(self.poll_interval_ms)
+            .unwrap_or(at_ms);
         if let Some(process) = self.machines[index]
             .process
             .as_mut()

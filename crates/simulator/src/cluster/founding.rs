@@ -45,6 +45,7 @@ pub(super) const LOAD_TEST_STATE: TestState = TestState {
 };
 /// The jobs whose results `run_fake_key_generation` replaces.
 const CEREMONY_JOB_NAMES: [&str; 3] = ["create_dealing", "verify_dealing", "decrypt_share"];
+const FAKE_CEREMONY_POLL_INTERVAL_MS: u64 = 16;
 const CEREMONY_STEP_TIMEOUT_MS: u64 = 55_000;
 
 /// The disks of all operators at one moment.
@@ -76,6 +77,7 @@ pub(super) fn load_image(setup: Setup, has_group_key: bool) -> Result<Arc<Image>
         };
         let mut cluster = Cluster::start(&scenario, &*load_image(setup, false)?)?;
         if setup.request_weight.is_some() {
+            cluster.poll_interval_ms = FAKE_CEREMONY_POLL_INTERVAL_MS;
             cluster.run_fake_key_generation()?;
         }
         cluster.run_until_signing()?;
@@ -200,7 +202,7 @@ pub(super) fn create_operator(
 
 pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Genesis)) -> Image {
     let mut rng = ChaCha8Rng::seed_from_u64(setup.key_seed);
-    let (operators, disks): (Vec<_>, Vec<_>) = (0..setup.operator_count)
+    let (operators, mut disks): (Vec<_>, Vec<_>) = (0..setup.operator_count)
         .map(|id| create_operator(&mut rng, OperatorId(id)))
         .unzip();
     let parameters = Parameters {
@@ -234,13 +236,22 @@ pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Gen
     }
     adjust_genesis(&mut genesis);
     let genesis = Arc::new(genesis);
-    for disks in &disks {
+    // Operators with the same directories start with the same files.
+    let (templates, others) = disks.split_at_mut(2);
+    for disks in &*templates {
         let context = LedgerContext {
             genesis: genesis.clone(),
             data: disks.get_data(),
             bulk: disks.get_bulk(),
         };
         write_test_state(&context, |_, _| ()).expect("the disk has no fault");
+    }
+    for (disks, template) in others.iter_mut().zip(templates.iter().cycle()) {
+        Disks {
+            data: disks.data,
+            bulk: disks.bulk,
+            ..
+        } = template.copy_files();
     }
     Image {
         genesis,

@@ -132,6 +132,8 @@ pub struct Cluster<'a> {
     requests: Vec<PendingRequest>,
     live_fetch: Option<verifiers::LiveFetch>,
     writes: Writes,
+    /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
+    poll_interval_ms: u64,
     /// Set if the scenario has `hardware`.
     resources: Option<Resources>,
     meter: Arc<CostMeter>,
@@ -154,6 +156,7 @@ impl<'a> Cluster<'a> {
                 .hardware
                 .map(|hardware| Resources::new(hardware, image.disks.len())),
             writes: Writes::default(),
+            poll_interval_ms: 1,
             scenario,
             plan: Arc::new(scenario.plan.clone()),
             genesis: image.genesis.clone(),

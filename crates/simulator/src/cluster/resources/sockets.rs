@@ -24,6 +24,8 @@ const RECEIVE_BUFFER_BYTES: usize = 12 * 1024 * 1024;
 /// Congestion control keeps the queue of an interface this short, so batches delay a control
 /// message by no more.
 const MAX_INTERFACE_QUEUE_NS: u64 = 10 * MILLISECOND_NS;
+/// Lane traffic wakes a core only at multiples of this, because turns dominate the cost of a run.
+const LANE_READ_INTERVAL_MS: u64 = 6;
 /// The node closes a connection whose data stay unacknowledged for this long.
 const UNACKNOWLEDGED_TIMEOUT_MS: u64 = 3_000;
 /// Longest time between two `SYN` packets of a pair of nodes that dial each other.
@@ -149,7 +151,11 @@ impl Cluster<'_> {
                 loss_basis_points: hardware.loss_basis_points,
             };
             let (index, boot_count) = (key.receiver, self.machines[key.receiver].boot_count);
-            let schedule_arrival = |arrival_ms| {
+            let schedule_arrival = |arrival_ms: u64| {
+                let arrival_ms = match key.channel {
+                    Channel::Lane => arrival_ms.next_multiple_of(LANE_READ_INTERVAL_MS),
+                    _ => arrival_ms,
+                };
                 let event = MachineEvent::Readable(key);
                 self.queue.schedule_event(
                     arrival_ms,
