@@ -10,6 +10,8 @@ pub struct Hardware {
     pub cpu_millicores: u64,
     /// The rate of the network interface in each direction.
     pub megabits_per_second: u64,
+    /// Longest time for which other connections' packets delay a control message at its sender.
+    pub max_queueing_ms: u64,
     /// Packets that are lost, of each 10,000.
     pub loss_basis_points: u32,
     /// Largest random addition to a one-way delay.
@@ -24,6 +26,7 @@ impl Hardware {
     pub const REFERENCE: Self = Self {
         cpu_millicores: 2_000,
         megabits_per_second: 1_000,
+        max_queueing_ms: 10,
         loss_basis_points: 0,
         jitter_ms: 2,
         sync_ms: 2,
@@ -37,6 +40,7 @@ impl Hardware {
     /// 1% packet loss, slow links and a slow disk.
     pub const DEGRADED: Self = Self {
         megabits_per_second: 200,
+        max_queueing_ms: 250,
         loss_basis_points: 100,
         jitter_ms: 10,
         sync_ms: 4,

@@ -36,6 +36,7 @@ pub struct ViewSample {
 /// The result of `run_load_test`.
 #[derive(Clone, Debug, Default)]
 pub struct LoadReport {
+    pub onset_ms: u64,
     pub load_ms: u64,
     pub requests: Vec<RequestSample>,
     pub blocks: Vec<BlockSample>,
@@ -133,12 +134,11 @@ impl LoadReport {
             .map_or(0, |(first, last)| last.0 - first.0)
     }
 
+    /// Leaves out those that yielded to a Byzantine leader before the onset.
     pub fn count_replaced_honest_leaders(&self) -> usize {
-        self.views
-            .values()
-            .rev()
-            .skip(1)
-            .filter(|view| !view.is_leader_faulty)
+        let changes = self.views.values().zip(self.views.values().skip(1));
+        changes
+            .filter(|(old, new)| !old.is_leader_faulty && new.opened_ms >= self.onset_ms)
             .count()
     }
 

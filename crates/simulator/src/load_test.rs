@@ -1,8 +1,9 @@
 //! The description of a run under open-loop load.
 
-use crate::{FaultKind, Hardware, LaneMode, LeaderMode};
+use crate::{FaultKind, Hardware, LaneMode, LeaderMode, StallMode};
 
 /// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
+/// Beside a Byzantine fault, `Slow` takes half of them.
 #[derive(Clone, Debug, PartialEq)]
 pub enum LoadFault {
     /// Suspends the processes for good, with their connections open.
@@ -33,16 +34,21 @@ pub struct LoadTest {
     pub requests_per_second: u64,
     /// Further operators to which a client sends each request at once.
     pub copy_count: usize,
+    /// Whether half of the requests choose their first operator by Zipf's law.
+    pub has_hot_operators: bool,
     pub faults: Vec<LoadFault>,
     pub onset_ms: u64,
     pub load_ms: u64,
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 11] = [
+    pub const CASE_NAMES: [&str; 14] = [
         "healthy",
         "frozen",
         "degraded",
+        "degraded-hot",
+        "degraded-compound",
+        "degraded-stall",
         "saturated",
         "slow",
         "slow-saturated",
@@ -65,7 +71,14 @@ impl LoadTest {
         let (hardware, faults) = match name {
             "healthy" => (Hardware::REFERENCE, vec![]),
             "frozen" => (Hardware::REFERENCE, vec![Frozen]),
-            "degraded" => (Hardware::DEGRADED, vec![Frozen]),
+            "degraded-compound" => (Hardware::DEGRADED, vec![slow, Equivocation]),
+            "degraded-stall" => (
+                Hardware::DEGRADED,
+                vec![Byzantine(FaultKind::SilentLeader(LeaderMode::Stall(
+                    StallMode::PublicOpening,
+                )))],
+            ),
+            "degraded" | "degraded-hot" => (Hardware::DEGRADED, vec![Frozen]),
             "saturated" | "overload-frozen" => (Hardware::SATURATED, vec![Frozen]),
             "slow" => (Hardware::REFERENCE, vec![slow]),
             "slow-saturated" => (Hardware::SATURATED, vec![slow]),
@@ -101,6 +114,7 @@ impl LoadTest {
                 30_000
             },
             copy_count: if name == "copies" { 2 } else { 0 },
+            has_hot_operators: matches!(name, "degraded-hot" | "degraded-compound"),
             faults,
             onset_ms: 3_000,
             load_ms: if name == "partition" { 35_000 } else { 15_000 },

@@ -17,7 +17,7 @@ use vidalia_types::{
 use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, founding::LOAD_TEST_STATE};
 use crate::{
     BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
-    Setup, SimulationError, ViewSample, Violation,
+    Setup, SimulationError, ViewSample, Violation, hardware::REFERENCE_OPERATOR_COUNT,
 };
 
 /// One in each region.
@@ -31,6 +31,8 @@ struct LoadRun<'a> {
     test: &'a LoadTest,
     cluster: Cluster<'a>,
     faulty: OperatorSet,
+    /// Machine indices by descending popularity.
+    hot_operators: Vec<usize>,
     start_ms: u64,
     request_count: u64,
     /// For each of `report.requests`, the period of its block.
@@ -42,6 +44,23 @@ struct LoadRun<'a> {
 fn split_committee(test: &LoadTest) -> [OperatorSet; 2] {
     let middle = test.operator_count / 2;
     [0..middle, middle..test.operator_count].map(|ids| ids.map(OperatorId).collect())
+}
+
+/// Returns a rank by Zipf's law for about half of the draws. Each rank exceeds the mean load by the
+/// same factor as in the reference cluster, so a smaller committee has fewer ranks.
+fn draw_rank(rng: &mut ChaCha8Rng, operator_count: u16) -> Option<usize> {
+    let get_weight = |rank: u64| 1_000_000 / (rank + 1);
+    let skewed_weight = (0..REFERENCE_OPERATOR_COUNT).map(get_weight).sum::<u64>()
+        * u64::from(operator_count)
+        / REFERENCE_OPERATOR_COUNT;
+    let (draw, mut total_weight) = (rng.random_range(0..2 * skewed_weight), 0);
+    for rank in 0..operator_count {
+        total_weight += get_weight(rank.into());
+        if total_weight > draw.min(skewed_weight) {
+            return (total_weight > draw).then_some(rank.into());
+        }
+    }
+    None
 }
 
 fn build_scenario(test: &LoadTest) -> Scenario {
@@ -61,6 +80,15 @@ fn build_scenario(test: &LoadTest) -> Scenario {
         load_ms: 0,
         ..Scenario::new(test.seed, setup)
     };
+    let has_slow_operators = test
+        .faults
+        .iter()
+        .any(|fault| matches!(fault, LoadFault::Slow { .. }));
+    let byzantine = faulty
+        .iter()
+        .copied()
+        .step_by(1 + usize::from(has_slow_operators))
+        .collect();
     for fault in &test.faults {
         let kind = match fault {
             LoadFault::Byzantine(kind) => kind.clone(),
@@ -69,7 +97,7 @@ fn build_scenario(test: &LoadTest) -> Scenario {
             },
             _ => continue,
         };
-        scenario.add_fault(&faulty, test.onset_ms, None, kind);
+        scenario.add_fault(&byzantine, test.onset_ms, None, kind);
     }
     Scenario { faulty, ..scenario }
 }
@@ -92,9 +120,11 @@ pub fn run_load_test(test: &LoadTest) -> Result<LoadReport, SimulationError> {
         }
         Delivery::Deliver
     });
+    let operator_count = test.operator_count.into();
     let mut run = LoadRun {
         test,
         faulty: scenario.faulty.clone(),
+        hot_operators: index::sample(&mut cluster.rng, operator_count, operator_count).into_vec(),
         start_ms: cluster.get_unix_ms(),
         cluster,
         request_count: 0,
@@ -153,10 +183,13 @@ impl LoadRun<'_> {
             self.faulty.insert(leader);
         }
         tracing::warn!(faulty = ?self.faulty, "faults start");
+        let byzantine = self.cluster.scenario.list_byzantine_operators();
         for fault in &self.test.faults {
             let (cluster, indices) = (
                 &mut self.cluster,
-                self.faulty.iter().map(|id| usize::from(id.0)),
+                self.faulty
+                    .difference(&byzantine)
+                    .map(|id| usize::from(id.0)),
             );
             match *fault {
                 LoadFault::Frozen => {
@@ -213,10 +246,13 @@ impl LoadRun<'_> {
                     .queue
                     .schedule_event(created_ms + delay_ms, Event::Submit { index, bytes });
             }
+            let rank = draw_rank(&mut cluster.rng, self.test.operator_count)
+                .filter(|_| self.test.has_hot_operators);
+            let first_operator = rank.map(|rank| self.hot_operators[rank]);
             cluster.start_write(
                 clients[request_index as usize % clients.len()],
                 request,
-                None,
+                first_operator,
             );
         }
     }
@@ -352,6 +388,7 @@ impl LoadRun<'_> {
             report.views.insert(*view, sample);
         }
         LoadReport {
+            onset_ms: self.test.onset_ms,
             load_ms: self.test.load_ms,
             call_counts: self.cluster.writes.call_counts,
             ..report

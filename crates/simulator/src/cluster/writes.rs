@@ -3,17 +3,15 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use rand::RngExt;
-use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic};
+use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic, WRITE_WAIT_MS};
 use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
 use vidalia_types::{Acknowledgment, OperatorId, RequestId};
 
 use super::{Cluster, events::Event, get_delay_ms};
 use crate::{OperatorSet, Violation};
 
-/// Time after which an operator answers that a request is still pending.
-const WAIT_MS: u64 = 10_000;
 /// Time after which a client ends a call without an answer.
-const CALL_TIMEOUT_MS: u64 = WAIT_MS + 2_000;
+const CALL_TIMEOUT_MS: u64 = WRITE_WAIT_MS + 2_000;
 /// Time for which a block may stay unsigned before an operator with a waiting call asks for shares.
 const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 const RETRY_AFTER_MS: u64 = 1_000;
@@ -284,7 +282,7 @@ impl Cluster<'_> {
             }
             AcknowledgmentLookup::Unknown => {}
         }
-        Ok((now_ms >= call.arrival_ms + WAIT_MS)
+        Ok((now_ms >= call.arrival_ms + WRITE_WAIT_MS)
             .then_some(WriteEvent::Failure(key, CallResult::Pending)))
     }
 }

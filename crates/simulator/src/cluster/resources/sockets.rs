@@ -21,9 +21,6 @@ use crate::{
 
 /// The receive buffers of one channel, over all peers.
 const RECEIVE_BUFFER_BYTES: usize = 12 * 1024 * 1024;
-/// Congestion control keeps the queue of an interface this short, so batches delay a control
-/// message by no more.
-const MAX_INTERFACE_QUEUE_NS: u64 = 10 * MILLISECOND_NS;
 /// Lane traffic wakes a core only at multiples of this, because turns dominate the cost of a run.
 const LANE_READ_INTERVAL_MS: u64 = 6;
 /// The node closes a connection whose data stay unacknowledged for this long.
@@ -82,7 +79,8 @@ impl Resources {
         let mut end_ns = ingress_end_ns.max(extend_queue(&mut sender.interface.egress_end_ns));
         if matches!(key.channel, Channel::Control | Channel::ControlCopy) {
             end_ns = end_ns.min(
-                extend_queue(&mut sender.interface.control_egress_end_ns) + MAX_INTERFACE_QUEUE_NS,
+                extend_queue(&mut sender.interface.control_egress_end_ns)
+                    + self.hardware.max_queueing_ms * MILLISECOND_NS,
             );
         }
         end_ns / MILLISECOND_NS
