@@ -112,6 +112,7 @@ impl Running {
             ledger.get_reader(),
         );
         let signer = signing::restore_signer(host, now, &ledger, &recovered);
+        let due_snapshot = ledger.find_overdue_snapshot();
         let (context, scheme) = (host.context.clone(), host.local.scheme.clone());
         let repair = RepairClient::new(
             context,
@@ -145,7 +146,7 @@ impl Running {
             summary,
             governance,
             durable_governance: None,
-            due_snapshot: None,
+            due_snapshot,
             snapshot: None,
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
