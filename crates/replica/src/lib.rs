@@ -33,7 +33,7 @@ pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
 pub use interface::*;
 pub use log_writer::initialize_log;
 pub use peer_directory::PeerDirectory;
-pub use protocol_clock::TimeMessage;
+pub use protocol_clock::{MAX_STEP_MS, TimeMessage};
 pub use replica::Replica;
 pub use serving_state::{Capability, Restriction, ServingState};
 pub use status::{Phase, Status};

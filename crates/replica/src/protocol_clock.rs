@@ -12,7 +12,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally};
 
-const MAX_STEP_MS: u64 = 2_000;
+pub const MAX_STEP_MS: u64 = 2_000;
 /// Largest difference between the wall clock and a member's time that matches it. Members whose
 /// clocks have not stepped are further away.
 const MAX_MISMATCH_MS: u64 = MAX_STEP_MS / 2;

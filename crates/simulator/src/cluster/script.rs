@@ -3,15 +3,13 @@
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::sign_request;
 use vidalia_governance::GovernanceOperation;
-use vidalia_replica::{Message, Settings};
+use vidalia_replica::{MAX_STEP_MS, Message, Settings};
 use vidalia_types::{Acknowledgment, Genesis, OperatorId, Period, Recipient, RequestId};
 
 use super::{Cluster, Disks, founding::create_registry, load_image};
 use crate::{OperatorSet, Property, Scenario, Violation};
 
 const GOVERNANCE_EXPIRY_MS: u64 = 10_000;
-/// Largest step of its wall clock that an operator may follow.
-const MAX_FOLLOWED_STEP_MS: u64 = 2_000;
 
 /// One message on its way to one recipient.
 pub struct Envelope<'a> {
@@ -138,7 +136,7 @@ impl<'a> Cluster<'a> {
 
     /// Steps the wall clock of the running `operator` to `error_ms` ahead of the true time.
     pub fn set_clock_error(&mut self, operator: OperatorId, error_ms: i64) {
-        if let Ok(step_ms @ ..=MAX_FOLLOWED_STEP_MS) = u64::try_from(error_ms) {
+        if let Ok(step_ms @ ..=MAX_STEP_MS) = u64::try_from(error_ms) {
             self.followed_step_ms = self.followed_step_ms.max(step_ms);
         }
         let process = self.machines[usize::from(operator.0)].process.as_mut();
