@@ -160,6 +160,7 @@ impl EventLoop {
             Ok(frame) => frame,
             Err(error) => return tracing::error!(?channel, %error, "cannot send a message"),
         };
+        let versions = message.get_peer_versions();
         let (first, last) = match to {
             Recipient::Operator(operator) => (operator, operator),
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
@@ -168,7 +169,8 @@ impl EventLoop {
             .into_iter()
             .chain(has_copy.then_some(Channel::ControlCopy))
         {
-            for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
+            let links = self.links.range_mut((channel, first)..=(channel, last));
+            for (key, link) in links.filter(|(_, link)| versions.contains(&link.version)) {
                 if !link.peer.is_former || (to != Recipient::All && channel != Channel::ControlCopy)
                 {
                     link.push_frame(&frame, now);
@@ -336,6 +338,7 @@ impl EventLoop {
                 {
                     let (registry, token) = (self.poll.registry(), encode_token(key));
                     let peer_count = self.context.peers.borrow().len();
+                    link.set_version(session.version);
                     let connection =
                         Connection::register_session(*session, registry, token, peer_count, now)?;
                     link.adopt_connection(connection, now);

@@ -14,15 +14,15 @@ use vidalia_types::{Channel, OperatorId, PublicKey, RegistryId, decode, encode};
 
 use super::{
     dialer::Dialer,
+    hello::{
+        HELLO_BYTES, Hello, HelloError, PEER_VERSIONS, SHORT_HELLO_BYTES, SHORT_HELLO_VERSION,
+    },
     peers::{Peer, PeerWatch, find_operator},
+    statistics::TransportStatistics,
     tls,
 };
 use crate::listener::{accept_connection, configure_socket};
 
-/// Version of the hello, the framing and every peer message.
-pub const PROTOCOL_VERSION: u16 = 2;
-/// Length of the encoded `(version, registry_id, channel)`.
-const HELLO_BYTES: usize = 2 + 32 + 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel closes a connection whose sent data stays unacknowledged for this long. Without it,
 /// exponential retransmission backoff would prolong a partition after it has healed.
@@ -39,15 +39,10 @@ pub enum HandshakeError {
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the identity key is not that of the expected peer")]
     UnexpectedKey,
-    #[error("expected protocol version {PROTOCOL_VERSION}, got {0}")]
-    Version(u16),
-    #[error("expected registry {expected}, got {actual}")]
-    Registry {
-        expected: RegistryId,
-        actual: RegistryId,
-    },
-    #[error("the hello names an unknown or unexpected channel")]
-    Channel,
+    #[error(transparent)]
+    Hello(#[from] HelloError),
+    #[error("the hello is malformed or names an unexpected channel")]
+    MalformedHello,
 }
 
 impl HandshakeError {
@@ -66,6 +61,8 @@ pub struct Session {
     pub operator: OperatorId,
     pub identity_key: PublicKey,
     pub channel: Channel,
+    /// The negotiated peer version.
+    pub version: u16,
     pub is_outbound: bool,
     pub socket: std::net::TcpStream,
     pub tls: rustls::Connection,
@@ -75,6 +72,8 @@ pub struct Session {
 pub struct Handshaker {
     registry_id: RegistryId,
     peers: PeerWatch,
+    process_id: u64,
+    statistics: Arc<TransportStatistics>,
     dialer: Dialer,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -85,11 +84,14 @@ impl Handshaker {
         registry_id: RegistryId,
         identity_seed: &[u8; 32],
         peers: PeerWatch,
+        statistics: Arc<TransportStatistics>,
     ) -> Result<Self, rustls::Error> {
         let (client, server) = tls::build_configurations(identity_seed, peers.clone())?;
         Ok(Self {
             registry_id,
             peers,
+            process_id: rand::random(),
+            statistics,
             dialer: Dialer::default(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
@@ -110,11 +112,9 @@ impl Handshaker {
             if get_peer_key(&stream)? != peer.identity_key {
                 return Err(HandshakeError::UnexpectedKey);
             }
-            self.write_hello(&mut stream, channel).await?;
-            if self.parse_hello(&read_hello(&mut stream).await?)? != channel {
-                return Err(HandshakeError::Channel);
-            }
-            self.build_session(stream, channel)
+            let sent = self.write_hello(&mut stream, channel).await?;
+            let received = read_hello(&mut stream).await?;
+            self.build_session(stream, &sent, &received)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -147,43 +147,48 @@ impl Handshaker {
     async fn accept_peer(&self, socket: TcpStream) -> Result<Session, HandshakeError> {
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
-        let channel = self.parse_hello(&read_hello(&mut stream).await?);
+        let received = read_hello(&mut stream).await?;
         // A refused client also gets a hello, from which it can report the mismatch.
-        let reply_channel = *channel.as_ref().unwrap_or(&Channel::Control);
-        self.write_hello(&mut stream, reply_channel).await?;
-        self.build_session(stream, channel?)
+        let sent = self.write_hello(&mut stream, received.channel).await?;
+        self.build_session(stream, &sent, &received)
+    }
+
+    fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<OperatorId, HandshakeError> {
+        find_operator(&self.peers, &get_peer_key(stream)?).ok_or(HandshakeError::UnexpectedKey)
     }
 
     async fn write_hello(
         &self,
         stream: &mut TlsStream<TcpStream>,
         channel: Channel,
-    ) -> io::Result<()> {
-        let hello = encode(&(PROTOCOL_VERSION, self.registry_id, channel));
-        stream.write_all(&hello).await?;
-        stream.flush().await
-    }
-
-    fn parse_hello(&self, hello: &[u8; HELLO_BYTES]) -> Result<Channel, HandshakeError> {
-        let version = u16::from_le_bytes([hello[0], hello[1]]);
-        if version != PROTOCOL_VERSION {
-            return Err(HandshakeError::Version(version));
-        }
-        let (actual, channel) = decode(&hello[2..]).map_err(|_| HandshakeError::Channel)?;
-        let expected = self.registry_id;
-        if actual != expected {
-            return Err(HandshakeError::Registry { expected, actual });
-        }
-        Ok(channel)
+    ) -> Result<Hello, HandshakeError> {
+        let hello = Hello {
+            newest_version: *PEER_VERSIONS.end(),
+            registry_id: self.registry_id,
+            channel,
+            oldest_version: *PEER_VERSIONS.start(),
+            process_id: self.process_id,
+            reports_duplicate: self
+                .statistics
+                .is_peer_duplicated(self.identify_peer(stream)?),
+        };
+        stream.write_all(&encode(&hello)).await?;
+        stream.flush().await?;
+        Ok(hello)
     }
 
     fn build_session(
         &self,
         stream: TlsStream<TcpStream>,
-        channel: Channel,
+        sent: &Hello,
+        received: &Hello,
     ) -> Result<Session, HandshakeError> {
-        let identity_key = get_peer_key(&stream)?;
-        let operator = find_operator(&self.peers, &identity_key);
+        let (version, channel) = (sent.negotiate_version(received)?, sent.channel);
+        if received.channel != channel {
+            return Err(HandshakeError::MalformedHello);
+        }
+        let (operator, identity_key) = (self.identify_peer(&stream)?, get_peer_key(&stream)?);
+        self.statistics.record_hello(operator, received, version);
         let (socket, tls, is_outbound) = match stream {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
@@ -195,7 +200,8 @@ impl Handshaker {
             }
         };
         Ok(Session {
-            operator: operator.ok_or(HandshakeError::UnexpectedKey)?,
+            operator,
+            version,
             identity_key,
             channel,
             is_outbound,
@@ -211,35 +217,14 @@ fn get_peer_key(stream: &TlsStream<TcpStream>) -> Result<PublicKey, HandshakeErr
     key.ok_or(HandshakeError::UnexpectedKey)
 }
 
-async fn read_hello(stream: &mut TlsStream<TcpStream>) -> io::Result<[u8; HELLO_BYTES]> {
-    let mut hello = [0; HELLO_BYTES];
-    stream.read_exact(&mut hello).await?;
-    Ok(hello)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn refuse_every_bit_flip_of_hello_except_to_other_channel() {
-        let registry_id = RegistryId([7; 32]);
-        let peers = tokio::sync::watch::channel(Arc::default()).1;
-        let handshaker = Handshaker::new(registry_id, &[1; 32], peers).unwrap();
-        let mut hello = [7; HELLO_BYTES];
-        [hello[0], hello[1], hello[34]] = [2, 0, 0];
-        assert_eq!(handshaker.parse_hello(&hello).unwrap(), Channel::Control);
-        for (index, bit) in (0..HELLO_BYTES).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
-            let mut mutated = hello;
-            mutated[index] ^= 1 << bit;
-            match (index, bit, handshaker.parse_hello(&mutated)) {
-                (0..2, _, Err(HandshakeError::Version(_)))
-                | (2..34, _, Err(HandshakeError::Registry { .. }))
-                | (34, 0, Ok(Channel::Lane))
-                | (34, 1, Ok(Channel::Bulk))
-                | (34, 2.., Err(HandshakeError::Channel)) => {}
-                actual => panic!("unexpected index, bit and result {actual:?}"),
-            }
-        }
+async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello, HandshakeError> {
+    let mut bytes = [0; HELLO_BYTES];
+    stream.read_exact(&mut bytes[..SHORT_HELLO_BYTES]).await?;
+    if bytes.starts_with(&SHORT_HELLO_VERSION.to_le_bytes()) {
+        return Err(
+            HelloError::Version(PEER_VERSIONS, SHORT_HELLO_VERSION..=SHORT_HELLO_VERSION).into(),
+        );
     }
+    stream.read_exact(&mut bytes[SHORT_HELLO_BYTES..]).await?;
+    decode(&bytes).map_err(|_| HandshakeError::MalformedHello)
 }

@@ -12,6 +12,7 @@ use vidalia_types::{Channel, OperatorId, TokenBucket};
 use super::{
     connection::{Connection, ConnectionError, SendQueue},
     frame::HEARTBEAT_FRAME,
+    hello::PEER_VERSIONS,
     peers::Peer,
     statistics::TransportStatistics,
 };
@@ -45,6 +46,8 @@ pub struct Link {
     pub channel: Channel,
     pub peer: Peer,
     pub connection: Option<Connection>,
+    /// The peer version of the queued frames: that of the last connection.
+    pub version: u16,
     pub last_message_at: Instant,
     /// Nothing is read before this time.
     pub paused_until: Instant,
@@ -74,6 +77,7 @@ impl Link {
             channel,
             peer,
             connection: None,
+            version: *PEER_VERSIONS.end(),
             last_message_at: now,
             queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
@@ -147,6 +151,13 @@ impl Link {
                 && current.is_outbound == self.has_lower_id
                 && is_outbound != self.has_lower_id
         })
+    }
+
+    /// Sets the peer version of the next connection, and drops the frames of another one.
+    pub fn set_version(&mut self, version: u16) {
+        if std::mem::replace(&mut self.version, version) != version {
+            self.queue = SendQueue::for_channel(self.channel);
+        }
     }
 
     pub fn adopt_connection(&mut self, connection: Connection, now: Instant) {

@@ -7,9 +7,11 @@
 mod connection;
 mod copies;
 mod dialer;
+mod duplicates;
 mod event_loop;
 mod frame;
 mod handshake;
+mod hello;
 mod link;
 mod mailbox;
 mod peers;
@@ -20,6 +22,7 @@ mod tls;
 
 use std::{
     io,
+    ops::RangeInclusive,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -32,6 +35,7 @@ use vidalia_types::{Channel, OperatorId, Recipient, RegistryId};
 
 pub use self::{
     connection::select_bbr,
+    hello::PEER_VERSIONS,
     mailbox::{MailSender, Mailbox, Notifier},
     peers::{Peer, PeerTable},
     statistics::{ChannelCounters, PeerStatus, TransportStatistics},
@@ -57,6 +61,11 @@ struct BulkInbox<M> {
 pub trait PeerMessage: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
     /// Never returns `Channel::ControlCopy`.
     fn get_channel(&self) -> Channel;
+
+    /// Returns the peer versions that have this message. It is sent on no other connection.
+    fn get_peer_versions(&self) -> RangeInclusive<u16> {
+        PEER_VERSIONS
+    }
 
     /// Returns whether a round, a view change or a signature waits for this `Control` message.
     fn is_urgent(&self) -> bool {
@@ -99,17 +108,19 @@ impl<M: PeerMessage> Transport<M> {
         runtime: &Handle,
     ) -> io::Result<Self> {
         let (peers, peer_watch) = watch::channel(Arc::default());
+        let statistics = Arc::<TransportStatistics>::default();
         let handshaker = Handshaker::new(
             settings.registry_id,
             settings.identity_seed,
             peer_watch.clone(),
+            statistics.clone(),
         );
         let context = LoopContext {
             operator: settings.operator,
             peers: peer_watch,
             handshaker: Arc::new(handshaker.map_err(io::Error::other)?),
             runtime: runtime.clone(),
-            statistics: Arc::default(),
+            statistics,
         };
         let event_loop = EventLoop::new(
             context.clone(),

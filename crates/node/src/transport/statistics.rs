@@ -1,13 +1,13 @@
 //! Traffic counters and the connection state of each peer.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{collections::BTreeMap, fmt::Display, time::Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use vidalia_types::{Channel, OperatorId};
 
-use super::peers::PeerTable;
+use super::{duplicates::DuplicateDetector, hello::Hello, peers::PeerTable};
 
 /// The traffic of one channel, over all peers.
 #[derive(Debug, Default)]
@@ -30,6 +30,10 @@ pub struct PeerStatus {
     pub last_error: Option<String>,
     /// Oversized or malformed frames on any channel.
     pub violation_count: u64,
+    /// The peer version of the last connection.
+    pub version: Option<u16>,
+    /// Whether the peer claims that a second process has this operator's identity.
+    pub reports_duplicate: bool,
 }
 
 /// What the transport reports to the metrics and status endpoints.
@@ -37,6 +41,7 @@ pub struct PeerStatus {
 pub struct TransportStatistics {
     channels: [ChannelCounters; Channel::ALL.len()],
     peers: Mutex<BTreeMap<OperatorId, PeerStatus>>,
+    duplicates: Mutex<BTreeMap<OperatorId, DuplicateDetector>>,
 }
 
 impl TransportStatistics {
@@ -45,12 +50,32 @@ impl TransportStatistics {
     }
 
     pub fn get_peers(&self) -> BTreeMap<OperatorId, PeerStatus> {
-        self.peers.lock().clone()
+        let (mut peers, now) = (self.peers.lock().clone(), Instant::now());
+        for (operator, detector) in self.duplicates.lock().iter() {
+            peers
+                .entry(*operator)
+                .and_modify(|peer| peer.reports_duplicate = detector.has_report(now));
+        }
+        peers
+    }
+
+    pub(super) fn is_peer_duplicated(&self, operator: OperatorId) -> bool {
+        (self.duplicates.lock().get(&operator))
+            .is_some_and(|detector| detector.is_peer_duplicated(Instant::now()))
+    }
+
+    pub(super) fn record_hello(&self, operator: OperatorId, hello: &Hello, version: u16) {
+        if let Some(peer) = self.peers.lock().get_mut(&operator) {
+            peer.version = Some(version);
+            (self.duplicates.lock().entry(operator).or_default())
+                .record_hello(hello, Instant::now());
+        }
     }
 
     pub(super) fn set_peers(&self, table: &PeerTable) {
         let mut peers = self.peers.lock();
         peers.retain(|operator, _| table.get(operator).is_some_and(|peer| !peer.is_former));
+        (self.duplicates.lock()).retain(|operator, _| peers.contains_key(operator));
         for (operator, peer) in table.iter().filter(|(_, peer)| !peer.is_former) {
             peers.entry(*operator).or_default().address = peer.address.clone();
         }

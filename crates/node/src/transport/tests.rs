@@ -146,7 +146,7 @@ impl Network {
         channel: Channel,
     ) -> Result<Session, HandshakeError> {
         let peers = watch::channel(Arc::new(self.table.clone())).1;
-        let handshaker = Handshaker::new(registry_id, &[seed; 32], peers).unwrap();
+        let handshaker = Handshaker::new(registry_id, &[seed; 32], peers, Arc::default()).unwrap();
         self.runtime
             .block_on(handshaker.dial_peer(&self.table[&OperatorId(0)], channel))
     }
@@ -306,10 +306,10 @@ fn refuse_unknown_key_other_registry_and_wrong_server() {
     let result = network.dial_directly(1, RegistryId([8; 32]), Channel::Control);
     assert!(matches!(
         result,
-        Err(HandshakeError::Registry {
+        Err(HandshakeError::Hello(super::hello::HelloError::Registry {
             actual: REGISTRY_ID,
             ..
-        })
+        }))
     ));
 
     let other_address = network.table[&OperatorId(2)].address.clone();

@@ -1,6 +1,7 @@
 //! `status`: one screen about a running operator.
 
 use std::{
+    collections::BTreeMap,
     fmt::Display,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
@@ -15,9 +16,10 @@ use vidalia_client::get_unix_ms;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
+    transport::PEER_VERSIONS,
 };
 use vidalia_replica::{ProtocolStatus, Status};
-use vidalia_types::ProtocolVersion;
+use vidalia_types::{ProtocolVersion, get_fault_limit};
 
 use super::governance::text::format_waits;
 
@@ -57,6 +59,8 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
     let mut rows = describe_progress(&diagnostics);
     let clock_step = describe_clock_step(&diagnostics.status);
     rows.extend(clock_step.clone().map(|text| ("clock", text)));
+    let duplicate = describe_duplicate(&diagnostics);
+    rows.extend(duplicate.clone().map(|text| ("identity", text)));
     rows.extend(describe_peers(&diagnostics));
     rows.extend(describe_recovery(&diagnostics.status));
     let lines: Vec<_> = rows
@@ -65,7 +69,8 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .collect();
     output.print_result(&diagnostics, lines.join("\n"));
     let status = &diagnostics.status;
-    let is_healthy = status.signing && status.is_history_complete && clock_step.is_none();
+    let is_healthy =
+        status.signing && status.is_history_complete && clock_step.or(duplicate).is_none();
     Ok(if is_healthy {
         ExitStatus::Success
     } else {
@@ -93,6 +98,20 @@ pub fn describe_clock_step(status: &Status) -> Option<String> {
          or send SIGUSR2 to the operator if the new time is right",
         status.clock_step_ms? as f64 / 1e3
     ))
+}
+
+/// Returns the alert of an operator whose identity another process uses too, according to more
+/// peers than can be faulty.
+pub fn describe_duplicate(diagnostics: &Diagnostics) -> Option<String> {
+    let peers = &diagnostics.peers;
+    let reporters = Vec::from_iter(peers.keys().filter(|id| peers[id].reports_duplicate));
+    (reporters.len() > get_fault_limit(peers.len() + 1)).then(|| {
+        format!(
+            "a second process runs as operator {}, say operators {}; stop one of the two",
+            diagnostics.status.operator,
+            join_items(reporters)
+        )
+    })
 }
 
 fn describe_age(unix_ms: u64) -> String {
@@ -164,6 +183,11 @@ pub fn describe_protocol(status: &ProtocolStatus) -> String {
     } else if next <= status.newest_version {
         parts.push(format!("version {next} is available"));
     }
+    if next <= status.newest_version {
+        let supporters = status.support.iter().filter(|group| group.version >= next);
+        let count: usize = supporters.map(|group| group.operators.len()).sum();
+        parts.push(format!("this operator and {count} others support it"));
+    }
     let others = (status.support.iter()).filter(|group| group.version != status.newest_version);
     parts.extend(others.map(|group| {
         format!(
@@ -173,6 +197,27 @@ pub fn describe_protocol(status: &ProtocolStatus) -> String {
         )
     }));
     parts.join("; ")
+}
+
+/// Names the peers whose connections do not have the newest version of this release.
+fn describe_peer_versions(diagnostics: &Diagnostics) -> String {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (id, peer) in diagnostics
+        .peers
+        .iter()
+        .filter(|(_, peer)| peer.is_connected)
+    {
+        groups
+            .entry(peer.version.unwrap_or(0))
+            .or_default()
+            .push(id);
+    }
+    join_items(groups.into_iter().rev().map(|(version, ids)| {
+        match version == *PEER_VERSIONS.end() {
+            true => format!("{version} with {} peers", ids.len()),
+            false => format!("{version} with operators {}", join_items(ids)),
+        }
+    }))
 }
 
 fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
@@ -203,6 +248,7 @@ fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
                 peers.len()
             ),
         ),
+        ("peer versions", describe_peer_versions(diagnostics)),
         ("disconnected", join_items(disconnected)),
         ("silent", join_items(silent)),
         (
