@@ -55,7 +55,8 @@ pub(super) fn get_machine_cpu_count() -> usize {
 }
 
 impl ClusterPlan {
-    pub(super) fn get_operator_count(&self) -> u16 {
+    /// Returns the number of operators of a new cluster.
+    pub fn get_operator_count(&self) -> u16 {
         self.operators.unwrap_or(4)
     }
 

@@ -1,6 +1,6 @@
 //! The command line.
 
-use std::{path::PathBuf, time::Duration};
+use std::{num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand, value_parser};
@@ -20,6 +20,7 @@ use crate::{
     },
 };
 
+const MAX_DEFAULT_COLD_RATE: u32 = 10;
 const DEFAULT_TIMEOUT_MS: u64 = 20_000;
 /// A driver keeps about 500 bytes for each write.
 const MAX_GENERATED_WRITES: u64 = 200_000_000;
@@ -69,6 +70,9 @@ pub struct LoadArguments {
 pub struct RunArguments {
     #[command(flatten)]
     pub cluster: ClusterPlan,
+    /// Give each founding operator this many cores of its own, and the driver the others.
+    #[arg(long, value_name = "N")]
+    pub cores_per_operator: Option<NonZero<u8>>,
     #[command(flatten)]
     pub driver: DriverArguments,
 }
@@ -105,6 +109,10 @@ pub struct DriverArguments {
     /// Interval at which due writes are sent, in one batch for each operator.
     #[arg(long, value_name = "MS", default_value_t = 25, value_parser = value_parser!(u64).range(1..=1_000))]
     batch_interval_ms: u64,
+    /// Transfers per second that run as cold jobs, each in a new client [default: 1% of --rate, at
+    /// most 10; 0 with --workload].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=1_000))]
+    cold_rate: Option<u32>,
     /// Sign and send a write again after an unknown outcome, so that an overload lasts.
     #[arg(long, conflicts_with = "workload")]
     renew_expired: bool,
@@ -143,6 +151,9 @@ impl DriverArguments {
             sending: SendOptions {
                 batch_interval: Duration::from_millis(self.batch_interval_ms),
                 renews_expired: self.renew_expired,
+                cold_rate: self
+                    .cold_rate
+                    .unwrap_or((self.rate.unwrap_or(0) / 100).min(MAX_DEFAULT_COLD_RATE)),
             },
             min_start_unix_ms: self.start_unix_ms,
         })

@@ -1,5 +1,6 @@
 //! Load generation, fault injection and history checking for Vidalia clusters.
 
+mod affinity;
 mod arguments;
 mod check;
 mod cluster;
@@ -97,8 +98,13 @@ async fn run_cluster(arguments: &RunArguments, output: Output) -> Result<bool> {
     std::fs::create_dir_all(&arguments.cluster.directory)?;
     let outputs = Outputs::create(&arguments.driver)?;
     let fault_file = arguments.driver.faults.clone();
-    let (report, history) =
-        cluster::run::run_cluster(&arguments.cluster, fault_file, options).await?;
+    let (report, history) = cluster::run::run_cluster(
+        &arguments.cluster,
+        arguments.cores_per_operator,
+        fault_file,
+        options,
+    )
+    .await?;
     outputs.write_results(&report, &history)?;
     output.print_result(&report, &report);
     Ok(report.load.is_success(arguments.driver.allow_unknown))

@@ -77,6 +77,7 @@ pub struct FaultWindow {
     pub until_ms: Option<u64>,
     pub acknowledgment_ms: Distribution,
     pub submit_to_proof_ms: Distribution,
+    pub cold_job_ms: Distribution,
     pub checkpoint_lag_ms: Distribution,
 }
 
@@ -100,6 +101,8 @@ pub struct Report {
     pub submit_to_proof_ms: Distribution,
     /// Of every proof, from its own start.
     pub proof_ms: Distribution,
+    /// From the start of a cold job until its proof is verified. No other latency includes these jobs.
+    pub cold_job_ms: Distribution,
     pub checkpoint_lag_ms: Distribution,
     /// The part of `acknowledgment_ms` before a write was sent: batching, earlier writes on its
     /// receipt, and a driver that cannot keep up.
@@ -165,6 +168,9 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "acknowledgment   {}", self.acknowledgment_ms)?;
         writeln!(formatter, "submit to proof  {}", self.submit_to_proof_ms)?;
+        if self.cold_job_ms.sample_count > 0 {
+            writeln!(formatter, "cold job         {}", self.cold_job_ms)?;
+        }
         writeln!(formatter, "checkpoint lag   {}", self.checkpoint_lag_ms)?;
         for description in &self.unexpected_outcomes {
             writeln!(formatter, "unexpected outcome: {description}")?;
@@ -255,7 +261,9 @@ impl RunRecords<'_> {
         let failed_proofs = self
             .iterate_records(false)
             .filter(|(_, record)| record.result.is_miss());
-        report.failed_proof_count = failed_proofs.count() as u64;
+        let failed_cold_proofs =
+            (self.records.iter()).filter(|record| record.cold_proof == Some(StepResult::Unknown));
+        report.failed_proof_count = (failed_proofs.count() + failed_cold_proofs.count()) as u64;
     }
 
     fn check_expectations(&self, report: &mut Report) {
@@ -301,7 +309,7 @@ impl RunRecords<'_> {
     }
 
     fn create_sample(&self, start_ms: u32, record: &StepRecord) -> Sample {
-        let min_ms = if record.result.is_miss() {
+        let min_ms = if record.cold_proof.unwrap_or(record.result).is_miss() {
             self.timeout_ms
         } else {
             0
@@ -337,7 +345,11 @@ impl RunRecords<'_> {
                 .filter_map(|(_, record)| Some(self.create_sample(get_start_ms(record)?, record)))
                 .collect()
         };
-        let acknowledgments = list_samples(true, |record| Some(record.start_ms));
+        let acknowledgments = list_samples(true, |record| {
+            record.cold_proof.is_none().then_some(record.start_ms)
+        });
+        let cold_jobs = list_samples(true, |record| record.cold_proof.map(|_| record.start_ms));
+        report.cold_job_ms = self.summarize_samples(&cold_jobs);
         let proved_writes = list_samples(false, |record| record.write_start_ms);
         report.acknowledgment_ms = self.summarize_samples(&acknowledgments);
         report.submit_to_proof_ms = self.summarize_samples(&proved_writes);
@@ -382,6 +394,7 @@ impl RunRecords<'_> {
                 until_ms,
                 acknowledgment_ms: summarize_window(&acknowledgments),
                 submit_to_proof_ms: summarize_window(&proved_writes),
+                cold_job_ms: summarize_window(&cold_jobs),
                 checkpoint_lag_ms: summarize_window(&lags),
             });
         }

@@ -84,6 +84,20 @@ fn build_fault_file(faults: Value) -> Value {
 }
 
 #[test]
+fn report_and_combine_cold_jobs_apart_from_batches() {
+    let fixture = Fixture::new();
+    let report = fixture.run_cluster("--rate 100 --seconds 2 --cold-rate 4 --history history");
+    assert_eq!(report["committed_count"], 200);
+    assert_eq!(report["cold_job_ms"]["sample_count"], 8);
+    assert_eq!(report["acknowledgment_ms"]["sample_count"], 192);
+    assert_eq!(report["submit_to_proof_ms"]["sample_count"], 10);
+    assert_eq!(fixture.run_testbed("check history", 0)["write_count"], 200);
+    let combined = fixture.run_testbed("combine report.json report.json --report combined.json", 0);
+    assert_eq!(combined["cold_job_ms"]["sample_count"], 16);
+    assert_eq!(combined["cold_job_ms"]["p99"], report["cold_job_ms"]["p99"]);
+}
+
+#[test]
 fn run_workload_across_a_restart_and_check_both_histories() {
     let fixture = Fixture::new();
     fixture.write_file("workload.jsonl", include_str!("data/workload.jsonl"));

@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     fmt,
+    num::NonZero,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -12,7 +13,7 @@ use rustix::process::Signal;
 use serde::Serialize;
 use tokio::{sync::oneshot, task::JoinHandle};
 use vidalia_cli::{failure::UsageError, output::Progress, probe::Probe};
-use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster};
+use vidalia_devnet::{ClusterLayout, ClusterPlan, CommandBuilder, LocalCluster};
 use vidalia_node::{config::Config, files::write_json};
 use vidalia_simulator::{Fault, FaultKind, FaultPlan};
 use vidalia_types::{OperatorId, api::RegistryFile};
@@ -23,6 +24,7 @@ use super::{
     statistics::{ClusterStatistics, OperatorStatistics},
 };
 use crate::{
+    affinity::reserve_cores,
     load::{LoadOptions, LoadStart, run_load},
     operator::build_operator_command,
     recording::History,
@@ -288,23 +290,44 @@ fn check_operators(plan: &FaultPlan, operator_count: usize) -> Result<(), UsageE
         })
 }
 
+/// Returns `core_count` cores for each founder of the cluster `plan`.
+fn assign_cores(plan: &ClusterPlan, core_count: Option<NonZero<u8>>) -> Result<Vec<Vec<usize>>> {
+    let Some(core_count) = core_count.map(|count| usize::from(count.get())) else {
+        return Ok(Vec::new());
+    };
+    let operator_count = match ClusterLayout::open_directory(&plan.directory) {
+        Ok(layout) => layout.get_genesis().operators.len(),
+        Err(_) => plan.get_operator_count().into(),
+    };
+    let cores = reserve_cores(core_count * operator_count)?;
+    Ok(cores.chunks(core_count).map(Vec::from).collect())
+}
+
 /// Founds or resumes the cluster `cluster_plan`, runs the load and the faults, and stops it.
 /// Must run on the main thread, whose end also ends the operators.
 pub async fn run_cluster(
     cluster_plan: &ClusterPlan,
+    cores_per_operator: Option<NonZero<u8>>,
     fault_file: Option<std::path::PathBuf>,
     options: LoadOptions,
 ) -> Result<(RunReport, History)> {
     let plan = options.fault_plan.clone();
     let load_start_ms = Arc::new(OnceLock::new());
     let (executable, shared_start_ms) = (std::env::current_exe()?, load_start_ms.clone());
-    let build_command: CommandBuilder = Box::new(move |_, config_file| {
-        build_operator_command(
+    let core_lists = assign_cores(cluster_plan, cores_per_operator)?;
+    let build_command: CommandBuilder = Box::new(move |operator, config_file| {
+        let mut command = build_operator_command(
             &executable,
             config_file,
             fault_file.as_deref(),
             shared_start_ms.get().copied(),
-        )
+        );
+        let cores = core_lists
+            .get(usize::from(operator.0))
+            .into_iter()
+            .flatten();
+        command.args(cores.map(|core| format!("--core={core}")));
+        command
     });
     let progress = Progress::start();
     let mut cluster = LocalCluster::open(cluster_plan, build_command, &progress)?;

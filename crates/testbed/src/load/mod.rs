@@ -1,6 +1,7 @@
 //! Drives a running cluster through its public API.
 
 pub mod clock;
+pub mod cold_job;
 mod faults;
 mod observer;
 pub mod scheduler;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::{JoinSet, block_in_place};
-use vidalia_client::{Client, ClientOptions, ProofTarget};
+use vidalia_client::{Client, ProofTarget};
 use vidalia_simulator::FaultPlan;
 use vidalia_types::{
     ReceiptId, ReceiptStatus, StateSummary,
@@ -20,6 +21,7 @@ use vidalia_types::{
 pub use self::signer::MAX_LIFETIME_MS;
 use self::{
     clock::LoadClock,
+    cold_job::ColdClientSettings,
     faults::{
         get_start_delay_ms, list_faults_not_run, list_liveness_exemptions, list_lying_operators,
     },
@@ -84,10 +86,8 @@ pub async fn run_load<F: Future<Output = ()>>(
         (signer, start_ms)
     });
     let (clock, duration_ms) = (LoadClock::new(start_ms), workload.duration_ms);
-    let client = client.with_options(ClientOptions {
-        read_timeout: Duration::from_millis(options.timeout_ms),
-        ..ClientOptions::default()
-    });
+    let cold = ColdClientSettings::new(&registry, options.timeout_ms);
+    let client = client.with_options(cold.options);
     let exemptions = list_liveness_exemptions(plan, client.get_operator_count());
     let header = Header {
         format_version: HISTORY_FORMAT_VERSION,
@@ -113,7 +113,7 @@ pub async fn run_load<F: Future<Output = ()>>(
     let monitor = OperatorMonitor::start_polling(&client, clock, plan);
     let observer = tokio::spawn(observe_checkpoints(client.clone(), clock, duration_ms));
     let cpu_timer = CpuTimer::start();
-    let scheduler = Scheduler::new(&client, &workload, signer, clock, &mut history);
+    let scheduler = Scheduler::new(&client, cold, &workload, signer, clock, &mut history);
     let records = scheduler.run_steps(options.sending).await;
     let driver_cpu_seconds = cpu_timer.get_elapsed_seconds();
     history.checkpoints = observer.await?;

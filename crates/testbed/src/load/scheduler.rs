@@ -10,13 +10,13 @@ use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::MissedTickBehavior,
 };
-use vidalia_client::{Client, ProofTarget, SubmitError, SubmitResult};
-use vidalia_types::{Period, ReceiptId, RequestId, api::MAX_PROOF_RECEIPTS};
+use vidalia_client::{Client, ProofTarget, SignedRequest, SubmitError, SubmitResult};
+use vidalia_types::{Outcome, Period, ReceiptId, RequestId, api::MAX_PROOF_RECEIPTS};
 
-use super::{clock::LoadClock, signer::WorkloadSigner};
+use super::{clock::LoadClock, cold_job::ColdClientSettings, signer::WorkloadSigner};
 use crate::{
-    recording::{BlockRecord, Execution, History, ProofRecord, WriteRecord},
-    workload::{Action, Expectation, StepIndex, Workload},
+    recording::{BlockRecord, Change, Execution, History, ProofRecord, WriteRecord},
+    workload::{Action, Expectation, StepIndex, Workload, Write},
 };
 
 /// A proof whose required period ended longer ago than this asks for the latest checkpoint.
@@ -27,6 +27,8 @@ pub struct SendOptions {
     pub batch_interval: Duration,
     /// Whether a write with an unknown outcome is repeated until the workload's duration ends.
     pub renews_expired: bool,
+    /// Transfers per second that run as cold jobs instead of in batches.
+    pub cold_rate: u32,
 }
 
 /// How a step ended.
@@ -57,6 +59,8 @@ pub struct StepRecord {
     /// An earlier request for this write has an unknown outcome, and may have applied it.
     pub is_renewed: bool,
     pub result: StepResult,
+    /// How the proof of a cold job ended. The job's `finished_ms` includes that proof.
+    pub cold_proof: Option<StepResult>,
 }
 
 enum Answer {
@@ -67,6 +71,22 @@ enum Answer {
         block: Option<BlockRecord>,
     },
     Proof(Option<ProofRecord>),
+    /// Precedes the `Write` of a cold job.
+    ColdProof(ProofRecord),
+    /// A cold job failed before it signed a request.
+    Unsigned,
+}
+
+impl Answer {
+    fn from_submission(request: &SignedRequest, result: &SubmitResult) -> Self {
+        let (result, block) = summarize_result(result);
+        Self::Write {
+            request_id: request.id,
+            expires_at_ms: request.expires_at_ms,
+            result,
+            block,
+        }
+    }
 }
 
 struct Completion {
@@ -85,6 +105,9 @@ struct ProofGroup {
 
 pub struct Scheduler<'a> {
     client: &'a Client,
+    cold_clients: ColdClientSettings,
+    /// When the next cold job is due, in microseconds.
+    next_cold_job_us: u64,
     workload: &'a Workload,
     signer: WorkloadSigner<'a>,
     clock: LoadClock,
@@ -107,6 +130,7 @@ pub struct Scheduler<'a> {
 impl<'a> Scheduler<'a> {
     pub fn new(
         client: &'a Client,
+        cold_clients: ColdClientSettings,
         workload: &'a Workload,
         signer: WorkloadSigner<'a>,
         clock: LoadClock,
@@ -120,6 +144,8 @@ impl<'a> Scheduler<'a> {
         history.writes.reserve(workload.steps.len());
         Self {
             client,
+            cold_clients,
+            next_cold_job_us: 0,
             workload,
             signer,
             clock,
@@ -155,14 +181,14 @@ impl<'a> Scheduler<'a> {
                 }
                 self.due_count += 1;
             }
-            self.send_ready_steps(now_ms, renewal_end_ms);
+            self.send_ready_steps(now_ms, renewal_end_ms, options.cold_rate);
             self.send_waiting_proofs(now_ms, batch_interval);
         }
         self.history.blocks.extend(self.blocks);
         self.records
     }
 
-    fn send_ready_steps(&mut self, now_ms: u32, renewal_end_ms: Option<u32>) {
+    fn send_ready_steps(&mut self, now_ms: u32, renewal_end_ms: Option<u32>, cold_rate: u32) {
         let operator_count = self.client.get_operator_count();
         let mut batches = vec![Vec::new(); operator_count];
         while let Some(index) = self.ready.pop() {
@@ -181,7 +207,7 @@ impl<'a> Scheduler<'a> {
                     operator,
                 };
                 self.waiting_proofs.entry(group).or_default().push(index);
-            } else {
+            } else if !self.try_start_cold_job(index, cold_rate) {
                 batches[operator].push(index);
             }
         }
@@ -190,6 +216,58 @@ impl<'a> Scheduler<'a> {
                 self.send_writes(operator, indexes, now_ms);
             }
         }
+    }
+
+    /// Runs the step at `index` as a cold job if one is due, and the step is a valid transfer on which
+    /// no other depends.
+    fn try_start_cold_job(&mut self, index: StepIndex, rate: u32) -> bool {
+        let (step, record) = (
+            self.workload.steps[index as usize],
+            &mut self.records[index as usize],
+        );
+        let Action::Write(Write {
+            signer,
+            change: Change::Transfer(to),
+            expected: Expectation::Outcome(Outcome::Committed),
+            ..
+        }) = step.action
+        else {
+            return false;
+        };
+        let at_us = u64::from(step.at_ms) * 1_000;
+        if rate == 0
+            || at_us < self.next_cold_job_us
+            || record.is_renewed
+            || self.signer.has_duplicate(index)
+            || !self.workload.get_dependents(index).is_empty()
+        {
+            return false;
+        }
+        // Jobs that are over a second late are skipped.
+        self.next_cold_job_us = self.next_cold_job_us.max(at_us.saturating_sub(1_000_000))
+            + 1_000_000 / u64::from(rate);
+        record.cold_proof = Some(StepResult::Unknown);
+        let (clients, clock, sender) = (self.cold_clients.clone(), self.clock, self.sender.clone());
+        tokio::spawn(async move {
+            let job = clients.run_job(signer, step.receipt, to).await;
+            let job = job.expect("the driver's own client has the same registry file");
+            let proof = job
+                .proof
+                .and_then(Result::ok)
+                .map(|proof| Answer::ColdProof((&proof).into()));
+            let write = job.request.map_or(Answer::Unsigned, |request| {
+                Answer::from_submission(&request, &job.acknowledgment)
+            });
+            let finished_ms = clock.get_elapsed_ms();
+            for answer in proof.into_iter().chain([write]) {
+                let _ = sender.send(Completion {
+                    index,
+                    finished_ms,
+                    answer,
+                });
+            }
+        });
+        true
     }
 
     fn send_writes(&mut self, operator: usize, indexes: Vec<StepIndex>, now_ms: u32) {
@@ -205,15 +283,7 @@ impl<'a> Scheduler<'a> {
         );
         tokio::spawn(async move {
             let report_result = |offset: usize, result: SubmitResult| {
-                let (result, block) = summarize_result(&result);
-                let (request_id, expires_at_ms) =
-                    (requests[offset].id, requests[offset].expires_at_ms);
-                let answer = Answer::Write {
-                    request_id,
-                    expires_at_ms,
-                    result,
-                    block,
-                };
+                let answer = Answer::from_submission(&requests[offset], &result);
                 let (index, finished_ms) = (indexes[offset], clock.get_elapsed_ms());
                 // The receiver is gone only if the load was cancelled.
                 let _ = sender.send(Completion {
@@ -273,7 +343,11 @@ impl<'a> Scheduler<'a> {
         } = completion;
         let record = &mut self.records[index as usize];
         let result = match answer {
-            Answer::Proof(None) => StepResult::Unknown,
+            Answer::Proof(None) | Answer::Unsigned => StepResult::Unknown,
+            Answer::ColdProof(proof) => {
+                record.cold_proof = Some(StepResult::Proved);
+                return self.history.proofs.push(proof);
+            }
             Answer::Proof(Some(proof)) => {
                 record.period = proof.period;
                 self.history.proofs.push(proof);

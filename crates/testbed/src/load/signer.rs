@@ -56,6 +56,11 @@ impl<'a> WorkloadSigner<'a> {
         }
     }
 
+    /// Returns whether another step repeats the bytes of the write at `index`.
+    pub fn has_duplicate(&self, index: StepIndex) -> bool {
+        self.duplicated_until_ms.contains_key(&index)
+    }
+
     /// Signs the step at `index`, if it is a write, for sending at Unix time `send_at_ms`.
     fn sign_step(&self, index: StepIndex, send_at_ms: u64) -> Option<SignedRequest> {
         let step = &self.workload.steps[index as usize];

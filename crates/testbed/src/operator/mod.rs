@@ -5,6 +5,7 @@ mod slow_disk;
 mod supervisor;
 
 use std::{
+    num::NonZero,
     path::{Path, PathBuf},
     process::Command,
     sync::{Arc, OnceLock},
@@ -28,7 +29,10 @@ use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultRe
 use vidalia_types::{Genesis, OperatorId, RegistryId};
 
 use self::slow_disk::SlowDisk;
-use crate::{cluster::injector::Injector, files::read_fault_plan, load::LOAD_START_PARAMETER};
+use crate::{
+    affinity::confine_process, cluster::injector::Injector, files::read_fault_plan,
+    load::LOAD_START_PARAMETER,
+};
 
 /// The route of [`FaultStatus`].
 pub const FAULT_STATUS_PATH: &str = "/testbed/faults";
@@ -47,6 +51,9 @@ pub struct NodeArguments {
     /// The parent process injects the process and disk faults.
     #[arg(long, hide = true)]
     supervised: bool,
+    /// Use only these cores, and size the thread pools for them.
+    #[arg(long = "core", hide = true)]
+    cores: Vec<usize>,
 }
 
 /// What a testbed operator reports about its faults.
@@ -146,7 +153,11 @@ async fn answer_request(
 }
 
 pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
-    let config = Config::load_file(&arguments.config)?;
+    let mut config = Config::load_file(&arguments.config)?;
+    if let Some(count) = NonZero::new(arguments.cores.len() as u16) {
+        confine_process(&arguments.cores)?;
+        config.cpu_count = Some(count);
+    }
     let plan = read_fault_plan(arguments.faults.as_deref())?;
     if arguments.supervised {
         #[cfg(target_os = "linux")]

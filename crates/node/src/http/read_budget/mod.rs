@@ -1,4 +1,5 @@
-//! One budget for all calls to an operator except submissions, so that reads never slow writes.
+//! One budget for all calls to an operator except admitted submissions, so that reads never slow
+//! writes.
 //!
 //! Costs are in proofs. A call beyond the budget waits, because a refusal costs about as much as a
 //! small answer and invites the next call at once. See `journal/read-path.md`.
@@ -45,7 +46,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Queued reads start in groups at this interval, and so share wakeups.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
 const DISPATCHES_PER_CLEANUP: usize = 25;
-/// Admission limits these instead.
+/// Admission limits the calls that it accepts. A refusal is charged, which paces the retries.
 const SUBMISSION_ROUTES: [&str; 2] = ["/v1/requests", "/v1/requests/batch"];
 
 tokio::task_local! {
@@ -183,15 +184,14 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
         address: address.unwrap_or(ClientAddress(Ipv4Addr::UNSPECIFIED.into())),
         uri: request.uri().clone(),
         arrived_at: Instant::now(),
-        unpaid_cost: AtomicUsize::new(if is_submission { 0 } else { CALL_COST }),
+        unpaid_cost: AtomicUsize::new(CALL_COST),
     });
-    let run_handler = async {
-        let response = next.run(request).await;
-        charge_call().await;
-        response
-    };
-    let response = CURRENT_CALL.scope(call.clone(), run_handler).await;
-    if is_submission || response.body().size_hint().exact().is_some() {
+    let response = CURRENT_CALL.scope(call.clone(), next.run(request)).await;
+    if is_submission && response.status().is_success() {
+        return response;
+    }
+    CURRENT_CALL.scope(call.clone(), charge_call()).await;
+    if response.body().size_hint().exact().is_some() {
         return response;
     }
     // Each event of a stream costs as much as a call.

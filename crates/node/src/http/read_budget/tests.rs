@@ -43,7 +43,11 @@ fn create_server(busy_fraction: f64) -> Router {
         .route("/batch", get(async || charge_read(256).await))
         .route("/uncharged", get(async || ()))
         .route("/stream", get(get_stream))
-        .route("/v1/requests", any(async || ()));
+        .route("/v1/requests", any(async || ()))
+        .route(
+            "/v1/requests/batch",
+            any(async || StatusCode::TOO_MANY_REQUESTS),
+        );
     apply_read_rate(router, ReadRate::new(1, Box::new(read_cpu_times)))
 }
 
@@ -125,10 +129,11 @@ async fn serve_writers_other_routes_and_other_addresses_during_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn delay_uncharged_responses_and_stream_events_without_refusing_them() {
+async fn delay_uncharged_responses_refused_submissions_and_stream_events() {
     for (path, call_count, expected) in [
         ("/uncharged", MIN_RATE, 200),
         ("/unknown", MIN_RATE, 404),
+        ("/v1/requests/batch", MIN_RATE, 429),
         ("/stream", 1, 200),
     ] {
         let results = run_calls(&create_server(1.0), path, call_count).await;
