@@ -6,6 +6,7 @@ mod old_acknowledgments;
 mod queries;
 mod read_pool;
 mod reads;
+mod recent_writes;
 mod requests;
 mod versions;
 mod waiters;
@@ -21,7 +22,9 @@ use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
 use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
 
-use self::{holdings::HoldingsIndexer, read_pool::ReadPool, waiters::Waiters};
+use self::{
+    holdings::HoldingsIndexer, read_pool::ReadPool, recent_writes::RecentWrites, waiters::Waiters,
+};
 use crate::{
     config::Config,
     driver::CoreHandle,
@@ -45,6 +48,7 @@ pub struct ApiState {
     genesis: Arc<Genesis>,
     registry_id: RegistryId,
     reads: ReadPool,
+    recent_writes: RecentWrites,
     waiters: Waiters,
     holdings: HoldingsIndexer,
     history: HistoryService,
@@ -133,6 +137,7 @@ pub fn build_api_router(
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     let state = ApiState {
         waiters: Waiters::start(&core),
+        recent_writes: RecentWrites::default(),
         reads: ReadPool::start(config.get_cpu_count())?,
         holdings: HoldingsIndexer::start(core.frontend.clone(), &config.queries)?,
         core,

@@ -38,8 +38,6 @@ const OLD_BLOCK_COST: usize = 4;
 /// Greatest age of the block from which single records are read. A healthy operator always has
 /// such a block, so the read of a version before a write does not wait.
 const MAX_RECORD_AGE_MS: u64 = 1_000;
-/// A proof follows a write that it includes for at most this many periods.
-const RECENT_WRITE_PERIODS: u64 = 2;
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -90,7 +88,7 @@ impl ProofSource for Api {
         period: Period,
         format: Format,
     ) -> ApiResult<Bytes> {
-        let follows_write = proves_recent_write(self, &subject, period);
+        let follows_write = claim_writer_proof(self, &subject);
         charge_proof_read(subject.get_proof_count(), follows_write).await?;
         match subject {
             ProofSubject::Receipt(id) => {
@@ -173,22 +171,16 @@ fn prove_receipts(
     })
 }
 
-/// Returns whether the first receipt of `subject` changed in the `RECENT_WRITE_PERIODS` up to
-/// `period`, or later. Any operator can tell, whichever one took the write.
-async fn proves_recent_write(api: &Api, subject: &ProofSubject, period: Period) -> bool {
+/// Applies `RecentWrites::claim_proof` to the first receipt of `subject`.
+async fn claim_writer_proof(api: &Api, subject: &ProofSubject) -> bool {
     let id = match subject {
-        ProofSubject::Receipt(id) => Some(*id),
-        ProofSubject::Receipts(ids) => ids.first().copied(),
-        _ => None,
+        ProofSubject::Receipt(id) => *id,
+        ProofSubject::Receipts(ids) if !ids.is_empty() => ids[0],
+        _ => return false,
     };
-    let frontend = &api.core.frontend;
-    let earlier =
-        frontend.get_recent_checkpoint(Period(period.0.saturating_sub(RECENT_WRITE_PERIODS)));
-    let (Some(id), Some(earlier), Some(ledger)) = (id, earlier, frontend.get_ledger()) else {
-        return false;
-    };
-    let read = move || ledger.has_receipt_changed(&earlier, id);
-    matches!(api.reads.run_read(read).await, Ok(Ok(true)))
+    let state = api.clone();
+    let claim_proof = move || state.recent_writes.claim_proof(&state.core.frontend, id);
+    api.reads.run_read(claim_proof).await.unwrap_or(false)
 }
 
 pub fn find_issued_receipts(

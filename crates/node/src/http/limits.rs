@@ -12,8 +12,8 @@ use vidalia_types::api::ErrorCode;
 
 use super::{ApiError, ApiResult, memory::MemoryBudget};
 
-/// Addresses without a connection are forgotten once in this many connections.
-const CONNECTIONS_PER_CLEANUP: usize = 4_096;
+/// Addresses without a connection are forgotten after this many new ones.
+const ADDRESSES_PER_CLEANUP: usize = 4_096;
 
 /// The address of a request's client, or its IPv6 prefix.
 #[derive(Clone, Copy)]
@@ -55,7 +55,8 @@ pub struct AddressLimits {
     requests_per_second: Option<NonZero<u32>>,
     max_connections: usize,
     budgets: HashMap<IpAddr, AddressBudget>,
-    connection_count: usize,
+    /// The length of `budgets` after the last cleanup.
+    retained_count: usize,
     memory: MemoryBudget,
 }
 
@@ -65,7 +66,7 @@ impl AddressLimits {
             requests_per_second: NonZero::new(requests_per_second),
             max_connections,
             budgets: HashMap::new(),
-            connection_count: 0,
+            retained_count: 0,
             memory: MemoryBudget::default(),
         }
     }
@@ -94,13 +95,10 @@ impl AddressLimits {
         let has_room = address.to_canonical().is_loopback()
             || budget.count_connections() < self.max_connections;
         let budget = has_room.then(|| Arc::new(budget.clone()));
-        self.connection_count += 1;
-        if self
-            .connection_count
-            .is_multiple_of(CONNECTIONS_PER_CLEANUP)
-        {
+        if self.budgets.len() >= self.retained_count + ADDRESSES_PER_CLEANUP {
             self.budgets
                 .retain(|_, budget| budget.count_connections() > 0);
+            self.retained_count = self.budgets.len();
         }
         budget
     }
@@ -159,9 +157,9 @@ mod tests {
     #[test]
     fn forget_addresses_without_connections() {
         let mut limits = AddressLimits::new(1, 1);
-        for bits in 0..3 * CONNECTIONS_PER_CLEANUP as u32 {
+        for bits in 0..3 * ADDRESSES_PER_CLEANUP as u32 {
             limits.try_admit_connection(std::net::Ipv4Addr::from_bits(bits).into());
-            assert!(limits.budgets.len() <= CONNECTIONS_PER_CLEANUP);
+            assert!(limits.budgets.len() <= ADDRESSES_PER_CLEANUP);
         }
     }
 }

@@ -12,6 +12,7 @@ use axum::{
 use futures_util::StreamExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -19,10 +20,11 @@ use tokio::{
     time::timeout,
 };
 use tower::ServiceExt;
+use vidalia_types::api::ErrorCode;
 
 use self::eviction::{ConnectionActivity, ConnectionState, OpenConnections, RequestGuard};
 use super::{
-    ApiResult, add_cors_headers,
+    ApiError, ApiResult, add_cors_headers,
     limits::{AddressBudget, AddressLimits},
 };
 use crate::{
@@ -50,22 +52,64 @@ fn limit_connections(configured: u64, descriptor_limit: u64) -> usize {
     configured.min(available.max(descriptor_limit / 4)) as usize
 }
 
+/// The limits that apply to the requests of one connection.
+struct ConnectionLimits {
+    budget: Arc<AddressBudget>,
+    addresses: Arc<Mutex<AddressLimits>>,
+    is_loopback: bool,
+}
+
+impl ConnectionLimits {
+    /// Returns the budget of the client of `request`. A proxy on this machine names that client, and
+    /// each of its requests counts as one of the client's connections.
+    fn find_budget(&self, request: &Request<Incoming>) -> ApiResult<Arc<AddressBudget>> {
+        let header = request
+            .headers()
+            .get_all("x-forwarded-for")
+            .iter()
+            .next_back();
+        let client = header.filter(|_| self.is_loopback).and_then(|header| {
+            header
+                .to_str()
+                .ok()?
+                .rsplit(',')
+                .next()?
+                .trim()
+                .parse()
+                .ok()
+        });
+        let Some(client) = client else {
+            return Ok(self.budget.clone());
+        };
+        self.addresses
+            .lock()
+            .try_admit_connection(client)
+            .ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::RateLimited,
+                    "the client address has a quarter of max_connections",
+                )
+            })
+    }
+}
+
 async fn handle_request(
     router: Router,
-    budget: &AddressBudget,
+    budget: ApiResult<Arc<AddressBudget>>,
     guard: RequestGuard,
     mut request: Request<Incoming>,
 ) -> ApiResult<Response> {
+    let budget = budget?;
     budget.check_rate()?;
     request.extensions_mut().insert(budget.memory.clone());
     request.extensions_mut().insert(budget.address);
     let Ok(response) = router.oneshot(request).await;
     let response = budget.memory.charge_response(response).await?;
-    Ok(response.map(|body| attach_guard(body, guard)))
+    Ok(response.map(|body| attach_guard(body, (guard, budget))))
 }
 
 /// Keeps `guard` until a streamed `body` has ended.
-fn attach_guard(body: Body, guard: RequestGuard) -> Body {
+fn attach_guard(body: Body, guard: impl Send + 'static) -> Body {
     if body.size_hint().exact().is_some() {
         return body;
     }
@@ -78,14 +122,18 @@ fn attach_guard(body: Body, guard: RequestGuard) -> Body {
 async fn serve_connection(
     socket: TcpStream,
     router: Router,
-    budget: Arc<AddressBudget>,
+    limits: ConnectionLimits,
     activity: Arc<ConnectionActivity>,
     mut shutdown: watch::Receiver<()>,
 ) {
     let service = service_fn(|request| {
-        let (budget, router, guard) = (budget.clone(), router.clone(), activity.start_request());
+        let (budget, router, guard) = (
+            limits.find_budget(&request),
+            router.clone(),
+            activity.start_request(),
+        );
         async move {
-            let response = handle_request(router, &budget, guard, request).await;
+            let response = handle_request(router, budget, guard, request).await;
             Ok::<_, Infallible>(add_cors_headers(response.into_response()))
         }
     });
@@ -132,25 +180,31 @@ pub async fn serve_http(
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let max_connections = limit_connections(config.max_connections.get().into(), descriptor_limit);
     let permits = Arc::new(Semaphore::new(max_connections));
-    let mut limits = AddressLimits::new(
-        config.requests_per_second_per_address,
+    let rate = config.requests_per_second_per_address;
+    let addresses = Arc::new(Mutex::new(AddressLimits::new(
+        rate,
         max_connections.div_ceil(4),
-    );
+    )));
     let (mut open, connections) = (OpenConnections::default(), watch::Sender::new(()));
     let accept_clients = async {
         loop {
             let (socket, address) = accept_connection(&listener).await;
             let (Some(budget), Ok(())) = (
-                limits.try_admit_connection(address.ip()),
+                addresses.lock().try_admit_connection(address.ip()),
                 configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT),
             ) else {
                 continue;
             };
             let permit = acquire_permit(&permits, || open.evict_oldest(max_connections)).await;
+            let limits = ConnectionLimits {
+                budget,
+                addresses: addresses.clone(),
+                is_loopback: address.ip().to_canonical().is_loopback(),
+            };
             let connection = serve_connection(
                 socket,
                 router.clone(),
-                budget,
+                limits,
                 open.add_connection(),
                 connections.subscribe(),
             );

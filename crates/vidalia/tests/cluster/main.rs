@@ -18,6 +18,7 @@ mod main_job;
 mod parameters;
 mod process;
 mod proofs;
+mod read_budget;
 mod rebuild;
 mod recovery;
 mod serving_state;

@@ -25,14 +25,18 @@ async fn prove_recent_write_before_queued_proofs_of_another_recent_write() {
     let transfer_receipt = async |id: u32| {
         let (account, to) = (AccountId(id), AccountId(1));
         let key = derive_test_account_key(account);
-        let write = client.write_receipt(&key, account, ReceiptId(id.into()), |receipt| Operation::Transfer { receipt, to });
+        let write = client.write_receipt(&key, account, ReceiptId(id.into()), |receipt| {
+            Operation::Transfer { receipt, to }
+        });
         Period::from_timestamp(write.await.unwrap().block.record.timestamp_ms)
     };
     let (first, second) = tokio::join!(transfer_receipt(7), transfer_receipt(8));
     let path = format!("/v1/proofs?min_period={}&wait_ms=30000", first.max(second));
     let fetch_proofs = |receipts: &[u64]| {
         let request = http.post(cluster.get_url(operator, &path));
-        let response = request.body(json!({"receipts": receipts}).to_string()).send();
+        let response = request
+            .body(json!({"receipts": receipts}).to_string())
+            .send();
         async { response.await.unwrap().status() }
     };
     let mut flood = JoinSet::from_iter((0..FLOOD_CALL_COUNT).map(|_| fetch_proofs(&[7; 256])));
@@ -42,5 +46,9 @@ async fn prove_recent_write_before_queued_proofs_of_another_recent_write() {
     }
     assert_eq!(fetch_proofs(&[8]).await, 200);
     while flood.try_join_next().is_some() {}
-    assert!(flood.len() > FLOOD_CALL_COUNT / 2, "{} calls remain", flood.len());
+    assert!(
+        flood.len() > FLOOD_CALL_COUNT / 2,
+        "{} calls remain",
+        flood.len()
+    );
 }

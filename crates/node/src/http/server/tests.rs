@@ -146,6 +146,38 @@ async fn close_oldest_call_when_streams_and_long_polls_hold_all_connections() {
 }
 
 #[tokio::test]
+async fn limit_rate_of_each_client_behind_local_proxy() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let config = ApiConfig {
+        requests_per_second_per_address: 1,
+        ..ApiConfig::default()
+    };
+    tokio::spawn(serve_http(
+        listener,
+        Router::new(),
+        config,
+        std::future::pending(),
+    ));
+    let count_refusals = async |name_client: fn(u8) -> String| {
+        let mut requests = String::from_iter((0..50).map(|index| {
+            format!(
+                "GET / HTTP/1.1\r\nx-forwarded-for: {}\r\n\r\n",
+                name_client(index)
+            )
+        }));
+        requests.insert_str(requests.len() - 2, "connection: close\r\n");
+        let (mut socket, mut text) = (TcpStream::connect(address).await.unwrap(), String::new());
+        socket.write_all(requests.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut text).await.unwrap();
+        text.matches("HTTP/1.1 429").count()
+    };
+    assert_eq!(count_refusals(|index| format!("192.0.2.{index}")).await, 0);
+    // A client can add entries only before that of the proxy.
+    assert!(count_refusals(|index| format!("198.51.100.{index}, 203.0.113.1")).await > 25);
+}
+
+#[tokio::test]
 async fn refuse_oversized_content_length_before_the_body_arrives() {
     let router = Router::new().route("/", post(async |_: crate::http::Body| ()));
     let mut socket = TcpStream::connect(start_server(router, 4).await)
