@@ -10,7 +10,10 @@ use vidalia_devnet::ClusterPlan;
 use crate::{
     combine::CombineArguments,
     files::{read_fault_plan, read_input},
-    load::{LoadOptions, MAX_LIFETIME_MS, WorkloadSource, scheduler::SendOptions},
+    https::{HttpsArguments, worker::WorkerArguments},
+    load::{
+        DEFAULT_TIMEOUT_MS, LoadOptions, MAX_LIFETIME_MS, WorkloadSource, scheduler::SendOptions,
+    },
     operator::NodeArguments,
     read::ReadArguments,
     scenario::ScenarioArguments,
@@ -21,7 +24,6 @@ use crate::{
 };
 
 const MAX_DEFAULT_COLD_RATE: u32 = 10;
-const DEFAULT_TIMEOUT_MS: u64 = 20_000;
 /// A driver keeps about 500 bytes for each write.
 const MAX_GENERATED_WRITES: u64 = 200_000_000;
 
@@ -44,6 +46,10 @@ pub enum Command {
     Run(RunArguments),
     /// Read checkpoints and proofs from a running cluster or its mirrors, and verify each.
     Read(ReadArguments),
+    /// Measure cold jobs over HTTPS, on a local cluster behind nginx.
+    Https(HttpsArguments),
+    #[command(hide = true)]
+    ColdJobs(WorkerArguments),
     /// Run one operator with the faults that name it.
     Node(NodeArguments),
     /// Write the workload file and the fault file of one compound scenario.

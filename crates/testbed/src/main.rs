@@ -6,8 +6,10 @@ mod check;
 mod cluster;
 mod combine;
 mod files;
+mod https;
 mod load;
 mod operator;
+mod programs;
 mod read;
 mod recording;
 mod report;
@@ -53,6 +55,10 @@ fn run_command(command: Command, output: Output) -> Result<bool> {
         Command::Load(arguments) => run_until_shutdown(drive_cluster(&arguments, output)),
         Command::Run(arguments) => run_until_shutdown(run_cluster(&arguments, output)),
         Command::Read(arguments) => run_until_shutdown(read::run_reads(arguments, output)),
+        Command::Https(arguments) => run_until_shutdown(https::run_benchmark(arguments, output)),
+        Command::ColdJobs(arguments) => {
+            create_runtime()?.block_on(https::worker::run_worker(arguments))
+        }
         Command::Node(arguments) => operator::run_operator(&arguments, output).map(|()| true),
         Command::Scenario(arguments) => scenario::write_scenario(&arguments, output).map(|()| true),
         Command::Combine(arguments) => combine::combine_reports(&arguments, output).map(|()| true),

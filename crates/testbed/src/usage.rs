@@ -1,6 +1,10 @@
 //! CPU time and memory of a process, from Linux's `/proc`.
 
-use std::{fs::read_to_string, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::{read_dir, read_to_string},
+    time::Duration,
+};
 
 /// Returns the user and system time of all threads of `pid`.
 pub fn read_cpu_time(pid: u32) -> Option<Duration> {
@@ -20,6 +24,55 @@ pub fn read_peak_memory_bytes(pid: u32) -> Option<u64> {
     let text = read_to_string(format!("/proc/{pid}/status")).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(1_024 * value.trim_end_matches("kB").trim().parse::<u64>().ok()?)
+}
+
+pub fn list_children(pid: u32) -> Vec<u32> {
+    let entries = read_dir("/proc").into_iter().flatten().flatten();
+    let find_child = |entry: std::fs::DirEntry| {
+        let text = read_to_string(entry.path().join("stat")).ok()?;
+        let parent: u32 = text
+            .rsplit_once(')')?
+            .1
+            .split_whitespace()
+            .nth(1)?
+            .parse()
+            .ok()?;
+        entry
+            .file_name()
+            .to_str()?
+            .parse()
+            .ok()
+            .filter(|_| parent == pid)
+    };
+    entries.filter_map(find_child).collect()
+}
+
+/// The CPU time of some threads, by their directory. It is exact, unlike that of a process.
+pub struct ThreadTimes(HashMap<std::path::PathBuf, Duration>);
+
+impl ThreadTimes {
+    /// Reads the threads of `pids` whose name `is_included`.
+    pub fn read(pids: impl Iterator<Item = u32>, is_included: impl Fn(&str) -> bool) -> Self {
+        let read_thread = |entry: std::fs::DirEntry| {
+            let name = read_to_string(entry.path().join("comm")).ok()?;
+            let text = read_to_string(entry.path().join("schedstat")).ok()?;
+            let time = Duration::from_nanos(text.split(' ').next()?.parse().ok()?);
+            is_included(name.trim_end()).then_some((entry.path(), time))
+        };
+        let threads = pids
+            .flat_map(|pid| read_dir(format!("/proc/{pid}/task")))
+            .flatten()
+            .flatten();
+        Self(threads.filter_map(read_thread).collect())
+    }
+
+    /// Returns the CPU time since `earlier`, without that of threads that have ended.
+    pub fn sum_increase(&self, earlier: &Self) -> Duration {
+        let get_earlier = |path| earlier.0.get(path).copied().unwrap_or_default();
+        (self.0.iter())
+            .map(|(path, time)| time.saturating_sub(get_earlier(path)))
+            .sum()
+    }
 }
 
 /// Measures the CPU time of this process; 0 where `/proc` is missing.

@@ -12,6 +12,7 @@ use vidalia_types::api::ErrorCode;
 use crate::http::{ApiError, ApiResult};
 
 const THREADS_PER_CORE: usize = 2;
+const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 /// Reads that the threads have taken, which run even if their clients leave.
 const STARTED_READS_PER_CORE: usize = 32;
 /// The read budget keeps this wait short, unless the disk stalls.
@@ -28,6 +29,7 @@ impl ReadPool {
     pub fn start(cpu_count: usize) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .max_blocking_threads(THREADS_PER_CORE * cpu_count)
+            .thread_keep_alive(THREAD_IDLE_TIMEOUT)
             .thread_name("read")
             .build()?;
         Ok(Self {

@@ -7,8 +7,6 @@ mod observer;
 pub mod scheduler;
 mod signer;
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::{JoinSet, block_in_place};
 use vidalia_client::{Client, ProofTarget};
@@ -43,6 +41,7 @@ use crate::{
 /// The query parameter of `GET /v1/status` that tells a testbed operator when the load starts.
 /// The product ignores it.
 pub const LOAD_START_PARAMETER: &str = "load_start_unix_ms";
+pub const DEFAULT_TIMEOUT_MS: u64 = 20_000;
 /// Most receipts whose final state is proved after the load.
 const MAX_AUDITED_RECEIPTS: usize = 20_000;
 const MAX_CONCURRENT_STATE_READS: usize = 8;

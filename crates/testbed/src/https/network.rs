@@ -1,0 +1,95 @@
+//! Loopback addresses that stand for distant or frozen machines.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpSocket, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+const CHUNK_BYTES: usize = 16 << 10;
+const MAX_CHUNKS_IN_FLIGHT: usize = 64;
+/// 127.1.0.0/16. Each connection has its own source address, as the clients of a proxy do.
+const FIRST_CLIENT_ADDRESS: u32 = 0x7f01_0000;
+
+/// Adds a task to `tasks` that relays connections to `server`, `round_trip` away. Without a server,
+/// it accepts them and sends nothing. Returns its address.
+pub async fn start_relay(
+    tasks: &mut JoinSet<io::Result<()>>,
+    server: Option<SocketAddr>,
+    round_trip: Duration,
+) -> io::Result<SocketAddr> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let address = listener.local_addr()?;
+    tasks.spawn(async move {
+        loop {
+            tokio::spawn(relay_connection(
+                listener.accept().await?.0,
+                server,
+                round_trip,
+            ));
+        }
+    });
+    Ok(address)
+}
+
+async fn relay_connection(
+    mut client: TcpStream,
+    server: Option<SocketAddr>,
+    round_trip: Duration,
+) -> io::Result<()> {
+    let Some(server) = server else {
+        return tokio::io::copy(&mut client, &mut tokio::io::sink())
+            .await
+            .map(drop);
+    };
+    // The TCP handshake.
+    sleep(round_trip).await;
+    let socket = TcpSocket::new_v4()?;
+    let source = Ipv4Addr::from_bits(FIRST_CLIENT_ADDRESS + u32::from(client.peer_addr()?.port()));
+    socket.bind((source, 0).into())?;
+    let mut server = socket.connect(server).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    tokio::try_join!(
+        copy_with_delay(from_client, to_server, round_trip / 2),
+        copy_with_delay(from_server, to_client, round_trip / 2),
+    )
+    .map(drop)
+}
+
+async fn copy_with_delay(
+    mut reader: ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    delay: Duration,
+) -> io::Result<()> {
+    let (sender, mut receiver) = mpsc::channel(MAX_CHUNKS_IN_FLIGHT);
+    let read_chunks = async move {
+        loop {
+            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+            if reader.read_buf(&mut chunk).await? == 0 {
+                return Ok(());
+            }
+            sender.send((Instant::now() + delay, chunk)).await.ok();
+        }
+    };
+    let write_chunks = async {
+        while let Some((due, chunk)) = receiver.recv().await {
+            sleep_until(due).await;
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    tokio::try_join!(read_chunks, write_chunks).map(drop)
+}
