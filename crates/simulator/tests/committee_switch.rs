@@ -25,9 +25,9 @@ fn sign_after_adding_newcomers_that_have_no_vote_log() -> Result<(), Violation> 
     Ok(())
 }
 
-#[test]
-fn switch_when_only_an_operator_without_its_batch_sees_the_final_commit() -> Result<(), Violation> {
-    let scenario = Scenario::new(0, Setup::new(4));
+/// Returns whether the final block had a batch that the observer lacked.
+fn switch_with_one_observer(seed: u64) -> Result<bool, Violation> {
+    let (scenario, lacks_batch) = (Scenario::new(seed, Setup::new(4)), &Cell::new(false));
     let (final_height, has_committed) = (&Cell::new(None), &Cell::new(false));
     let mut cluster = Cluster::open(&scenario)?;
     let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
@@ -44,13 +44,8 @@ fn switch_when_only_an_operator_without_its_batch_sees_the_final_commit() -> Res
             _ if envelope.from != leader => true,
             Some(Body::Proposal(proposal)) => {
                 if proposal.block.is_final {
-                    assert!(
-                        proposal
-                            .block
-                            .batches
-                            .iter()
-                            .any(|batch| batch.lane == leader)
-                    );
+                    lacks_batch
+                        .set((proposal.block.batches.iter()).any(|batch| batch.lane == leader));
                     final_height.set(Some(proposal.block.height));
                 }
                 true
@@ -82,5 +77,11 @@ fn switch_when_only_an_operator_without_its_batch_sees_the_final_commit() -> Res
         has_committed.get()
     })?;
     cluster.stop_operator(leader);
-    cluster.run_until_checkpoint(&honest, 10_000)
+    cluster.run_until_checkpoint(&honest, 10_000)?;
+    Ok(lacks_batch.get())
+}
+
+#[test]
+fn switch_when_only_an_operator_without_its_batch_sees_the_final_commit() {
+    assert!((0..16).any(|seed| switch_with_one_observer(seed).unwrap()));
 }

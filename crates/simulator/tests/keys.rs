@@ -102,6 +102,7 @@ fn check_final_commit_with_one_witness(
     for should_restart_witness in [false, true] {
         let scenario = Scenario::new(0, Setup::new(4));
         let (final_block, is_withholding) = (Cell::new(None), Cell::new(false));
+        let is_leader_stopped = &Cell::new(false);
         let mut cluster = Cluster::open(&scenario)?;
         cluster.run_for(4_000)?;
         let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
@@ -110,6 +111,9 @@ fn check_final_commit_with_one_witness(
         let witness = select_witness(removed, newcomer);
         let (final_block, is_withholding) = (&final_block, &is_withholding);
         cluster.set_filter(move |envelope| {
+            if envelope.from == witness && is_withholding.get() && !is_leader_stopped.get() {
+                return Delivery::Drop;
+            }
             if envelope.from != leader {
                 return Delivery::Deliver;
             }
@@ -140,6 +144,7 @@ fn check_final_commit_with_one_witness(
         cluster.propose_membership(&[newcomer].into(), &[removed].into());
         cluster.run_until(60_000, |cluster| cluster.has_switched(witness))?;
         cluster.stop_operator(leader);
+        is_leader_stopped.set(true);
         let members = &build_set(0..5) - &OperatorSet::from([leader, removed]);
         assert!(
             members
