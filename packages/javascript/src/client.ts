@@ -40,6 +40,7 @@ import { getField, parseBulkJson } from "./json.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
+  AccountKey,
   type AccountSigner,
   type Operation,
   type SignedRequest,
@@ -47,7 +48,13 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
-import { MAX_PAGE_REQUESTS, splitIntoPages, submitPage } from "./submission.js";
+import {
+  MAX_PAGE_REQUESTS,
+  type PageResult,
+  SubmissionQueue,
+  splitIntoPages,
+  submitPage,
+} from "./submission.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
@@ -63,7 +70,7 @@ const MAX_PAGE_RECEIPTS = 1_000;
 export type SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError;
 
 export interface ClientOptions extends VerifierOptions {
-  /** Longest duration of one read or submission. */
+  /** Longest duration of one read or submission, from its first call. */
   readonly timeoutMs?: number;
   /** Is awaited before a request is sent. Store it to resolve a write after an interruption. */
   readonly recordRequest?: (request: SignedRequest) => void | Promise<void>;
@@ -76,6 +83,7 @@ export class Client {
   readonly #pool: OperatorPool;
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
+  readonly #queue: SubmissionQueue;
   readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
 
@@ -89,6 +97,7 @@ export class Client {
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
+    this.#queue = new SubmissionQueue(this.#pool, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
   }
@@ -210,7 +219,10 @@ export class Client {
       nonce: Math.floor(Math.random() * 2 ** 32),
       operations,
     });
-    return attachSignature(await key.signMessage(message));
+    const isPlainKey = key instanceof AccountKey && key.constructor === AccountKey;
+    return attachSignature(
+      await (isPlainKey ? key.signMessageAsync(message) : key.signMessage(message)),
+    );
   }
 
   /**
@@ -218,7 +230,8 @@ export class Client {
    * `RefusedError` if it can never apply, and `UnknownOutcomeError` if it may have.
    */
   async submitRequest(request: SignedRequest): Promise<Acknowledgment> {
-    const [result] = (await this.submitRequests([request])) as [SubmitResult];
+    await this.#recordRequest?.(request);
+    const result = await this.#buildResult(request, await this.#queue.submitRequest(request));
     if (result instanceof Error) throw result;
     return result;
   }
@@ -228,14 +241,8 @@ export class Client {
     return mapPages(splitIntoPages(requests), async (page) => {
       for (const request of page) await this.#recordRequest?.(request);
       const results: SubmitResult[] = [];
-      for (const [request, answer] of await submitPage(this.#pool, this.verifier, page)) {
-        const result =
-          answer instanceof Error ? await this.#resolveFailure(request, answer) : answer;
-        if (!(result instanceof Error))
-          this.#reader.recordPeriod(getPeriod(result.block.record.timestamp_ms));
-        const isRejected = !(result instanceof Error) && result.result.outcome !== "committed";
-        results.push(isRejected ? new RejectedError(result) : result);
-      }
+      for (const [index, answer] of (await submitPage(this.#pool, this.verifier, page)).entries())
+        results.push(await this.#buildResult(page[index] as SignedRequest, answer));
       return results;
     });
   }
@@ -339,6 +346,13 @@ export class Client {
       const candidate = codec.parseValue(response, "proof");
       return verifyProof(candidate, selectPeriod(candidate.checkpoint.period));
     });
+  }
+
+  async #buildResult(request: SignedRequest, answer: PageResult): Promise<SubmitResult> {
+    const result = answer instanceof Error ? await this.#resolveFailure(request, answer) : answer;
+    if (result instanceof Error) return result;
+    this.#reader.recordPeriod(getPeriod(result.block.record.timestamp_ms));
+    return result.result.outcome === "committed" ? result : new RejectedError(result);
   }
 
   /** Looks up a request whose submission failed with `error`, if it may have executed earlier. */

@@ -155,11 +155,13 @@ export const BLOCK_DIGEST = defineStruct({
   state_root: HASH,
 });
 
+const RESULT_INCLUSION_FIELDS = { result: REQUEST_RESULT, index: U64, path: PATH };
+/** The part of an acknowledgment that differs between the requests of one block. */
+export const RESULT_INCLUSION = defineStruct(RESULT_INCLUSION_FIELDS);
+
 export const ACKNOWLEDGMENT = defineStruct({
   format_version: U8,
-  result: REQUEST_RESULT,
-  index: U64,
-  path: PATH,
+  ...RESULT_INCLUSION_FIELDS,
   block: BLOCK_DIGEST,
   signature: BLS_SIGNATURE,
 });

@@ -3,6 +3,12 @@
 interface NodeCrypto {
   createPrivateKey(options: object): unknown;
   sign(algorithm: null, message: Uint8Array, key: unknown): Uint8Array;
+  sign(
+    algorithm: null,
+    message: Uint8Array,
+    key: unknown,
+    callback: (error: Error | null, signature: Uint8Array) => void,
+  ): void;
   hash(algorithm: "sha256", message: Uint8Array, encoding: "hex"): string;
 }
 

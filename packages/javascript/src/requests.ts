@@ -116,20 +116,10 @@ export function prepareRequest(signer: AccountSigner, registryId: string, conten
   };
 }
 
-function createSigningFunction(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
-  const crypto = NODE_CRYPTO;
-  if (!crypto) return (message) => ed25519.sign(message, seed);
-  const key = crypto.createPrivateKey({
-    key: concatBytes(PKCS8_PREFIX, seed),
-    format: "der",
-    type: "pkcs8",
-  });
-  return (message) => crypto.sign(null, message, key);
-}
-
 /** An account and its Ed25519 key. */
 export class AccountKey implements AccountSigner {
-  readonly #sign: (message: Uint8Array) => Uint8Array;
+  readonly #seed: Uint8Array;
+  readonly #nodeKey: unknown;
   readonly publicKey: string;
 
   /** `seed` is the 32-byte Ed25519 seed in hex. */
@@ -137,9 +127,10 @@ export class AccountKey implements AccountSigner {
     readonly account: number,
     seed: string,
   ) {
-    const seedBytes = hexToBytes(SEED.parseValue(seed, "seed"));
-    this.#sign = createSigningFunction(seedBytes);
-    this.publicKey = bytesToHex(ed25519.getPublicKey(seedBytes));
+    this.#seed = hexToBytes(SEED.parseValue(seed, "seed"));
+    const key = concatBytes(PKCS8_PREFIX, this.#seed);
+    this.#nodeKey = NODE_CRYPTO?.createPrivateKey({ key, format: "der", type: "pkcs8" });
+    this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
   }
 
   /** Parses a key file of the `vidalia` command. An error never quotes its content. */
@@ -155,7 +146,18 @@ export class AccountKey implements AccountSigner {
   }
 
   signMessage(message: Uint8Array): Uint8Array {
-    return this.#sign(message);
+    return NODE_CRYPTO?.sign(null, message, this.#nodeKey) ?? ed25519.sign(message, this.#seed);
+  }
+
+  /** Like `signMessage`, in Node.js on another thread. */
+  signMessageAsync(message: Uint8Array): Promise<Uint8Array> {
+    return new Promise((resolve, reject) => {
+      if (!NODE_CRYPTO) resolve(this.signMessage(message));
+      else
+        NODE_CRYPTO.sign(null, message, this.#nodeKey, (error, signature) =>
+          error ? reject(error) : resolve(signature),
+        );
+    });
   }
 
   signRequest(registryId: string, content: RequestContent): SignedRequest {

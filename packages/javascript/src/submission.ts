@@ -13,15 +13,16 @@ import type { Acknowledgment } from "./formats.js";
 import { getField, isObject, parseBulkJson } from "./json.js";
 import type { SignedRequest } from "./requests.js";
 import { OperatorError } from "./transport.js";
-import type { Verifier } from "./verifier.js";
+import { type Verifier, verifyInSameBlock } from "./verifier.js";
 
 /** The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`. */
 export const MAX_PAGE_REQUESTS = 100;
 /** Half a second at 2 Mbit/s. */
 const MAX_PAGE_CHARACTERS = 125_000;
+const MAX_QUEUE_WORKERS = 32;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
 
-type PageResult = Acknowledgment | RefusedError | UnavailableError;
+export type PageResult = Acknowledgment | RefusedError | UnavailableError;
 
 export function splitIntoPages(requests: readonly SignedRequest[]): SignedRequest[][] {
   const pages: SignedRequest[][] = [];
@@ -39,15 +40,57 @@ export function splitIntoPages(requests: readonly SignedRequest[]): SignedReques
   return pages;
 }
 
-/** Returns each request with its verified acknowledgment, or with the reason for its absence. */
+function createPageVerifier(verifier: Verifier) {
+  let last: Acknowledgment | undefined;
+  return (document: Record<string, unknown>, requestId: string) =>
+    (last =
+      last && last.signature === document.signature
+        ? verifyInSameBlock(document, requestId, last)
+        : verifier.verifyAcknowledgment(document, requestId));
+}
+
+/** Submits single requests at once, or in shared pages while many are open. */
+export class SubmissionQueue {
+  readonly #entries: [SignedRequest, (result: Promise<PageResult>) => void][] = [];
+  #workerCount = 0;
+
+  constructor(
+    readonly pool: OperatorPool,
+    readonly verifier: Verifier,
+  ) {}
+
+  submitRequest(request: SignedRequest): Promise<PageResult> {
+    return new Promise((resolve) => {
+      this.#entries.push([request, resolve]);
+      if (this.#workerCount < MAX_QUEUE_WORKERS) void this.#drainEntries();
+    });
+  }
+
+  async #drainEntries(): Promise<void> {
+    this.#workerCount++;
+    while (this.#entries.length > 0) {
+      const [page = []] = splitIntoPages(
+        this.#entries.slice(0, MAX_PAGE_REQUESTS).map(([request]) => request),
+      );
+      const results = submitPage(this.pool, this.verifier, page);
+      for (const [index, [, resolve]] of this.#entries.splice(0, page.length).entries())
+        resolve(results.then((list) => list[index] as PageResult));
+      await Promise.allSettled([results]);
+    }
+    this.#workerCount--;
+  }
+}
+
+/** Returns the verified acknowledgment of each request, or the reason for its absence. */
 export async function submitPage(
   pool: OperatorPool,
   verifier: Verifier,
   requests: readonly SignedRequest[],
-): Promise<[SignedRequest, PageResult][]> {
+): Promise<PageResult[]> {
   const results = new Map<SignedRequest, PageResult>();
   const refusals = new Map<SignedRequest, Tally>();
   const sentRequests = new Map<string, SignedRequest[]>();
+  const verifyAcknowledgment = createPageVerifier(verifier);
   const buildBody = (apiUrl: string) => {
     const open = requests.filter((request) => !results.has(request));
     sentRequests.set(apiUrl, open);
@@ -61,7 +104,7 @@ export async function submitPage(
   ): Error | undefined => {
     const [acknowledgment, error] = [getField(status, "acknowledgment"), getField(status, "error")];
     if (isObject(acknowledgment)) {
-      results.set(request, verifier.verifyAcknowledgment(acknowledgment, request.id));
+      results.set(request, verifyAcknowledgment(acknowledgment, request.id));
       return undefined;
     }
     if (getField(status, "status") === "pending") return new PendingError("the request is pending");
@@ -99,5 +142,5 @@ export async function submitPage(
     const isFinal = error instanceof RefusedError && REFUSAL_CODES.includes(error.code);
     failure = isFinal && requests.length === 1 ? error : new UnavailableError(error.message);
   }
-  return requests.map((request) => [request, results.get(request) ?? failure]);
+  return requests.map((request) => results.get(request) ?? failure);
 }

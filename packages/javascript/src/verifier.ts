@@ -19,6 +19,7 @@ import {
   RECEIPT,
   RECEIPT_PROOF,
   REQUEST_RESULT,
+  RESULT_INCLUSION,
   type ReceiptProof,
   SITE,
   SITE_PROOF,
@@ -57,6 +58,23 @@ function checkPath(treeName: string, ...inclusion: Parameters<typeof verifyInclu
     const message = `the Merkle path does not prove leaf ${inclusion[1]} of the ${treeName} tree`;
     throw new VerifyError("invalid_path", message);
   }
+}
+
+function checkResult({ result, index, path, block }: Acknowledgment, requestId: string): void {
+  checkEqual("wrong_request", "request", requestId, result.request_id);
+  checkPath("results", REQUEST_RESULT.encodeValue(result), index, block.record.results, path);
+}
+
+/** Like `verifyAcknowledgment`, with the block and the signature of `verified`. */
+export function verifyInSameBlock(
+  { result, index, path }: Record<string, unknown>,
+  requestId: string,
+  verified: Acknowledgment,
+): Acknowledgment {
+  const inclusion = RESULT_INCLUSION.parseValue({ result, index, path }, "acknowledgment");
+  const acknowledgment = { ...verified, ...inclusion };
+  checkResult(acknowledgment, requestId);
+  return acknowledgment;
 }
 
 /** Each method returns a verified copy of its input, or throws a `VerifyError`. */
@@ -115,10 +133,9 @@ export class Verifier {
   /** Verifies the final result of request `requestId`. Its outcome may be a rejection. */
   verifyAcknowledgment(input: JsonInput, requestId: string): Acknowledgment {
     const acknowledgment = parseInput(ACKNOWLEDGMENT, input, "acknowledgment");
-    const { result, index, path, block, signature } = acknowledgment;
+    const { block, signature } = acknowledgment;
     checkFormatVersion(acknowledgment);
-    checkEqual("wrong_request", "request", requestId, result.request_id);
-    checkPath("results", REQUEST_RESULT.encodeValue(result), index, block.record.results, path);
+    checkResult(acknowledgment, requestId);
     const message = concatBytes(BLOCK_PREFIX, BLOCK_DIGEST.encodeValue(block));
     this.#groupKey.checkSignature(ACKNOWLEDGMENT_DST, message, signature);
     return acknowledgment;

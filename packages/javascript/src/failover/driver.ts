@@ -2,6 +2,7 @@
 
 import { RefusedError, UnavailableError } from "../errors.js";
 import { formatJson } from "../json.js";
+import { Semaphore } from "../semaphore.js";
 import { OperatorError, fetchJson } from "../transport.js";
 import { Attempts, type CallResult, WRITE_WAIT_MS } from "./policy.js";
 import { Pool, type Traffic } from "./pool.js";
@@ -10,6 +11,8 @@ import { Pool, type Traffic } from "./pool.js";
 export const WAIT_MS = 5_000;
 /** Longest silence of a call. */
 const READ_TIMEOUT_MS = WRITE_WAIT_MS + 2_000;
+/** Exchanges of one kind of traffic that run together. More would only compete for the CPU. */
+const MAX_EXCHANGES = 64;
 const MAX_OPEN_CALLS = 512;
 /** The API's `Retry-After`. */
 const RETRY_AFTER_MS = 1_000;
@@ -62,6 +65,8 @@ function getMonotonicMs(): number {
 /** The operators of a registry. */
 export class OperatorPool {
   readonly #pool: Pool;
+  #succeededAtMs = 0;
+  readonly #permits: Partial<Record<Traffic, Semaphore>> = {};
   /** The least number of operators that includes an honest one. */
   readonly agreementCount: number;
   readonly quorum: number;
@@ -97,14 +102,22 @@ export class OperatorPool {
   }
 
   /** Returns the first accepted result. Throws `RefusedError` or `UnavailableError`. */
-  async runExchange<T>(exchange: Exchange<T>): Promise<T> {
+  runExchange<T>(exchange: Exchange<T>): Promise<T> {
+    const readyAtMs = getMonotonicMs() + Math.min(Math.max(exchange.readyInMs ?? 0, 0), WAIT_MS);
+    const permits = (this.#permits[exchange.traffic ?? "read"] ??= new Semaphore(MAX_EXCHANGES));
+    // The wait for a permit counts toward the timeout only while no exchange succeeds.
+    return permits.runTask(() =>
+      this.#runCalls(exchange, Math.max(readyAtMs, this.#succeededAtMs)),
+    );
+  }
+
+  async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
     const {
       traffic = "read",
       needsAgreement = false,
       period,
       timeoutMs = this.timeoutMs,
     } = exchange;
-    const readyAtMs = getMonotonicMs() + Math.min(Math.max(exchange.readyInMs ?? 0, 0), WAIT_MS);
     const attempts = new Attempts(this.#pool, { traffic, needsAgreement, readyAtMs, period });
     const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
     const replies: [operator: number, apiUrl: string, response: Promise<unknown>][] = [];
@@ -131,7 +144,8 @@ export class OperatorPool {
         for (const [operator, apiUrl, response] of replies.splice(0)) {
           try {
             const value = exchange.acceptResponse(await response, apiUrl);
-            attempts.finishCall(getMonotonicMs(), operator, "accepted");
+            this.#succeededAtMs = getMonotonicMs();
+            attempts.finishCall(this.#succeededAtMs, operator, "accepted");
             return value;
           } catch (error) {
             const result = classifyError(error);

@@ -212,7 +212,9 @@ export class Attempts {
     const isOvertaken = pool.isOvertaken(traffic, phase, sinceMs, period ?? sinceMs);
     if (!isOvertaken && phase === "answer") call.graceEndMs = nowMs + marginMs;
     if (!(isOvertaken && nowMs >= call.graceEndMs) && operator.avoidedUntilMs <= nowMs)
-      return nowMs < pool.busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
+      return nowMs < pool.busyUntilMs && pool.getBudget(traffic).openCount > 0
+        ? 0
+        : MAX_SPECULATIVE_HEDGES;
     operator.recordFailure(nowMs);
     if (!isResponsive) return Infinity;
     const openCount = pool.countOpenCalls();

@@ -41,7 +41,13 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.submission import MAX_PAGE_REQUESTS, PageResult, Submission, split_into_pages
+from vidalia.submission import (
+    MAX_PAGE_REQUESTS,
+    PageResult,
+    Submission,
+    SubmissionQueue,
+    split_into_pages,
+)
 from vidalia.verifier import Verifier
 
 _REQUEST_LIFETIME_MS = 20_000
@@ -76,6 +82,7 @@ class Client:
         self._pool = OperatorPool(self.registry.api_urls, timeout_s, self._record_date)
         self._clock = DeviceClock(self._pool, get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
+        self._queue = SubmissionQueue(self._pool, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
 
@@ -205,7 +212,8 @@ class Client:
         if it may have.
         """
         try:
-            [result] = self._submit_page([request])
+            self._record_request(request)
+            result = self._build_result(request, self._queue.submit_request(request))
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(
                 f"the outcome of request {request.id.hex()}, which expires at Unix time "

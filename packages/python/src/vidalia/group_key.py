@@ -1,6 +1,5 @@
 """The group key and its BLS12-381 signatures."""
 
-from functools import lru_cache
 from threading import Lock
 from typing import TypeVar
 
@@ -36,14 +35,20 @@ class GroupKey:
                 "expected a compressed G2 subgroup point other than the identity, in lowercase hex",
             )
         self._point = point
-        self._check_cached = lru_cache(_MAX_CACHED_SIGNATURES)(self._check_pairing)
+        self._verified: set[tuple[bytes, bytes, bytes]] = set()
         self._lock = Lock()
 
     def check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
         """Raises unless `signature` is the group's on `message` under the tag `dst`."""
+        if (entry := (dst, message, signature)) in self._verified:
+            return
         # Threads that receive the same block together share one pairing.
         with self._lock:
-            self._check_cached(dst, message, signature)
+            if entry not in self._verified:
+                self._check_pairing(*entry)
+                if len(self._verified) == _MAX_CACHED_SIGNATURES:
+                    self._verified.clear()
+                self._verified.add(entry)
 
     def _check_pairing(self, dst: bytes, message: bytes, signature: bytes) -> None:
         point = _decode_point(G1Point, signature.hex())

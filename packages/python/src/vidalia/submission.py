@@ -1,6 +1,10 @@
 """The submission of the requests of one HTTP body."""
 
+from collections import deque
 from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from itertools import islice
+from threading import Lock, Thread
 
 from vidalia.codec import raise_malformed
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
@@ -17,12 +21,13 @@ from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.signing import SignedRequest
 from vidalia.transport import OperatorError
-from vidalia.verifier import Verifier
+from vidalia.verifier import Verifier, verify_in_same_block
 
 MAX_PAGE_REQUESTS = 100
 """The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`."""
 _MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
+_MAX_QUEUE_WORKERS = 32
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
 
 PageResult = Acknowledgment | RefusedError | UnavailableError
@@ -46,6 +51,7 @@ class Submission:
     ) -> None:
         self._pool, self._verifier, self._requests = pool, verifier, requests
         self._results: dict[SignedRequest, PageResult] = {}
+        self._last: Acknowledgment | None = None
         self._refusals: dict[SignedRequest, Tally] = {}
         self._sent_requests: dict[str, list[SignedRequest]] = {}
 
@@ -94,7 +100,11 @@ class Submission:
     ) -> VidaliaError | None:
         """Returns why `request` stays open. Raises at a forgery: each could cost a pairing."""
         if isinstance(document := get_field(status, "acknowledgment"), dict):
-            self._results[request] = self._verifier.verify_acknowledgment(document, request.id)
+            if self._last and self._last.signature.hex() == document.get("signature"):
+                self._last = verify_in_same_block(document, request.id, self._last)
+            else:
+                self._last = self._verifier.verify_acknowledgment(document, request.id)
+            self._results[request] = self._last
             return None
         if get_field(status, "status") == "pending":
             return PendingError("the request is pending")
@@ -109,3 +119,42 @@ class Submission:
             return UnconfirmedError(f"{code}: {message}")
         self._results[request] = RefusedError(code, message)
         return None
+
+
+class SubmissionQueue:
+    """Submits single requests at once, or in shared pages while many are open."""
+
+    def __init__(self, pool: OperatorPool, verifier: Verifier) -> None:
+        self._pool, self._verifier = pool, verifier
+        self._entries: deque[tuple[SignedRequest, Future[PageResult]]] = deque()
+        self._lock, self._worker_count = Lock(), 0
+
+    def submit_request(self, request: SignedRequest) -> PageResult:
+        future: Future[PageResult] = Future()
+        with self._lock:
+            if self._worker_count < _MAX_QUEUE_WORKERS:
+                Thread(target=self._drain_entries, daemon=True).start()
+                self._worker_count += 1
+            self._entries.append((request, future))
+        # On Windows, Ctrl-C does not end a wait without a timeout.
+        while not future.done():
+            wait([future], timeout=1)
+        return future.result()
+
+    def _drain_entries(self) -> None:
+        while True:
+            with self._lock:
+                if not self._entries:
+                    self._worker_count -= 1
+                    return
+                requests = [request for request, _ in islice(self._entries, MAX_PAGE_REQUESTS)]
+                page = split_into_pages(requests)[0]
+                futures = [self._entries.popleft()[1] for _ in page]
+            try:
+                results = Submission(self._pool, self._verifier, page).submit_page()
+            except Exception as error:
+                for future in futures:
+                    future.set_exception(error)
+            else:
+                for future, result in zip(futures, results, strict=True):
+                    future.set_result(result)

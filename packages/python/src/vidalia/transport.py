@@ -1,9 +1,12 @@
 """One HTTP call to one operator."""
 
+import os
+import ssl
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
+from functools import lru_cache
 from threading import Lock
 from typing import NoReturn
 
@@ -29,12 +32,17 @@ class OperatorError(VidaliaError):
         self.code = code
 
 
+@lru_cache(1)
+def _get_ssl_context(*_environment: str | None) -> ssl.SSLContext:
+    """Clients share it, because loading the root certificates takes tens of milliseconds."""
+    return httpx.create_ssl_context()
+
+
 class Transport:
     """One connection pool for each operator, because `httpx` scans its whole pool at each call."""
 
     def __init__(self, record_date: Callable[[int], None]) -> None:
         self._record_date = record_date
-        self._ssl_context = httpx.create_ssl_context()
         self._clients: dict[str, httpx.Client] = {}
         self._clients_lock = Lock()
 
@@ -49,7 +57,9 @@ class Transport:
             if api_url not in self._clients:
                 self._clients[api_url] = httpx.Client(
                     headers={"accept-encoding": "gzip"},
-                    verify=self._ssl_context,
+                    verify=_get_ssl_context(
+                        *map(os.environ.get, ["SSL_CERT_FILE", "SSL_CERT_DIR"])
+                    ),
                     timeout=_SOCKET_TIMEOUT_S,
                     limits=httpx.Limits(
                         max_connections=None, max_keepalive_connections=None, keepalive_expiry=10

@@ -1,9 +1,18 @@
 """Offline verification, as specified in `docs/protocol/verification.md`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from hashlib import sha256
+from typing import cast
 
-from vidalia.codec import U32_CODEC, JsonInput, encode_struct, parse_struct
+from vidalia.codec import (
+    HASH_CODEC,
+    U32_CODEC,
+    U64_CODEC,
+    JsonInput,
+    ListCodec,
+    encode_struct,
+    parse_struct,
+)
 from vidalia.errors import VerifyError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, check_period, get_unix_ms
 from vidalia.formats import (
@@ -13,6 +22,7 @@ from vidalia.formats import (
     Checkpoint,
     MerklePath,
     ReceiptProof,
+    RequestResult,
     SignedState,
     SiteProof,
     TreeHead,
@@ -20,6 +30,7 @@ from vidalia.formats import (
 from vidalia.group_key import GroupKey
 from vidalia.merkle import verify_inclusion
 
+_PATH_CODEC = ListCodec(HASH_CODEC)
 _CHECKPOINT_DST = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 _ACKNOWLEDGMENT_DST = b"VIDALIA_ACK_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 
@@ -39,6 +50,28 @@ def _check_path(tree_name: str, leaf: object, index: int, tree: TreeHead, path: 
     if not verify_inclusion(encode_struct(leaf), index, tree, path):
         message = f"the Merkle path does not prove leaf {index} of the {tree_name} tree"
         raise VerifyError("invalid_path", message)
+
+
+def _check_result(acknowledgment: Acknowledgment, request_id: bytes) -> None:
+    result, tree = acknowledgment.result, acknowledgment.block.record.results
+    check_equal("wrong_request", "request", request_id, result.request_id)
+    _check_path("results", result, acknowledgment.index, tree, acknowledgment.path)
+
+
+def verify_in_same_block(
+    document: Mapping[str, object], request_id: bytes, verified: Acknowledgment
+) -> Acknowledgment:
+    """Like `Verifier.verify_acknowledgment`, with the block and the signature of `verified`."""
+    acknowledgment = Acknowledgment(
+        FORMAT_VERSION,
+        parse_struct(RequestResult, document.get("result"), "result"),
+        U64_CODEC.parse_value(document.get("index"), "index"),
+        cast(MerklePath, _PATH_CODEC.parse_value(document.get("path"), "path")),
+        verified.block,
+        verified.signature,
+    )
+    _check_result(acknowledgment, request_id)
+    return acknowledgment
 
 
 class Verifier:
@@ -104,13 +137,9 @@ class Verifier:
     def verify_acknowledgment(self, document: JsonInput, request_id: bytes) -> Acknowledgment:
         """Verifies the final result of request `request_id`. Its outcome may be a rejection."""
         acknowledgment = parse_struct(Acknowledgment, document, "acknowledgment")
-        result, block = acknowledgment.result, acknowledgment.block
         _check_format_version(acknowledgment.format_version)
-        check_equal("wrong_request", "request", request_id, result.request_id)
-        _check_path(
-            "results", result, acknowledgment.index, block.record.results, acknowledgment.path
-        )
-        message = b"vidalia/block/v1" + encode_struct(block)
+        _check_result(acknowledgment, request_id)
+        message = b"vidalia/block/v1" + encode_struct(acknowledgment.block)
         self._group_key.check_signature(_ACKNOWLEDGMENT_DST, message, acknowledgment.signature)
         return acknowledgment
 

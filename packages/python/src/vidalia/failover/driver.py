@@ -130,7 +130,7 @@ class OperatorPool:
     ) -> None:
         self._api_urls, self.timeout_s = api_urls, timeout_s
         self._pool = Pool(len(api_urls), _MAX_OPEN_CALLS, secrets.randbits(32))
-        self._pool_lock = Lock()
+        self._pool_lock, self._succeeded_at_ms = Lock(), 0
         self._permits = {traffic: Semaphore(_MAX_EXCHANGES) for traffic in get_args(Traffic)}
         self._transport = Transport(record_date)
         self.agreement_count = self._pool.agreement_count
@@ -164,14 +164,13 @@ class OperatorPool:
         timeout_s = exchange.timeout_s or self.timeout_s
         plan = Plan(exchange.traffic, exchange.needs_agreement, ready_at_ms, exchange.period)
         calls = _Calls(Attempts(self._pool, plan), self._pool_lock, self._transport)
-        permits = self._permits[exchange.traffic]
-        if not permits.acquire(timeout=timeout_s):
-            raise UnavailableError(f"{_MAX_EXCHANGES} other calls were open for {timeout_s} s")
-        try:
-            return self._wait_for_result(calls, exchange, ready_at_ms + int(1_000 * timeout_s))
-        finally:
-            calls.close_calls()
-            permits.release()
+        with self._permits[exchange.traffic]:
+            # The wait for a permit counts toward the timeout only while no exchange succeeds.
+            deadline_ms = max(ready_at_ms, self._succeeded_at_ms) + int(1_000 * timeout_s)
+            try:
+                return self._wait_for_result(calls, exchange, deadline_ms)
+            finally:
+                calls.close_calls()
 
     def _wait_for_result(self, calls: _Calls, exchange: Exchange[T], deadline_ms: int) -> T:
         refusals, last_error = Tally(), "no response"
@@ -204,5 +203,6 @@ class OperatorPool:
                         raise RefusedError(error.code, str(error)) from None
             else:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
+                self._succeeded_at_ms = _get_monotonic_ms()
                 return value
         raise UnavailableError(f"no valid answer before the timeout; last error: {last_error}")

@@ -203,7 +203,8 @@ class Attempts:
             not (is_overtaken and now_ms >= call.grace_end_ms)
             and operator.avoided_until_ms <= now_ms
         ):
-            return 1 if now_ms < pool.busy_until_ms else _MAX_SPECULATIVE_HEDGES
+            is_busy = now_ms < pool.busy_until_ms and pool.budgets[traffic].open_count
+            return 0 if is_busy else _MAX_SPECULATIVE_HEDGES
         operator.record_failure(now_ms)
         burst_count = pool.count_open_calls() * _BUDGET_DURATION_MS // call.timeout_ms
         return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf
