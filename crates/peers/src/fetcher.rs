@@ -16,6 +16,7 @@ use vidalia_types::{Committee, OperatorId, Tally};
 
 use crate::{
     PeerScore,
+    retry_budget::RetryBudget,
     score::{Rank, TIMEOUT_FACTOR},
     window::Window,
 };
@@ -57,6 +58,18 @@ struct Need {
     fanout: usize,
     /// All awaited peers were avoided when asked, so a better source need not wait for them.
     is_provisional: bool,
+    /// A request of the previous attempt has timed out, so its response may still arrive.
+    has_timed_out: bool,
+    /// The item gets no periodic retry until one is left over, so that it cannot starve higher ones.
+    has_had_turn: bool,
+}
+
+impl Need {
+    fn can_start_attempt(&self, now_ms: u64, budget: &RetryBudget) -> bool {
+        !self.has_timed_out
+            || budget.has_earned_retry()
+            || (!self.has_had_turn && budget.has_periodic_retry(now_ms))
+    }
 }
 
 /// A peer that may be asked in one poll.
@@ -75,6 +88,7 @@ pub struct Fetcher<I> {
     limits: FetchLimits,
     members: Tally<OperatorId>,
     score: PeerScore,
+    retry_budget: RetryBudget,
     windows: BTreeMap<OperatorId, Window<I>>,
     needs: BTreeMap<I, Need>,
     /// The latency of each accepted response that has no verdict, and whether it had timed out.
@@ -100,6 +114,7 @@ impl<I: Ord + Clone> Fetcher<I> {
             limits,
             members: Tally::new(committee),
             score: PeerScore::default(),
+            retry_budget: RetryBudget::new(limits.max_timeout_ms),
             windows: BTreeMap::new(),
             needs: BTreeMap::new(),
             unverified: BTreeMap::new(),
@@ -190,6 +205,7 @@ impl<I: Ord + Clone> Fetcher<I> {
             if let Some(window) = self.windows.get_mut(&peer).filter(|_| !is_late) {
                 window.adjust_size(latency_ms);
                 self.score.record_success(peer);
+                self.retry_budget.record_timely_response();
             }
         }
         was_needed
@@ -231,7 +247,9 @@ impl<I: Ord + Clone> Fetcher<I> {
             return requests;
         }
         let bounds = self.score.compute_bounds(now_ms, &self.members);
-        self.expire_requests(now_ms, bounds.latency_ms.unwrap_or(0));
+        let timeout_ms = (TIMEOUT_FACTOR * bounds.latency_ms.unwrap_or(0))
+            .clamp(self.limits.min_timeout_ms, self.limits.max_timeout_ms);
+        self.expire_requests(now_ms, timeout_ms);
         let loads = self.windows.values().map(|window| window.outstanding.len());
         let max_count = max_outstanding.saturating_sub(loads.sum());
         let mut candidates =
@@ -248,6 +266,8 @@ impl<I: Ord + Clone> Fetcher<I> {
             let is_awaited = !need.awaited.is_empty();
             let fanout = if is_awaited {
                 need.awaited.len() + usize::from(need.is_provisional)
+            } else if !need.can_start_attempt(now_ms, &self.retry_budget) {
+                0
             } else {
                 need.is_provisional = true;
                 (2 * need.fanout).clamp(1, self.limits.max_fanout)
@@ -259,6 +279,11 @@ impl<I: Ord + Clone> Fetcher<I> {
                 && requests.len() < max_count
                 && let Some(source) = select_source(&mut candidates, need, is_source, &mut self.rng)
             {
+                if !is_awaited && std::mem::take(&mut need.has_timed_out) {
+                    need.has_had_turn = true;
+                    self.retry_budget
+                        .record_retry(now_ms, timeout_ms, &self.members);
+                }
                 source.window.outstanding.insert(item.clone(), now_ms);
                 need.is_provisional &= source.rank.is_avoided;
                 need.awaited.insert(source.peer);
@@ -268,12 +293,13 @@ impl<I: Ord + Clone> Fetcher<I> {
             }
             skipped_count += usize::from(need.awaited.is_empty());
         }
+        if self.retry_budget.has_periodic_retry(now_ms) {
+            (self.needs.values_mut()).for_each(|need| need.has_had_turn = false);
+        }
         requests
     }
 
-    fn expire_requests(&mut self, now_ms: u64, honest_latency_ms: u64) {
-        let timeout_ms = (TIMEOUT_FACTOR * honest_latency_ms)
-            .clamp(self.limits.min_timeout_ms, self.limits.max_timeout_ms);
+    fn expire_requests(&mut self, now_ms: u64, timeout_ms: u64) {
         let expired = self.windows.iter_mut().flat_map(|(peer, window)| {
             let items = window.expire_requests(now_ms, timeout_ms);
             items.into_iter().map(|item| (*peer, item))
@@ -282,6 +308,10 @@ impl<I: Ord + Clone> Fetcher<I> {
             // The response may still be on a slow link, where a further request only adds load.
             (self.score).record_failure(now_ms, peer, timeout_ms, self.limits.max_pause_ms);
             self.release_item(peer, &item);
+            self.retry_budget.record_timeout(peer);
+            self.needs
+                .entry(item)
+                .and_modify(|need| need.has_timed_out = true);
         }
     }
 }

@@ -9,6 +9,7 @@
 
 mod fetcher;
 mod rate_limiter;
+mod retry_budget;
 mod score;
 mod send_queue;
 mod window;

@@ -277,3 +277,62 @@ fn double_ban_after_each_further_invalid_message() {
     }
     assert!(score.has_sent_invalid_data(peer) && !score.has_sent_invalid_data(OperatorId(2)));
 }
+
+/// All responses in flight share one link, which needs `transfer_ms` for each.
+#[test]
+fn request_few_duplicates_when_the_own_link_is_the_bottleneck() {
+    let limits = FetchLimits {
+        max_timeout_ms: 3_000,
+        max_pause_ms: 3_000,
+        max_fanout: 2,
+        ..LIMITS
+    };
+    for transfer_ms in [20, 70, 100, 300] {
+        let mut fetcher = Fetcher::new(limits, &build_committee(100), OperatorId(0), [0; 32]);
+        let (mut responses, mut next_item, mut request_count) = (Vec::new(), 0, 0);
+        (0..32).for_each(|item: u64| fetcher.add_item(item));
+        for now_ms in (0..120_000).step_by(TICK_MS as usize) {
+            let requests = fetcher.poll_requests(now_ms, 34, |_, _| true);
+            request_count += requests.len() as u64;
+            responses.extend(requests.into_iter().map(|request| (request, 0)));
+            let share_us = 1_000 * TICK_MS / responses.len().max(1) as u64;
+            responses
+                .iter_mut()
+                .for_each(|(_, used_us)| *used_us += share_us);
+            for ((peer, item), _) in
+                responses.extract_if(.., |(_, used_us)| *used_us >= 1_000 * transfer_ms)
+            {
+                if fetcher.accept_response(now_ms, peer, &item) {
+                    fetcher.record_verdict(now_ms, peer, &item, Verdict::Complete);
+                }
+            }
+            while !fetcher.is_needed(&next_item) {
+                fetcher.add_item(next_item + 32);
+                next_item += 1;
+            }
+        }
+        let duplicate_count = request_count.saturating_sub(next_item + 32);
+        assert!(
+            next_item * transfer_ms > 72_000 && duplicate_count < 150,
+            "{transfer_ms} ms: {next_item} items, {duplicate_count} duplicates"
+        );
+    }
+}
+
+#[test]
+fn retry_item_although_lower_items_time_out_for_ever() {
+    let mut fetcher = Fetcher::new(LIMITS, &build_committee(100), OperatorId(0), [0; 32]);
+    (0..3).for_each(|item| fetcher.add_item(item));
+    let mut last_request_times_ms = [0; 3];
+    for now_ms in (0..30_000).step_by(TICK_MS as usize) {
+        for (_, item) in fetcher.poll_requests(now_ms, MAX_OUTSTANDING, |_, _: &usize| true) {
+            last_request_times_ms[item] = now_ms;
+        }
+    }
+    assert!(
+        last_request_times_ms
+            .iter()
+            .all(|&time_ms| time_ms > 25_000),
+        "{last_request_times_ms:?}"
+    );
+}
