@@ -247,9 +247,8 @@ impl Attempts {
             call.grace_end_ms = now_ms + margin_ms;
         }
         if !(is_overtaken && now_ms >= call.grace_end_ms) && operator.avoided_until_ms <= now_ms {
-            let is_busy =
-                now_ms < pool.busy_until_ms && pool.budgets[traffic as usize].open_count > 0;
-            return Some(if is_busy { 0 } else { MAX_SPECULATIVE_HEDGES });
+            let is_busy = now_ms < pool.budgets[traffic as usize].busy_until_ms;
+            return Some(if is_busy { 1 } else { MAX_SPECULATIVE_HEDGES });
         }
         pool.record_failure(now_ms, call.operator);
         let open_count: usize = pool.operators.iter().map(|entry| entry.open_count).sum();
@@ -314,7 +313,7 @@ impl Attempts {
         let index = self.find_call(operator);
         let call = &mut self.calls[index];
         call.late_at_ms = (now_ms + call.timeout_ms).min(call.started_at_ms + MAX_TRANSFER_MS);
-        pool.busy_until_ms = now_ms + BUSY_DURATION_MS;
+        pool.budgets[self.plan.traffic as usize].busy_until_ms = now_ms + BUSY_DURATION_MS;
     }
 
     pub fn finish_call(

@@ -107,6 +107,8 @@ impl Operator {
 #[derive(Default)]
 pub(super) struct HedgeBudget {
     pub open_count: usize,
+    /// Until this time, a large response counts as occupying the client's link.
+    pub busy_until_ms: u64,
     expiries_ms: VecDeque<u64>,
 }
 
@@ -130,8 +132,6 @@ pub struct Pool {
     pub(super) operator_count: usize,
     /// Indexed by `Traffic`.
     pub(super) budgets: [HedgeBudget; 4],
-    /// Until this time, a large response counts as occupying the client's link.
-    pub(super) busy_until_ms: u64,
     /// Of each operator. A common limit would not bound the idle connections that remain when the
     /// load moves between operators.
     pub(super) max_open_count: usize,
@@ -145,7 +145,6 @@ impl Pool {
             operators: vec![Operator::default(); operator_count],
             operator_count,
             budgets: Default::default(),
-            busy_until_ms: 0,
             max_open_count: max_open_count.div_ceil(operator_count),
             random_state: seed,
         }

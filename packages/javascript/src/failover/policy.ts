@@ -92,7 +92,7 @@ export class Attempts {
   recordTransfer(nowMs: number, operator: number): void {
     const call = this.#findCall(operator);
     call.lateAtMs = Math.min(nowMs + call.timeoutMs, call.startedAtMs + MAX_TRANSFER_MS);
-    this.pool.busyUntilMs = nowMs + BUSY_DURATION_MS;
+    this.pool.getBudget(this.plan.traffic).busyUntilMs = nowMs + BUSY_DURATION_MS;
   }
 
   finishCall(nowMs: number, operator: number, result: CallResult): void {
@@ -212,9 +212,7 @@ export class Attempts {
     const isOvertaken = pool.isOvertaken(traffic, phase, sinceMs, period ?? sinceMs);
     if (!isOvertaken && phase === "answer") call.graceEndMs = nowMs + marginMs;
     if (!(isOvertaken && nowMs >= call.graceEndMs) && operator.avoidedUntilMs <= nowMs)
-      return nowMs < pool.busyUntilMs && pool.getBudget(traffic).openCount > 0
-        ? 0
-        : MAX_SPECULATIVE_HEDGES;
+      return nowMs < pool.getBudget(traffic).busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
     operator.recordFailure(nowMs);
     if (!isResponsive) return Infinity;
     const openCount = pool.countOpenCalls();

@@ -84,6 +84,7 @@ export function filterIfAny<T>(items: T[], predicate: (item: T) => boolean): T[]
 /** The hedges of one kind of traffic that count against its budget. */
 class HedgeBudget {
   openCount = 0;
+  busyUntilMs = 0;
   readonly #expiriesMs: number[] = [];
 
   finishHedge(nowMs: number): void {
@@ -105,7 +106,6 @@ export class Pool {
   /** Of each operator. */
   readonly maxOpenCount: number;
   readonly #budgets: Partial<Record<Traffic, HedgeBudget>> = {};
-  busyUntilMs = 0;
   #randomState: number;
   readonly #estimates: Partial<Record<`${Traffic} ${Phase}`, Map<Operator, Estimate>>> = {};
 

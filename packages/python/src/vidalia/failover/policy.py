@@ -91,7 +91,7 @@ class Attempts:
     def record_transfer(self, now_ms: int, operator: int) -> None:
         call = self._calls[operator]
         call.late_at_ms = min(now_ms + call.timeout_ms, call.started_at_ms + _MAX_TRANSFER_MS)
-        self._pool.busy_until_ms = now_ms + _BUSY_DURATION_MS
+        self._pool.budgets[self._plan.traffic].busy_until_ms = now_ms + _BUSY_DURATION_MS
 
     def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
         call = self._release_call(now_ms, operator)
@@ -203,8 +203,8 @@ class Attempts:
             not (is_overtaken and now_ms >= call.grace_end_ms)
             and operator.avoided_until_ms <= now_ms
         ):
-            is_busy = now_ms < pool.busy_until_ms and pool.budgets[traffic].open_count
-            return 0 if is_busy else _MAX_SPECULATIVE_HEDGES
+            is_busy = now_ms < pool.budgets[traffic].busy_until_ms
+            return 1 if is_busy else _MAX_SPECULATIVE_HEDGES
         operator.record_failure(now_ms)
         burst_count = pool.count_open_calls() * _BUDGET_DURATION_MS // call.timeout_ms
         return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf

@@ -86,7 +86,7 @@ class HedgeBudget:
     """The hedges of one kind of traffic that count against its budget."""
 
     def __init__(self) -> None:
-        self.open_count = 0
+        self.open_count = self.busy_until_ms = 0
         self._expiries_ms: deque[int] = deque()
 
     def finish_hedge(self, now_ms: int) -> None:
@@ -109,7 +109,7 @@ class Pool:
         self.max_open_count = math.ceil(max_open_count / operator_count)
         """Of each operator."""
         self.budgets: dict[Traffic, HedgeBudget] = defaultdict(HedgeBudget)
-        self.busy_until_ms, self._random_state = 0, seed
+        self._random_state = seed
         self._estimates: dict[tuple[Traffic, Phase], dict[Operator, Estimate]] = defaultdict(dict)
 
     def draw_number(self, bound: int) -> int:
