@@ -1,7 +1,9 @@
 /** Verified reads and writes through any operator. */
 
+import type { Change } from "./changes.js";
 import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames, throwMalformed } from "./codec.js";
+import { DocumentReader, type ReadOptions } from "./document-reader.js";
 import {
   RefusedError,
   RejectedError,
@@ -19,6 +21,7 @@ import {
   selectFreshness,
 } from "./expectation.js";
 import { OperatorPool, PendingError } from "./failover/driver.js";
+import { type ChangeQuery, advanceTracker, fetchChangePage, waitForChange } from "./feed.js";
 import {
   ACCOUNT_PROOF,
   ACKNOWLEDGMENT,
@@ -35,9 +38,11 @@ import {
   type SiteProof,
 } from "./formats.js";
 import { FreshReader, type ProofOptions } from "./freshness.js";
+import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { type RequestLookup, searchHistory } from "./history.js";
 import { getField, parseBulkJson } from "./json.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
+import { checkCollateral } from "./portfolio.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
   AccountKey,
@@ -55,6 +60,8 @@ import {
   splitIntoPages,
   submitPage,
 } from "./submission.js";
+import type { Title } from "./title.js";
+import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
@@ -83,6 +90,7 @@ export class Client {
   readonly #pool: OperatorPool;
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
+  readonly #documents: DocumentReader;
   readonly #queue: SubmissionQueue;
   readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
@@ -98,6 +106,7 @@ export class Client {
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
     this.#queue = new SubmissionQueue(this.#pool, this.verifier);
+    this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
   }
@@ -128,6 +137,62 @@ export class Client {
     const { period } = proof.checkpoint;
     checkExpectation(proof, { ...expectation, period }, this.verifier.getTimeMs());
     return proof;
+  }
+
+  /** Returns one verified proof of `receipts` with their terms and sites; see `listHoldings`. */
+  fetchBatchProof(receipts: readonly Integer[], options: ReadOptions = {}): Promise<BatchProof> {
+    return this.#documents.fetchBatchProof(receipts, options);
+  }
+
+  /**
+   * Returns a current proof that each of `receipts` is active, pledged to `pledgee` and at a site
+   * that is not suspended. Otherwise it throws a `VerifyError`.
+   */
+  async checkCollateral(receipts: readonly Integer[], pledgee: number): Promise<BatchProof> {
+    const proof = await this.fetchBatchProof(receipts);
+    checkCollateral(proof, pledgee);
+    return proof;
+  }
+
+  /**
+   * Returns a verified proof of all active receipts that `account` holds or has in pledge. It waits
+   * for the checkpoint after the selected one.
+   */
+  async fetchPortfolio(account: number, options: ReadOptions = {}): Promise<PortfolioProof> {
+    return this.#documents.fetchPortfolio(await this.fetchAccountProof(account, options));
+  }
+
+  /** Returns the verified history of `receipt` since its issue; see `findReceiptAt`. */
+  fetchTitle(receipt: Integer, options: ReadOptions = {}): Promise<Title> {
+    return this.#documents.fetchTitle(receipt, options);
+  }
+
+  /** Returns a verified proof of the content and the outcome of a request of any age. */
+  fetchRequestProof(requestId: string, options: ReadOptions = {}): Promise<RequestProof> {
+    return this.#documents.fetchRequestProof(requestId, options);
+  }
+
+  /** Returns a page of the change feed up to a current checkpoint. */
+  async fetchChanges(query: ChangeQuery = {}, options: ReadOptions = {}): Promise<ChangePage> {
+    const { state } = await this.fetchAccountProof(0, options);
+    return fetchChangePage(this.#pool, query, state.height);
+  }
+
+  /**
+   * Waits up to 5 s for a change, then advances `tracker` to a current checkpoint and returns the
+   * changes of its account. After an error, `tracker` is unchanged.
+   */
+  async pollAccountChanges(tracker: AccountTracker): Promise<Change[]> {
+    await waitForChange(this.#pool, tracker);
+    const { state } = await this.fetchAccountProof(tracker.account);
+    return advanceTracker(this.#pool, tracker, state.height);
+  }
+
+  /** Advances `tracker` to a current portfolio proof, compares the two, and restarts it there. */
+  async reconcileAccount(tracker: AccountTracker): Promise<Reconciliation> {
+    const portfolio = await this.fetchPortfolio(tracker.account);
+    const changes = await advanceTracker(this.#pool, tracker, portfolio.receipts.state.height);
+    return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };
   }
 
   /** Returns a verified proof of the limits and outstanding totals of `site`. */
@@ -340,9 +405,7 @@ export class Client {
     verifyProof: (candidate: T, period: bigint) => T,
     options: Freshness & ProofOptions,
   ): Promise<T> {
-    const uncheckedOptions: unknown = options;
-    checkFieldNames(uncheckedOptions, ["period", "minPeriod", "after"], "options");
-    return this.#reader.readProof(path, options, (response, selectPeriod) => {
+    return this.#reader.readProof({ path }, options, (response, selectPeriod) => {
       const candidate = codec.parseValue(response, "proof");
       return verifyProof(candidate, selectPeriod(candidate.checkpoint.period));
     });

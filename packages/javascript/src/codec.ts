@@ -26,9 +26,10 @@ export function parseInput<T>(
   codec: Pick<Codec<T>, "parseValue">,
   input: JsonInput,
   path: string,
+  maxBytes?: number,
 ): T {
   const isText = typeof input === "string" || input instanceof Uint8Array;
-  return codec.parseValue(isText ? parseJson(input) : input, path);
+  return codec.parseValue(isText ? parseJson(input, maxBytes) : input, path);
 }
 
 export function throwMalformed(path: string, expected: string): never {

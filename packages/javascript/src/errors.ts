@@ -19,7 +19,11 @@ export type VerifyErrorCode =
   | "retired_receipt"
   | "wrong_period"
   | "stale_checkpoint"
-  | "future_checkpoint";
+  | "future_checkpoint"
+  | "incomplete"
+  | "wrong_account"
+  | "site_inactive"
+  | "time_not_covered";
 
 /** Input that is malformed, is not authentic or does not establish the expected claim. */
 export class VerifyError extends Error {

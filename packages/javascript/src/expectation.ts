@@ -5,7 +5,7 @@
 
 import { U32, U64, checkFieldNames } from "./codec.js";
 import { VerifyError, checkEqual } from "./errors.js";
-import type { ReceiptProof } from "./formats.js";
+import type { Receipt, ReceiptProof } from "./formats.js";
 
 export const PERIOD_MS = 2_000;
 /** Longest time since the end of its period for which a checkpoint is current. */
@@ -83,6 +83,14 @@ export function checkExpectation(
   const actual = proof.receipt;
   checkEqual("wrong_receipt", "receipt", receipt, actual.id);
   checkPeriod(proof.checkpoint.period, selectFreshness(expectation), nowMs);
+  checkAccounts(actual, { holder, pledgee });
+}
+
+/** Checks `holder` and `pledgee` against the authentic record `actual`. */
+export function checkAccounts(
+  actual: Receipt,
+  { holder, pledgee }: Pick<Expectation, "holder" | "pledgee">,
+): void {
   if ((holder ?? pledgee) !== undefined) {
     checkEqual("retired_receipt", "status", "active", actual.status);
   }

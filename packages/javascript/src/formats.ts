@@ -24,8 +24,8 @@ const NO_PLEDGEE = 0xffff_ffff;
 export const HASH = defineHex(32);
 export const PUBLIC_KEY = defineHex(32);
 export const UNIT = defineEnum(["gram", "centipound"]);
-const BLS_SIGNATURE = defineHex(48);
-const PATH = defineList(HASH);
+export const BLS_SIGNATURE = defineHex(48);
+export const PATH = defineList(HASH);
 
 const PLEDGEE: Codec<number | null> = {
   parseValue(value, path) {
@@ -38,7 +38,7 @@ const PLEDGEE: Codec<number | null> = {
 export const CHECKPOINT = defineStruct({ period: U64, root: HASH, signature: BLS_SIGNATURE });
 export type Checkpoint = ValueOf<typeof CHECKPOINT>;
 
-const TREE_HEAD = defineStruct({ root: HASH, size: U64 });
+export const TREE_HEAD = defineStruct({ root: HASH, size: U64 });
 export type TreeHead = ValueOf<typeof TREE_HEAD>;
 
 export const STATE_SUMMARY = defineStruct({
@@ -72,7 +72,7 @@ export const TERMS = defineStruct({ index: U32, site: U32, serial: U64, text: de
 export type Terms = ValueOf<typeof TERMS>;
 
 /** The fields that every proof has. */
-const SIGNED_STATE = { format_version: U8, checkpoint: CHECKPOINT, state: STATE_SUMMARY };
+export const SIGNED_STATE = { format_version: U8, checkpoint: CHECKPOINT, state: STATE_SUMMARY };
 export type SignedState = Pick<ReceiptProof, keyof typeof SIGNED_STATE>;
 
 export const RECEIPT_PROOF = defineStruct({
@@ -143,15 +143,17 @@ export const REQUEST_RESULT = defineStruct({
   first_account: U32,
 });
 
+export const BLOCK_RECORD = defineStruct({
+  height: U64,
+  timestamp_ms: U64,
+  block_hash: HASH,
+  parent_state_root: HASH,
+  results: TREE_HEAD,
+});
+
 export const BLOCK_DIGEST = defineStruct({
   registry_id: HASH,
-  record: defineStruct({
-    height: U64,
-    timestamp_ms: U64,
-    block_hash: HASH,
-    parent_state_root: HASH,
-    results: TREE_HEAD,
-  }),
+  record: BLOCK_RECORD,
   state_root: HASH,
 });
 

@@ -1,7 +1,7 @@
 /** The period that a read requires, and what a wrong clock does to it. */
 
 import { type DeviceClock, describeOffset } from "./clock.js";
-import { U64 } from "./codec.js";
+import { U64, checkFieldNames } from "./codec.js";
 import { UnavailableError } from "./errors.js";
 import {
   type Freshness,
@@ -31,7 +31,16 @@ export interface ProofOptions {
 /** Verifies a response under the period that `selectPeriod` returns for the one that it states. */
 export type VerifyResponse<T> = (response: unknown, selectPeriod: (stated: bigint) => bigint) => T;
 
-interface Read<T> extends Pick<Exchange<T>, "path" | "traffic"> {
+export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needsOptionalData"> {
+  readonly path: string;
+  /** Further parameters, each after `&`. */
+  readonly query?: string;
+}
+
+interface Read<T> extends Pick<
+  Exchange<T>,
+  "path" | "traffic" | "buildBody" | "needsOptionalData"
+> {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly verifyResponse: VerifyResponse<T>;
@@ -69,10 +78,13 @@ export class FreshReader {
   }
 
   async readProof<T>(
-    route: string,
-    { period, after, ...options }: Freshness & ProofOptions,
+    { path: route, query = "", ...call }: ProofRoute,
+    options: Freshness & ProofOptions,
     verifyResponse: VerifyResponse<T>,
   ): Promise<T> {
+    const uncheckedOptions: unknown = options;
+    checkFieldNames(uncheckedOptions, ["period", "minPeriod", "after"], "options");
+    const { period, after } = options;
     const [isExact, startedAtMs] = [period !== undefined, performance.now()];
     const minPeriod =
       period === undefined
@@ -85,11 +97,11 @@ export class FreshReader {
             this.#knownPeriod,
           )
         : U64.parseValue(period, "period");
-    const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}`;
+    const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}${query}`;
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
     const path = isExact || after ? fixedPath : buildPath;
-    return this.#runRead({ traffic: "proof", path, minPeriod, isExact, verifyResponse });
+    return this.#runRead({ ...call, traffic: "proof", path, minPeriod, isExact, verifyResponse });
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */
@@ -99,11 +111,10 @@ export class FreshReader {
     return this.#clock.getTimeMs() + Math.max(offsetMs, 0);
   }
 
-  async #runRead<T>({ path, traffic, minPeriod, isExact, verifyResponse }: Read<T>): Promise<T> {
+  async #runRead<T>({ minPeriod, isExact, verifyResponse, ...call }: Read<T>): Promise<T> {
     const clock = this.#clock;
     const exchange = {
-      path,
-      traffic,
+      ...call,
       period: Number(minPeriod),
       readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
       acceptResponse(response: unknown) {

@@ -1,5 +1,6 @@
 /** Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover. */
 
+export { type Change, listChanges } from "./changes.js";
 export { Client, type ClientOptions, type SubmitResult } from "./client.js";
 export type { JsonInput } from "./codec.js";
 export {
@@ -8,6 +9,7 @@ export {
   getCommodityName,
   parseAccountId,
 } from "./conventions.js";
+export type { ReadOptions } from "./document-reader.js";
 export {
   RefusedError,
   RejectedError,
@@ -25,6 +27,7 @@ export {
   getAgeMs,
   getPeriod,
 } from "./expectation.js";
+export type { ChangeQuery } from "./feed.js";
 export type {
   AccountProof,
   Acknowledgment,
@@ -35,8 +38,16 @@ export type {
   Terms,
 } from "./formats.js";
 export type { ProofOptions } from "./freshness.js";
+export type {
+  BatchProof,
+  ExecutedRequest,
+  PortfolioProof,
+  RequestProof,
+  TitleProof,
+} from "./history-formats.js";
 export type { PastResult, RequestLookup } from "./history.js";
-export { MAX_DOCUMENT_BYTES, formatJson } from "./json.js";
+export { MAX_DOCUMENT_BYTES, MAX_LARGE_DOCUMENT_BYTES, formatJson } from "./json.js";
+export { type Holding, findCollateralError, listCollateral, listHoldings } from "./portfolio.js";
 export { type Registry, parseRegistry } from "./registry.js";
 export {
   AccountKey,
@@ -46,5 +57,7 @@ export {
   type SignedRequest,
   type VersionedReceipt,
 } from "./requests.js";
+export { type Title, findReceiptAt } from "./title.js";
+export { AccountTracker, type ChangePage, type Reconciliation, getFeedCursor } from "./tracker.js";
 export { fetchJson } from "./transport.js";
 export { Verifier, type VerifierOptions } from "./verifier.js";

@@ -2,17 +2,21 @@
 
 import { VerifyError } from "./errors.js";
 
-/** Largest document: several times the largest proof. */
+/** Several times the largest receipt proof. */
 export const MAX_DOCUMENT_BYTES = 256 * 1024;
+/** The limit of a request, title, batch or portfolio proof. JavaScript has no longer strings. */
+export const MAX_LARGE_DOCUMENT_BYTES = 500 * 1024 * 1024;
+/** Holds a batch proof with the longest terms. */
+export const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
 const MAX_DEPTH = 32;
 /** In valid JSON: a string, a bracket or a literal. Commas, colons and whitespace are skipped. */
 const TOKEN_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s,:[\]{}"]+/gs;
 const UNSIGNED_INTEGER_PATTERN = /^\d{1,20}$/;
 
-function decodeText(input: string | Uint8Array): string {
+function decodeText(input: string | Uint8Array, maxBytes: number): string {
   const bytes = typeof input === "string" ? new TextEncoder().encode(input) : input;
-  if (bytes.length > MAX_DOCUMENT_BYTES) {
-    throw new RangeError(`expected at most ${MAX_DOCUMENT_BYTES} bytes, got ${bytes.length}`);
+  if (bytes.length > maxBytes) {
+    throw new RangeError(`expected at most ${maxBytes} bytes, got ${bytes.length}`);
   }
   // `ignoreBOM` keeps a byte-order mark in the text, where it is a syntax error.
   return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
@@ -45,9 +49,9 @@ function readValue(token: string, readToken: () => string, depth: number): unkno
  * Parses UTF-8 JSON. An unsigned integer becomes a `bigint`. No format has another kind of number,
  * so `1.0`, `1e0` and `-0` become `NaN`, which no codec accepts.
  */
-export function parseJson(input: string | Uint8Array): unknown {
+export function parseJson(input: string | Uint8Array, maxBytes = MAX_DOCUMENT_BYTES): unknown {
   try {
-    const text = decodeText(input);
+    const text = decodeText(input, maxBytes);
     JSON.parse(text); // Checks the syntax, on which `TOKEN_PATTERN` relies.
     const tokens = text.matchAll(TOKEN_PATTERN);
     const readToken = () => tokens.next().value?.[0] ?? "";
@@ -57,12 +61,16 @@ export function parseJson(input: string | Uint8Array): unknown {
   }
 }
 
+export function parseResponseJson(input: Uint8Array): unknown {
+  return parseJson(input, MAX_RESPONSE_BYTES);
+}
+
 /**
  * A faster `parseJson` for a response whose text no other program reads. The last of duplicate
  * fields counts, and no codec accepts its integers from 2^53.
  */
 export function parseBulkJson(input: Uint8Array): unknown {
-  return JSON.parse(decodeText(input));
+  return JSON.parse(decodeText(input, MAX_RESPONSE_BYTES));
 }
 
 /** Returns the JSON text of a checkpoint, proof or acknowledgment, with each `bigint` exact. */

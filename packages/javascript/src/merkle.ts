@@ -49,3 +49,38 @@ export function verifyInclusion(
   }
   return siblingCount === path.length && hash === tree.root;
 }
+
+/** Returns whether exactly `nodes` prove `leaves` at the strictly ascending `indexes`. */
+export function verifyMultiproof(
+  leaves: readonly Uint8Array[],
+  indexes: readonly bigint[],
+  tree: TreeHead,
+  nodes: readonly string[],
+): boolean {
+  if (leaves.length !== indexes.length || (indexes.at(-1) ?? tree.size) >= tree.size) return false;
+  let level = new Map(
+    indexes.map((index, position) => [
+      index,
+      hashParts(LEAF_PREFIX, leaves[position] as Uint8Array),
+    ]),
+  );
+  let nodeCount = 0;
+  for (let lastIndex = tree.size - 1n; lastIndex > 0n; lastIndex /= 2n) {
+    const parents = new Map<bigint, string>();
+    for (const [index, hash] of level) {
+      if (parents.has(index / 2n)) continue;
+      if ((index ^ 1n) > lastIndex) {
+        parents.set(index / 2n, hash);
+        continue;
+      }
+      const sibling = level.get(index ^ 1n) ?? nodes[nodeCount++];
+      if (sibling === undefined) return false;
+      parents.set(
+        index / 2n,
+        hashParts(NODE_PREFIX, hexToBytes(index % 2n === 1n ? sibling + hash : hash + sibling)),
+      );
+    }
+    level = parents;
+  }
+  return nodeCount === nodes.length && level.get(0n) === tree.root;
+}

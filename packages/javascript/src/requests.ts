@@ -23,7 +23,7 @@ import { FORMAT_VERSION, HASH, PUBLIC_KEY, UNIT } from "./formats.js";
 import { hashParts } from "./merkle.js";
 import { NODE_CRYPTO } from "./node-crypto.js";
 
-const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
+export const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
 const KEY_FILE_VERSION = 1;
 /** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */
 const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
@@ -57,11 +57,13 @@ const OPERATION = defineUnion({
   }),
   open_account: ACCOUNT_KEYS,
   rotate_key: ACCOUNT_KEYS,
+  governance: defineHex(),
+  after: HASH,
 });
 
-const REQUEST_BODY = defineStruct({
+export const REQUEST_BODY = defineStruct({
   format_version: U8,
-  signer: defineUnion({ account: U32 }),
+  signer: defineUnion({ account: U32, operator: U16 }),
   expires_at_ms: U64,
   nonce: U32,
   operations: defineList(OPERATION),

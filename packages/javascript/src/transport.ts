@@ -2,7 +2,7 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 
-import { MAX_DOCUMENT_BYTES, getField, parseJson } from "./json.js";
+import { MAX_RESPONSE_BYTES, getField, parseJson, parseResponseJson } from "./json.js";
 
 /** A response above this size may fill a slow link. */
 const LARGE_RESPONSE_BYTES = 8 * 1024;
@@ -46,8 +46,8 @@ async function readBody(
       if (done) break;
       if (byteCount >= LARGE_RESPONSE_BYTES) observer?.recordTransfer();
       byteCount += value.length;
-      if (byteCount > MAX_DOCUMENT_BYTES) {
-        throw new RangeError(`expected a response of at most ${MAX_DOCUMENT_BYTES} bytes`);
+      if (byteCount > MAX_RESPONSE_BYTES) {
+        throw new RangeError(`expected a response of at most ${MAX_RESPONSE_BYTES} bytes`);
       }
       chunks.push(value);
     }
@@ -72,7 +72,7 @@ export async function fetchJson(
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
   const content = await readBody(response, signal, observer);
-  if (response.ok) return (observer?.parseBody ?? parseJson)(content);
+  if (response.ok) return (observer?.parseBody ?? parseResponseJson)(content);
   throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
 }
 

@@ -1,11 +1,19 @@
-/** Offline verification, as specified in `docs/protocol/verification.md`. */
+/** Offline verification, as specified in `docs/protocol/verification.md` and `history.md`. */
 
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { type JsonInput, U32, parseInput } from "./codec.js";
-import { VerifyError, checkEqual } from "./errors.js";
-import { type Expectation, type Freshness, checkExpectation, checkPeriod } from "./expectation.js";
+import { type Codec, type JsonInput, U32, parseInput } from "./codec.js";
+import { checkEqual } from "./errors.js";
+import {
+  type Expectation,
+  type Freshness,
+  type Integer,
+  checkAccounts,
+  checkExpectation,
+  checkPeriod,
+  parseExpectation,
+} from "./expectation.js";
 import {
   ACCOUNT,
   ACCOUNT_PROOF,
@@ -15,7 +23,6 @@ import {
   BLOCK_DIGEST,
   CHECKPOINT,
   type Checkpoint,
-  FORMAT_VERSION,
   RECEIPT,
   RECEIPT_PROOF,
   REQUEST_RESULT,
@@ -23,18 +30,28 @@ import {
   type ReceiptProof,
   SITE,
   SITE_PROOF,
-  STATE_SUMMARY,
   type SignedState,
   type SiteProof,
   TERMS,
 } from "./formats.js";
 import { GroupKey } from "./group-key.js";
-import { hashParts, verifyInclusion } from "./merkle.js";
+import {
+  BATCH_PROOF,
+  type BatchProof,
+  PORTFOLIO_PROOF,
+  type PortfolioProof,
+  REQUEST_PROOF,
+  type RequestProof,
+  TITLE_PROOF,
+} from "./history-formats.js";
+import { MAX_LARGE_DOCUMENT_BYTES } from "./json.js";
+import { checkCollateral, checkPages, checkPortfolio, listReceipts, sortIds } from "./portfolio.js";
+import { checkFormatVersion, checkPath, checkState } from "./statement.js";
+import { type Title, checkExecution, checkInclusion, checkTitle, findReceiptAt } from "./title.js";
 
 const CHECKPOINT_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const ACKNOWLEDGMENT_DST = "VIDALIA_ACK_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const CHECKPOINT_PREFIX = utf8ToBytes("vidalia/checkpoint/v1");
-const STATE_PREFIX = utf8ToBytes("vidalia/state/v1");
 const BLOCK_PREFIX = utf8ToBytes("vidalia/block/v1");
 
 export interface VerifierOptions {
@@ -42,22 +59,8 @@ export interface VerifierOptions {
   readonly getTimeMs?: () => number;
 }
 
-function checkFormatVersion({ format_version }: { format_version: number }): void {
-  checkEqual("format_version", "format_version", FORMAT_VERSION, format_version);
-}
-
-function checkState(proof: SignedState): void {
-  checkFormatVersion(proof);
-  checkFormatVersion(proof.state);
-  const stateRoot = hashParts(STATE_PREFIX, STATE_SUMMARY.encodeValue(proof.state));
-  checkEqual("state_root", "state root", proof.checkpoint.root, stateRoot);
-}
-
-function checkPath(treeName: string, ...inclusion: Parameters<typeof verifyInclusion>): void {
-  if (!verifyInclusion(...inclusion)) {
-    const message = `the Merkle path does not prove leaf ${inclusion[1]} of the ${treeName} tree`;
-    throw new VerifyError("invalid_path", message);
-  }
+function parseLargeInput<T>(codec: Codec<T>, input: JsonInput): T {
+  return parseInput(codec, input, "proof", MAX_LARGE_DOCUMENT_BYTES);
 }
 
 function checkResult({ result, index, path, block }: Acknowledgment, requestId: string): void {
@@ -136,9 +139,90 @@ export class Verifier {
     const { block, signature } = acknowledgment;
     checkFormatVersion(acknowledgment);
     checkResult(acknowledgment, requestId);
+    this.#checkBlockSignature(block, signature);
+    return acknowledgment;
+  }
+
+  /** Verifies the content and the final result of request `requestId`, which may be a rejection. */
+  verifyRequestProof(input: JsonInput, requestId: string): RequestProof {
+    const proof = parseLargeInput(REQUEST_PROOF, input);
+    const { format_version, request, anchor } = proof;
+    checkFormatVersion(proof);
+    checkEqual("wrong_request", "request", requestId, request.result.request_id);
+    if ("block_signature" in anchor) {
+      const { signature, ...digest } = anchor.block_signature;
+      checkExecution(request, digest.registry_id);
+      this.#checkBlockSignature({ ...digest, record: request.block }, signature);
+    } else {
+      const { checkpoint, state, block_path } = anchor.blocks_tree;
+      checkInclusion(request, state, block_path);
+      this.#checkSignedState({ format_version, checkpoint, state }, { period: checkpoint.period });
+    }
+    return proof;
+  }
+
+  /**
+   * Verifies the whole history of a receipt. With the Unix time `atMs`, the holder and the pledgee of
+   * `expectation` apply to the record at that time, and the proof may have any age.
+   */
+  verifyTitleProof(input: JsonInput, expectation: Expectation, atMs?: Integer): Title {
+    const proof = parseLargeInput(TITLE_PROOF, input);
+    const { receipt, ...accounts } = parseExpectation(expectation);
+    const period =
+      expectation.period ?? (atMs === undefined ? undefined : proof.current.checkpoint.period);
+    this.verifyReceiptProof(proof.current, { receipt, period });
+    const title = checkTitle(proof);
+    const record = atMs === undefined ? title.receipt : findReceiptAt(title, atMs);
+    checkAccounts(record, accounts);
+    return { ...title, receipt: record };
+  }
+
+  /** Verifies that a batch proof has exactly `receipts`, which may be in any order. */
+  verifyBatchProof(
+    input: JsonInput,
+    receipts: readonly Integer[],
+    freshness: Freshness = {},
+  ): BatchProof {
+    const [proof, expected] = [parseLargeInput(BATCH_PROOF, input), sortIds(receipts)];
+    checkPages(proof);
+    this.#checkSignedState(proof, freshness);
+    const actual = listReceipts(proof);
+    checkEqual("wrong_receipt", "a receipt count of", expected.length, actual.length);
+    actual.forEach(({ id }, index) => checkEqual("wrong_receipt", "receipt", expected[index], id));
+    return proof;
+  }
+
+  /** Also verifies that each receipt is active, pledged to `pledgee` and at a site in good standing. */
+  verifyCollateral(
+    input: JsonInput,
+    receipts: readonly Integer[],
+    pledgee: number,
+    freshness: Freshness = {},
+  ): BatchProof {
+    const proof = this.verifyBatchProof(input, receipts, freshness);
+    checkCollateral(proof, pledgee);
+    return proof;
+  }
+
+  /** Verifies that a proof has every active receipt that `account` holds or has in pledge. */
+  verifyPortfolioProof(
+    input: JsonInput,
+    account: number,
+    freshness: Freshness = {},
+  ): PortfolioProof {
+    const proof = parseLargeInput(PORTFOLIO_PROOF, input);
+    checkFormatVersion(proof);
+    checkEqual("wrong_account", "account", U32.parseValue(account, "account"), proof.account);
+    checkPages(proof.receipts);
+    this.#checkCheckpointSignature(proof.counts.checkpoint);
+    checkPortfolio(proof);
+    this.#checkSignedState(proof.receipts, freshness);
+    return proof;
+  }
+
+  #checkBlockSignature(block: Acknowledgment["block"], signature: string): void {
     const message = concatBytes(BLOCK_PREFIX, BLOCK_DIGEST.encodeValue(block));
     this.#groupKey.checkSignature(ACKNOWLEDGMENT_DST, message, signature);
-    return acknowledgment;
   }
 
   #checkSignedState(proof: SignedState, freshness: Freshness): void {

@@ -10,15 +10,13 @@ import {
   formatJson,
 } from "vidalia-client";
 
-import { type Case, VECTORS, getDocument } from "./vectors.js";
+import { type Case, VECTORS, getDocument, mergeCase } from "./vectors.js";
 
 const verifier = new Verifier(VECTORS.group_key, { getTimeMs: () => VECTORS.now_ms });
 const PROOF_TEXT = getDocument("pledged").text;
 
 function runCase(vector: Case): void {
-  const merged = { ...VECTORS, ...getDocument(vector.document), ...vector };
-  const [offset, removedLength, inserted] = vector.edit ?? [0, 0, ""];
-  const text = merged.text.slice(0, offset) + inserted + merged.text.slice(offset + removedLength);
+  const { text, ...merged } = mergeCase(vector);
   // The shared verifier has cached the authentic signatures, so its cache is tested as well.
   const isDefault = vector.group_key === undefined && vector.now_ms === undefined;
   const caseVerifier = isDefault

@@ -11,6 +11,8 @@ export interface Arguments {
   pledgee?: number;
   request_id?: string;
   id?: number;
+  at_ms?: number;
+  receipts?: number[];
 }
 
 export interface Case extends Partial<Arguments> {
@@ -33,9 +35,11 @@ interface RequestVector {
   encoding: string;
 }
 
-export const VECTORS = JSON.parse(
-  readFileSync(new URL("../../vectors/vectors.json", import.meta.url), "utf8"),
-) as Arguments & {
+export function readVectorFile(name: string): unknown {
+  return JSON.parse(readFileSync(new URL(`../../vectors/${name}`, import.meta.url), "utf8"));
+}
+
+export const VECTORS = readVectorFile("vectors.json") as Arguments & {
   documents: Record<string, Document>;
   cases: Case[];
   conventions: {
@@ -47,8 +51,17 @@ export const VECTORS = JSON.parse(
   requests: [transfer: RequestVector, ...RequestVector[]];
 };
 
+export const HISTORY_VECTORS = readVectorFile("history.json") as typeof VECTORS;
+
 export function getDocument(name: string): Document {
-  const document = VECTORS.documents[name];
+  const document = VECTORS.documents[name] ?? HISTORY_VECTORS.documents[name];
   if (document === undefined) throw new Error(`no document ${name}`);
   return document;
+}
+
+/** Returns the arguments of `vector`, and the kind and the edited text of its document. */
+export function mergeCase(vector: Case): Arguments & Document {
+  const { text, ...merged } = { ...VECTORS, ...getDocument(vector.document), ...vector };
+  const [offset, removedLength, inserted] = vector.edit ?? [0, 0, ""];
+  return { ...merged, text: text.slice(0, offset) + inserted + text.slice(offset + removedLength) };
 }

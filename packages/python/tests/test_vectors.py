@@ -5,37 +5,61 @@ from typing import Any
 import pytest
 
 import vidalia
-from vectors import TEXTS, VECTORS
+from vectors import FEED_CASES, HISTORY_VECTORS, TEXTS, VECTORS
 from vidalia import AccountKey, Verifier, VerifyError, format_json
 from vidalia.codec import parse_struct
+from vidalia.feed import parse_change_page
 
 VERIFIER = Verifier(VECTORS["group_key"], get_time_ms=lambda: VECTORS["now_ms"])
 
 
 def run_case(case: dict[str, Any]) -> None:
-    merged = VECTORS | VECTORS["documents"][case["document"]] | case
+    merged = (
+        VECTORS | (VECTORS["documents"] | HISTORY_VECTORS["documents"])[case["document"]] | case
+    )
     offset, removed_length, inserted = case.get("edit", [0, 0, ""])
     text = merged["text"][:offset] + inserted + merged["text"][offset + removed_length :]
     verifier = Verifier(merged["group_key"], get_time_ms=lambda: merged["now_ms"])
-    names = merged.keys() & {"receipt", "holder", "pledgee", "period"}
+    names = merged.keys() & {"receipt", "holder", "pledgee", "period", "receipts", "at_ms"}
     arguments = {name: merged[name] for name in names}
-    if merged["kind"] == "acknowledgment":
+    if "request_id" in merged:
         arguments["request_id"] = bytes.fromhex(merged["request_id"])
     if "id" in merged:
-        arguments[merged["kind"].removesuffix("_proof")] = merged["id"]
-    getattr(verifier, f"verify_{merged['kind']}")(text, **arguments)
+        arguments["site" if merged["kind"] == "site_proof" else "account"] = merged["id"]
+    kind = "collateral" if {"receipts", "pledgee"} <= names else merged["kind"]
+    verified = getattr(verifier, f"verify_{kind}")(text, **arguments)
+    assert json.loads(format_json(getattr(verified, "proof", verified))) == json.loads(text)
 
 
 @pytest.mark.parametrize(
-    "case", VECTORS["cases"], ids=lambda case: f"{case['document']}: {case['name']}"
+    "case",
+    VECTORS["cases"] + HISTORY_VECTORS["cases"],
+    ids=lambda case: f"{case['document']}: {case['name']}",
 )
 def test_return_expected_result(case: dict[str, Any]) -> None:
     result = "valid"
     try:
         run_case(case)
     except VerifyError as error:
-        result = error.code
+        result = "invalid" if case["result"] == "invalid" else error.code
     assert result == case["result"]
+
+
+@pytest.mark.parametrize("case", FEED_CASES, ids=lambda case: case["name"])
+def test_track_and_reconcile_feed(case: dict[str, Any]) -> None:
+    document = HISTORY_VECTORS["documents"][case["document"]]
+    portfolio = VERIFIER.verify_portfolio_proof(document["text"], document["id"])
+    tracker = vidalia.AccountTracker.from_portfolio(portfolio)
+    assert {
+        "applied_count": len(tracker.apply_page(parse_change_page(case["page"]))),
+        "cursor": tracker.cursor,
+        "released_by": tracker.list_pledgees(),
+        "receipts": [
+            [receipt_id, receipt.holder, receipt.pledgee, receipt.version, receipt.quantity]
+            for receipt_id, receipt in sorted(tracker.receipts.items())
+        ],
+        "mismatches": tracker.reconcile_portfolio(portfolio),
+    } == case["expected"]
 
 
 @pytest.mark.parametrize("vector", VECTORS["requests"])

@@ -28,6 +28,8 @@ export interface Exchange<T> {
   readonly period?: number;
   /** Whether more operators than can be faulty must answer. */
   readonly needsAgreement?: boolean;
+  /** Whether the answer needs history or an index that only some operators keep. */
+  readonly needsOptionalData?: boolean;
   /** Time until an answer can exist. The timeout starts then. */
   readonly readyInMs?: number;
   readonly timeoutMs?: number;
@@ -152,7 +154,8 @@ export class OperatorPool {
             attempts.finishCall(getMonotonicMs(), operator, result);
             lastError = `${apiUrl}: ${(error as Error).message}`;
             if (!(error instanceof OperatorError) || result !== "unconfirmed") continue;
-            const isLocal = needsAgreement && LOCAL_CODES.includes(error.code);
+            const isLocal =
+              (needsAgreement || exchange.needsOptionalData) && LOCAL_CODES.includes(error.code);
             if (
               refusals.addAnswer(apiUrl, error.code) >=
               (isLocal ? this.quorum : this.agreementCount)

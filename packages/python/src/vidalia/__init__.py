@@ -1,5 +1,6 @@
 """Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover."""
 
+from vidalia.changes import Change, list_changes
 from vidalia.client import Client, SubmitResult
 from vidalia.conventions import (
     format_account_id,
@@ -25,7 +26,14 @@ from vidalia.formats import (
     Terms,
 )
 from vidalia.history import PastResult, RequestLookup
-from vidalia.json_text import format_json
+from vidalia.history_formats import (
+    BatchProof,
+    ExecutedRequest,
+    PortfolioProof,
+    RequestProof,
+    TitleProof,
+)
+from vidalia.json_text import Variant, format_json
 from vidalia.operations import (
     Cancel,
     Enforce,
@@ -39,6 +47,7 @@ from vidalia.operations import (
     Transfer,
     VersionedReceipt,
 )
+from vidalia.portfolio import Holding, list_collateral, list_holdings
 from vidalia.signing import (
     AccountKey,
     AccountSigner,
@@ -46,6 +55,8 @@ from vidalia.signing import (
     SignedRequest,
     UnknownOutcomeError,
 )
+from vidalia.title import Title
+from vidalia.tracker import AccountTracker, ChangePage, Reconciliation, get_feed_cursor
 from vidalia.verifier import Verifier
 
 __all__ = [
@@ -53,31 +64,43 @@ __all__ = [
     "AccountKey",
     "AccountProof",
     "AccountSigner",
+    "AccountTracker",
     "Acknowledgment",
+    "BatchProof",
     "Cancel",
+    "Change",
+    "ChangePage",
     "Checkpoint",
     "Client",
     "Enforce",
+    "ExecutedRequest",
+    "Holding",
     "Issue",
     "OpenAccount",
     "Operation",
     "PastResult",
     "Pledge",
+    "PortfolioProof",
     "Receipt",
     "ReceiptProof",
+    "Reconciliation",
     "RefusedError",
     "RejectedError",
     "Release",
     "RequestLookup",
+    "RequestProof",
     "RotateKey",
     "SignedRequest",
     "SiteProof",
     "Split",
     "SubmitResult",
     "Terms",
+    "Title",
+    "TitleProof",
     "Transfer",
     "UnavailableError",
     "UnknownOutcomeError",
+    "Variant",
     "Verifier",
     "VerifyError",
     "VerifyErrorCode",
@@ -88,7 +111,11 @@ __all__ = [
     "format_quantity",
     "get_age_ms",
     "get_commodity_name",
+    "get_feed_cursor",
     "get_period",
     "get_unix_ms",
+    "list_changes",
+    "list_collateral",
+    "list_holdings",
     "parse_account_id",
 ]

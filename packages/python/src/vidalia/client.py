@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Self
 
+from vidalia.changes import Change
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import (
     HASH_CODEC,
@@ -17,9 +18,17 @@ from vidalia.codec import (
     raise_malformed,
     require_object,
 )
+from vidalia.document_reader import DocumentReader
 from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
 from vidalia.failover.driver import Exchange, OperatorPool, PendingError
+from vidalia.feed import (
+    DEFAULT_PAGE_LENGTH,
+    advance_tracker,
+    build_feed_path,
+    fetch_change_page,
+    wait_for_change,
+)
 from vidalia.formats import (
     AccountProof,
     Acknowledgment,
@@ -28,11 +37,13 @@ from vidalia.formats import (
     ReceiptProof,
     SiteProof,
 )
-from vidalia.freshness import FreshReader
+from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history import RequestLookup, search_history
+from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.pages import map_pages, split_into_chunks
+from vidalia.portfolio import check_collateral
 from vidalia.registry import parse_registry
 from vidalia.signing import (
     AccountSigner,
@@ -48,6 +59,8 @@ from vidalia.submission import (
     SubmissionQueue,
     split_into_pages,
 )
+from vidalia.title import Title
+from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
 
 _REQUEST_LIFETIME_MS = 20_000
@@ -83,6 +96,7 @@ class Client:
         self._clock = DeviceClock(self._pool, get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
         self._queue = SubmissionQueue(self._pool, self.verifier)
+        self._documents = DocumentReader(self._pool, self._reader, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
 
@@ -115,10 +129,72 @@ class Client:
         expectation = Expectation(receipt, holder, pledgee, period)
         verify_proof = partial(self.verifier.verify_receipt_proof, receipt=receipt)
         path = f"/v1/receipts/{receipt}/proof"
-        proof = self._reader.read_proof(path, verify_proof, period, min_period, after)
+        proof = self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
         expectation = replace(expectation, period=proof.checkpoint.period)
         expectation.check_proof(proof, self.verifier.get_time_ms())
         return proof
+
+    def fetch_batch_proof(
+        self, receipts: Sequence[int], *, period: int | None = None
+    ) -> BatchProof:
+        """Returns one proof of `receipts` with their terms and sites; see `list_holdings`."""
+        return self._documents.fetch_batch_proof(receipts, period)
+
+    def check_collateral(self, receipts: Sequence[int], pledgee: int) -> BatchProof:
+        """Returns a current proof of `receipts`, if all are collateral for `pledgee`.
+
+        Raises a `VerifyError` unless each is active, pledged to it and at a site in good standing.
+        """
+        proof = self.fetch_batch_proof(receipts)
+        check_collateral(proof, pledgee)
+        return proof
+
+    def fetch_portfolio(self, account: int, *, period: int | None = None) -> PortfolioProof:
+        """Returns a verified proof of all active receipts that `account` holds or has in pledge.
+
+        It waits for the checkpoint after `period`, or after the current one.
+        """
+        return self._documents.fetch_portfolio(self.fetch_account_proof(account, period=period))
+
+    def fetch_title(self, receipt: int, *, period: int | None = None) -> Title:
+        """Returns the verified history of `receipt` since its issue."""
+        return self._documents.fetch_title(receipt, period)
+
+    def fetch_request_proof(self, request_id: bytes, *, period: int | None = None) -> RequestProof:
+        """Returns a verified proof of the content and the outcome of a request of any age."""
+        return self._documents.fetch_request_proof(request_id, period)
+
+    def fetch_changes(
+        self,
+        cursor: int = 0,
+        *,
+        limit: int = DEFAULT_PAGE_LENGTH,
+        account: int | None = None,
+        released_by: Sequence[int] = (),
+        period: int | None = None,
+    ) -> ChangePage:
+        """Returns a page of the change feed, up to `period` or else to a current checkpoint.
+
+        With `account`: the changes that name it, every enforcement, and releases of `released_by`.
+        """
+        path = build_feed_path(cursor, limit, account, released_by)
+        last_height = self.fetch_account_proof(0, period=period).state.height
+        return fetch_change_page(self._pool, path, cursor, last_height)
+
+    def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
+        """Waits up to 5 s for a change, and then advances `tracker` to a current checkpoint.
+
+        Returns the changes of its account. After an error, `tracker` is unchanged.
+        """
+        wait_for_change(self._pool, tracker)
+        last_height = self.fetch_account_proof(tracker.account).state.height
+        return advance_tracker(self._pool, tracker, last_height)
+
+    def reconcile_account(self, tracker: AccountTracker) -> Reconciliation:
+        """Advances `tracker` to a current portfolio proof, compares them, and restarts it there."""
+        portfolio = self.fetch_portfolio(tracker.account)
+        changes = advance_tracker(self._pool, tracker, portfolio.receipts.state.height)
+        return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))
 
     def fetch_site_proof(
         self,
@@ -131,7 +207,7 @@ class Client:
         """Like `fetch_proof`, for the limits and outstanding totals of `site`."""
         path = f"/v1/sites/{U32_CODEC.parse_value(site, 'site')}/proof"
         verify_proof = partial(self.verifier.verify_site_proof, site=site)
-        return self._reader.read_proof(path, verify_proof, period, min_period, after)
+        return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
 
     def fetch_account_proof(
         self,
@@ -144,7 +220,7 @@ class Client:
         """Like `fetch_proof`, for the keys of `account`."""
         path = f"/v1/accounts/{U32_CODEC.parse_value(account, 'account')}/proof"
         verify_proof = partial(self.verifier.verify_account_proof, account=account)
-        return self._reader.read_proof(path, verify_proof, period, min_period, after)
+        return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
 
     def check_account_keys(
         self, account: int, key: bytes, recovery_key: bytes | None = None

@@ -20,6 +20,10 @@ VerifyErrorCode = Literal[
     "wrong_period",
     "stale_checkpoint",
     "future_checkpoint",
+    "incomplete",
+    "wrong_account",
+    "site_inactive",
+    "time_not_covered",
 ]
 
 

@@ -9,7 +9,7 @@ from enum import Enum
 
 from vidalia.codec import U32_CODEC, U64_CODEC
 from vidalia.errors import VerifyError, check_equal
-from vidalia.formats import ReceiptProof
+from vidalia.formats import Receipt, ReceiptProof
 
 PERIOD_MS = 2_000
 MAX_CHECKPOINT_AGE_MS = 30_000
@@ -79,9 +79,14 @@ class Expectation:
         actual = proof.receipt
         check_equal("wrong_receipt", "receipt", self.receipt, actual.id)
         check_period(proof.checkpoint.period, self.period, now_ms)
-        if self.holder is not OMITTED or self.pledgee is not OMITTED:
-            check_equal("retired_receipt", "status", "active", actual.status)
-        if self.holder is not OMITTED:
-            check_equal("wrong_holder", "holder", self.holder, actual.holder)
-        if self.pledgee is not OMITTED:
-            check_equal("wrong_pledgee", "pledgee", self.pledgee, actual.pledgee)
+        check_accounts(actual, self.holder, self.pledgee)
+
+
+def check_accounts(actual: Receipt, holder: int | Omitted, pledgee: int | Omitted) -> None:
+    """Checks `holder` and `pledgee` against the authentic record `actual`."""
+    if holder is not OMITTED or pledgee is not OMITTED:
+        check_equal("retired_receipt", "status", "active", actual.status)
+    if holder is not OMITTED:
+        check_equal("wrong_holder", "holder", holder, actual.holder)
+    if pledgee is not OMITTED:
+        check_equal("wrong_pledgee", "pledgee", pledgee, actual.pledgee)

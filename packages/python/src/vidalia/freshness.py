@@ -2,7 +2,8 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import reduce
 from threading import Lock
 from typing import TypeVar
 
@@ -26,6 +27,23 @@ _MAX_LIVE_READ_S = 5
 """With a correct clock and periods that are signed on time, a live read ends within this time."""
 
 
+@dataclass(frozen=True)
+class ProofRoute:
+    path: str
+    query: str = ""
+    """Further parameters, each after `&`."""
+    build_body: Callable[[str], object] | None = None
+    checkpoint_fields: tuple[str, ...] = ("checkpoint",)
+    """The nested fields of the response that hold its checkpoint."""
+    needs_optional_data: bool = False
+    traffic: Traffic = "proof"
+
+
+_LATEST_CHECKPOINT = ProofRoute(
+    "/v1/checkpoints/latest", checkpoint_fields=(), traffic="checkpoint"
+)
+
+
 class FreshReader:
     """Reads checkpoints and proofs that are never older than what it has seen before.
 
@@ -44,22 +62,26 @@ class FreshReader:
     def read_checkpoint(self, verify_document: Callable[..., T], period: int | None) -> T:
         if period is not None:
             path = f"/v1/checkpoints/{period}?wait_ms={WAIT_MS}"
-            return self._read_exact("checkpoint", path, verify_document, period)
+            return self._read_exact(
+                ProofRoute(path, traffic="checkpoint"), path, verify_document, period
+            )
         on_time_period = get_period(self._get_later_time_ms()) - _MAX_LATEST_AGE_PERIODS
         min_period = max(on_time_period, self._known_period)
-        return self._read_live("checkpoint", "/v1/checkpoints/latest", verify_document, min_period)
+        return self._read_live(
+            _LATEST_CHECKPOINT, _LATEST_CHECKPOINT.path, verify_document, min_period
+        )
 
     def read_proof(
         self,
-        route: str,
+        route: ProofRoute,
         verify_document: Callable[..., T],
         period: int | None,
-        min_period: int,
-        after: Acknowledgment | None,
+        min_period: int = 0,
+        after: Acknowledgment | None = None,
     ) -> T:
         if period is not None:
-            path = f"{route}?period={period}&wait_ms={WAIT_MS}"
-            return self._read_exact("proof", path, verify_document, period)
+            path = f"{route.path}?period={period}&wait_ms={WAIT_MS}{route.query}"
+            return self._read_exact(route, path, verify_document, period)
         started_at = time.monotonic()
         if after is None:
             timestamp_ms = self._get_later_time_ms() + _MAX_CLOCK_LEAD_MS
@@ -67,13 +89,13 @@ class FreshReader:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
         min_period = max(min_period, get_period(timestamp_ms), self._known_period)
-        path = f"{route}?min_period={min_period}&wait_ms={WAIT_MS}"
+        path = f"{route.path}?min_period={min_period}&wait_ms={WAIT_MS}{route.query}"
 
         def build_path() -> str:
             return f"{path}&max_age_ms={int(1_000 * (time.monotonic() - started_at))}"
 
         return self._read_live(
-            "proof", build_path if after is None else path, verify_document, min_period
+            route, build_path if after is None else path, verify_document, min_period
         )
 
     def _get_later_time_ms(self) -> int:
@@ -89,12 +111,14 @@ class FreshReader:
         return -get_age_ms(period, self._clock.get_time_ms() + self._clock.offset_ms) / 1_000
 
     def _read_exact(
-        self, traffic: Traffic, path: str, verify_document: Callable[..., T], period: int
+        self, route: ProofRoute, path: str, verify_document: Callable[..., T], period: int
     ) -> T:
         exchange = Exchange(
             path,
             lambda response, _: verify_document(require_object(response), period=period),
-            traffic=traffic,
+            build_body=route.build_body,
+            traffic=route.traffic,
+            needs_optional_data=route.needs_optional_data,
             period=period,
             ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
         )
@@ -105,13 +129,13 @@ class FreshReader:
 
     def _read_live(
         self,
-        traffic: Traffic,
+        route: ProofRoute,
         path: str | Callable[[], str],
         verify_document: Callable[..., T],
         min_period: int,
     ) -> T:
         def accept_response(response: object, _: str) -> tuple[T, int]:
-            checkpoint = get_field(response, "checkpoint") or response
+            checkpoint = reduce(get_field, route.checkpoint_fields, response)
             period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
             if period < min_period:
                 raise PendingError(f"expected period {min_period} or later, got {period}")
@@ -120,7 +144,9 @@ class FreshReader:
         exchange = Exchange(
             path,
             accept_response,
-            traffic=traffic,
+            build_body=route.build_body,
+            traffic=route.traffic,
+            needs_optional_data=route.needs_optional_data,
             period=min_period,
             ready_in_s=self._get_remaining_s(min_period),
         )

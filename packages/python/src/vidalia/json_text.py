@@ -2,12 +2,25 @@
 
 import json
 import math
-from dataclasses import asdict, is_dataclass
+from dataclasses import dataclass, is_dataclass
+from typing import Any
 
 from vidalia.errors import VerifyError
 
 MAX_DOCUMENT_BYTES = 256 * 1024
-"""Largest document: several times the largest proof."""
+"""Several times the largest receipt proof."""
+MAX_LARGE_DOCUMENT_BYTES = 2 << 30
+"""The limit of a request, title, batch or portfolio proof."""
+MAX_RESPONSE_BYTES = 8 << 20
+"""Holds a batch proof with the longest terms."""
+
+
+@dataclass(frozen=True)
+class Variant:
+    """A value of an enumeration with fields, such as an operation. In JSON: `{name: value}`."""
+
+    name: str
+    value: Any
 
 
 def _build_object(fields: list[tuple[str, object]]) -> dict[str, object]:
@@ -24,15 +37,19 @@ def _parse_integer(text: str) -> float:
     return math.nan if text.startswith("-") else int(text)
 
 
-def parse_json(text: str | bytes) -> object:
+def parse_json(text: str | bytes, max_bytes: int = MAX_DOCUMENT_BYTES) -> object:
     """Parses UTF-8 JSON."""
     try:
         data = text.encode() if isinstance(text, str) else text
-        if len(data) > MAX_DOCUMENT_BYTES:
-            raise ValueError(f"expected at most {MAX_DOCUMENT_BYTES} bytes, got {len(data)}")
+        if len(data) > max_bytes:
+            raise ValueError(f"expected at most {max_bytes} bytes, got {len(data)}")
         return json.loads(data.decode(), object_pairs_hook=_build_object, parse_int=_parse_integer)
     except (ValueError, RecursionError) as error:
         raise VerifyError("malformed", f"malformed JSON: {error}") from None
+
+
+def parse_response_json(data: bytes) -> object:
+    return parse_json(data, MAX_RESPONSE_BYTES)
 
 
 def parse_bulk_json(data: bytes) -> object:
@@ -46,8 +63,10 @@ def parse_bulk_json(data: bytes) -> object:
 def _convert_value(value: object) -> object:
     if isinstance(value, bytes):
         return value.hex()
+    if isinstance(value, Variant):
+        return {value.name: value.value}
     if is_dataclass(value) and not isinstance(value, type):
-        return asdict(value)
+        return vars(value)
     raise TypeError(f"cannot format {type(value).__name__} as JSON")
 
 

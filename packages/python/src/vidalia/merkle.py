@@ -1,5 +1,6 @@
 """Merkle inclusion paths (RFC 9162, section 2.1.3)."""
 
+from collections.abc import Sequence
 from hashlib import sha256
 
 from vidalia.formats import MerklePath, TreeHead
@@ -27,3 +28,29 @@ def verify_inclusion(leaf: bytes, index: int, tree: TreeHead, path: MerklePath) 
         index //= 2
         last_index //= 2
     return next(siblings, None) is None and digest == tree.root
+
+
+def verify_multiproof(
+    leaves: Sequence[bytes], indexes: Sequence[int], tree: TreeHead, nodes: MerklePath
+) -> bool:
+    """Returns whether exactly `nodes` prove `leaves` at the strictly ascending `indexes`."""
+    if len(leaves) != len(indexes) or max(indexes, default=tree.size) >= tree.size:
+        return False
+    level = {
+        index: sha256(_LEAF_PREFIX + leaf).digest()
+        for index, leaf in zip(indexes, leaves, strict=True)
+    }
+    siblings, last_index = iter(nodes), tree.size - 1
+    while last_index > 0:
+        parents = {}
+        for index, digest in level.items():
+            if index ^ 1 > last_index:
+                parents[index // 2] = digest
+            elif index // 2 not in parents:
+                sibling = level.get(index ^ 1) or next(siblings, None)
+                if sibling is None:
+                    return False
+                children = sibling + digest if index % 2 else digest + sibling
+                parents[index // 2] = sha256(_NODE_PREFIX + children).digest()
+        level, last_index = parents, last_index // 2
+    return next(siblings, None) is None and level[0] == tree.root

@@ -14,7 +14,7 @@ import httpx
 
 from vidalia.errors import VerifyError, VidaliaError
 from vidalia.failover.policy import WRITE_WAIT_MS
-from vidalia.json_text import MAX_DOCUMENT_BYTES, get_field, parse_json
+from vidalia.json_text import MAX_RESPONSE_BYTES, get_field, parse_json
 
 WAIT_MS = 5_000
 """Longest time for which an operator holds a read until it can answer."""
@@ -90,7 +90,7 @@ class Transport:
 
 
 def _read_body(response: httpx.Response, record_transfer: Callable[[], None]) -> bytes:
-    """Decompresses within `MAX_DOCUMENT_BYTES`, which `httpx` cannot do."""
+    """Decompresses within `MAX_RESPONSE_BYTES`, which `httpx` cannot do."""
     is_compressed = response.headers.get("content-encoding") == "gzip"
     content, decoder = bytearray(), zlib.decompressobj(_GZIP_WINDOW_BITS)
     received_count = 0
@@ -98,9 +98,9 @@ def _read_body(response: httpx.Response, record_transfer: Callable[[], None]) ->
         if received_count >= _LARGE_RESPONSE_BYTES:
             record_transfer()
         received_count += len(chunk)
-        content += decoder.decompress(chunk, MAX_DOCUMENT_BYTES + 1) if is_compressed else chunk
-        if max(len(content), received_count) > MAX_DOCUMENT_BYTES:
-            raise OperatorError(None, f"expected a response of at most {MAX_DOCUMENT_BYTES} bytes")
+        content += decoder.decompress(chunk, MAX_RESPONSE_BYTES + 1) if is_compressed else chunk
+        if max(len(content), received_count) > MAX_RESPONSE_BYTES:
+            raise OperatorError(None, f"expected a response of at most {MAX_RESPONSE_BYTES} bytes")
     return bytes(content)
 
 

@@ -1,8 +1,8 @@
 """Offline verification, as specified in `docs/protocol/verification.md`."""
 
-from collections.abc import Callable, Mapping
-from hashlib import sha256
-from typing import cast
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from typing import TypeVar, cast
 
 from vidalia.codec import (
     HASH_CODEC,
@@ -12,50 +12,53 @@ from vidalia.codec import (
     ListCodec,
     encode_struct,
     parse_struct,
+    require_object,
 )
 from vidalia.errors import VerifyError, check_equal
-from vidalia.expectation import OMITTED, Expectation, Omitted, check_period, get_unix_ms
+from vidalia.expectation import (
+    OMITTED,
+    Expectation,
+    Omitted,
+    check_accounts,
+    check_period,
+    get_unix_ms,
+)
 from vidalia.formats import (
     FORMAT_VERSION,
     AccountProof,
     Acknowledgment,
+    BlockDigest,
     Checkpoint,
     MerklePath,
     ReceiptProof,
     RequestResult,
     SignedState,
     SiteProof,
-    TreeHead,
 )
 from vidalia.group_key import GroupKey
-from vidalia.merkle import verify_inclusion
+from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof, TitleProof
+from vidalia.json_text import MAX_LARGE_DOCUMENT_BYTES, parse_json
+from vidalia.portfolio import check_collateral, check_pages, check_portfolio, list_receipts
+from vidalia.statement import check_format_version, check_path, check_state
+from vidalia.title import Title, check_execution, check_inclusion, check_title
+
+T = TypeVar("T")
 
 _PATH_CODEC = ListCodec(HASH_CODEC)
 _CHECKPOINT_DST = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 _ACKNOWLEDGMENT_DST = b"VIDALIA_ACK_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 
 
-def _check_format_version(actual: int) -> None:
-    check_equal("format_version", "format_version", FORMAT_VERSION, actual)
-
-
-def _check_state(proof: SignedState) -> None:
-    _check_format_version(proof.format_version)
-    _check_format_version(proof.state.format_version)
-    state_root = sha256(b"vidalia/state/v1" + encode_struct(proof.state)).digest()
-    check_equal("state_root", "state root", proof.checkpoint.root, state_root)
-
-
-def _check_path(tree_name: str, leaf: object, index: int, tree: TreeHead, path: MerklePath) -> None:
-    if not verify_inclusion(encode_struct(leaf), index, tree, path):
-        message = f"the Merkle path does not prove leaf {index} of the {tree_name} tree"
-        raise VerifyError("invalid_path", message)
+def _parse_large_proof(proof_type: type[T], document: JsonInput) -> T:
+    if isinstance(document, str | bytes):
+        document = require_object(parse_json(document, MAX_LARGE_DOCUMENT_BYTES))
+    return parse_struct(proof_type, document, "proof")
 
 
 def _check_result(acknowledgment: Acknowledgment, request_id: bytes) -> None:
     result, tree = acknowledgment.result, acknowledgment.block.record.results
     check_equal("wrong_request", "request", request_id, result.request_id)
-    _check_path("results", result, acknowledgment.index, tree, acknowledgment.path)
+    check_path("results", result, acknowledgment.index, tree, acknowledgment.path)
 
 
 def verify_in_same_block(
@@ -104,14 +107,7 @@ class Verifier:
         """
         expectation = Expectation(receipt, holder, pledgee, period)
         proof = parse_struct(ReceiptProof, document, "proof")
-        state, record, terms = proof.state, proof.receipt, proof.terms
-        _check_state(proof)
-        _check_path("receipts", record, record.id, state.receipts, proof.receipt_path)
-        check_equal("terms_index", "terms index", record.terms_index, terms.index)
-        _check_path("terms", terms, terms.index, state.terms, proof.terms_path)
-        self._check_checkpoint_signature(proof.checkpoint)
-        # Last, so that an error about the holder or the period reports authentic values.
-        expectation.check_proof(proof, self.get_time_ms())
+        self._check_receipt_proof(proof, expectation)
         return proof
 
     def verify_site_proof(
@@ -120,7 +116,7 @@ class Verifier:
         """Verifies that `leaf` has the limits and outstanding totals of `site`."""
         proof = parse_struct(SiteProof, document, "proof")
         index = U32_CODEC.parse_value(site, "site")
-        _check_path("sites", proof.leaf, index, proof.state.sites, proof.path)
+        check_path("sites", proof.leaf, index, proof.state.sites, proof.path)
         self._check_signed_state(proof, period)
         return proof
 
@@ -130,21 +126,113 @@ class Verifier:
         """Verifies that `leaf` has the keys of `account`."""
         proof = parse_struct(AccountProof, document, "proof")
         index = U32_CODEC.parse_value(account, "account")
-        _check_path("accounts", proof.leaf, index, proof.state.accounts, proof.path)
+        check_path("accounts", proof.leaf, index, proof.state.accounts, proof.path)
         self._check_signed_state(proof, period)
         return proof
 
     def verify_acknowledgment(self, document: JsonInput, request_id: bytes) -> Acknowledgment:
         """Verifies the final result of request `request_id`. Its outcome may be a rejection."""
         acknowledgment = parse_struct(Acknowledgment, document, "acknowledgment")
-        _check_format_version(acknowledgment.format_version)
+        check_format_version(acknowledgment.format_version)
         _check_result(acknowledgment, request_id)
-        message = b"vidalia/block/v1" + encode_struct(acknowledgment.block)
-        self._group_key.check_signature(_ACKNOWLEDGMENT_DST, message, acknowledgment.signature)
+        self._check_block_signature(acknowledgment.block, acknowledgment.signature)
         return acknowledgment
 
+    def verify_request_proof(self, document: JsonInput, request_id: bytes) -> RequestProof:
+        """Verifies the content and the final result of a request, which may be a rejection."""
+        proof = _parse_large_proof(RequestProof, document)
+        request, anchor = proof.request, proof.anchor.value
+        check_format_version(proof.format_version)
+        check_equal("wrong_request", "request", request_id, request.result.request_id)
+        if proof.anchor.name == "block_signature":
+            check_execution(request, anchor.registry_id)
+            block = BlockDigest(anchor.registry_id, request.block, anchor.state_root)
+            self._check_block_signature(block, anchor.signature)
+        else:
+            check_inclusion(request, anchor.state, anchor.block_path)
+            state = SignedState(proof.format_version, anchor.checkpoint, anchor.state)
+            self._check_signed_state(state, anchor.checkpoint.period)
+        return proof
+
+    def verify_title_proof(
+        self,
+        document: JsonInput,
+        *,
+        receipt: int,
+        holder: int | Omitted = OMITTED,
+        pledgee: int | Omitted = OMITTED,
+        period: int | None = None,
+        at_ms: int | None = None,
+    ) -> Title:
+        """Verifies the whole history of `receipt`.
+
+        With the Unix time `at_ms`, `holder` and `pledgee` apply to the record at that time, and the
+        proof may have any age.
+        """
+        expectation = Expectation(receipt, holder, pledgee, period)
+        proof = _parse_large_proof(TitleProof, document)
+        if at_ms is not None and period is None:
+            period = proof.current.checkpoint.period
+        self._check_receipt_proof(proof.current, Expectation(receipt, OMITTED, OMITTED, period))
+        title = check_title(proof)
+        record = title.receipt if at_ms is None else title.find_receipt_at(at_ms)
+        check_accounts(record, expectation.holder, expectation.pledgee)
+        return replace(title, receipt=record)
+
+    def verify_batch_proof(
+        self, document: JsonInput, receipts: Sequence[int], *, period: int | None = None
+    ) -> BatchProof:
+        """Verifies that a batch proof has exactly `receipts`, which may be in any order."""
+        proof = _parse_large_proof(BatchProof, document)
+        check_pages(proof)
+        self._check_signed_state(proof, period)
+        if ids := set(receipts) ^ {receipt.id for receipt in list_receipts(proof)}:
+            message = f"receipt {ids.pop()!r} is either missing or not expected"
+            raise VerifyError("wrong_receipt", message)
+        return proof
+
+    def verify_collateral(
+        self,
+        document: JsonInput,
+        receipts: Sequence[int],
+        pledgee: int,
+        *,
+        period: int | None = None,
+    ) -> BatchProof:
+        """Also requires active receipts, pledged to `pledgee`, at sites in good standing."""
+        proof = self.verify_batch_proof(document, receipts, period=period)
+        check_collateral(proof, pledgee)
+        return proof
+
+    def verify_portfolio_proof(
+        self, document: JsonInput, account: int, *, period: int | None = None
+    ) -> PortfolioProof:
+        """Verifies that a proof has every active receipt that `account` holds or has in pledge."""
+        proof = _parse_large_proof(PortfolioProof, document)
+        check_format_version(proof.format_version)
+        check_equal("wrong_account", "account", account, proof.account)
+        check_pages(proof.receipts)
+        self._check_checkpoint_signature(proof.counts.checkpoint)
+        check_portfolio(proof)
+        self._check_signed_state(proof.receipts, period)
+        return proof
+
+    def _check_receipt_proof(self, proof: ReceiptProof, expectation: Expectation) -> None:
+        state, record, terms = proof.state, proof.receipt, proof.terms
+        check_state(proof)
+        check_path("receipts", record, record.id, state.receipts, proof.receipt_path)
+        check_equal("terms_index", "terms index", record.terms_index, terms.index)
+        check_path("terms", terms, terms.index, state.terms, proof.terms_path)
+        self._check_checkpoint_signature(proof.checkpoint)
+        # Last, so that an error about the holder or the period reports authentic values.
+        expectation.check_proof(proof, self.get_time_ms())
+
+    def _check_block_signature(self, block: BlockDigest, signature: bytes) -> None:
+        message = b"vidalia/block/v1" + encode_struct(block)
+        self._group_key.check_signature(_ACKNOWLEDGMENT_DST, message, signature)
+
     def _check_signed_state(self, proof: SignedState, period: int | None) -> None:
-        _check_state(proof)
+        check_state(proof)
         self._check_checkpoint_signature(proof.checkpoint)
         check_period(proof.checkpoint.period, period, self.get_time_ms())
 

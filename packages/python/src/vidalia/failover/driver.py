@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 from threading import Lock, Semaphore, Thread
@@ -11,7 +12,7 @@ from typing import Generic, TypeVar, get_args
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.policy import Attempts, CallResult, Plan
 from vidalia.failover.pool import Pool, Traffic
-from vidalia.json_text import parse_json
+from vidalia.json_text import parse_response_json
 from vidalia.transport import WAIT_MS, OperatorError, Transport
 
 T = TypeVar("T")
@@ -62,7 +63,9 @@ class Exchange(Generic[T]):
     ready_in_s: float = 0
     """Time until an answer can exist. The timeout starts then."""
     timeout_s: float | None = None
-    parse_body: Callable[[bytes], object] = parse_json
+    parse_body: Callable[[bytes], object] = parse_response_json
+    needs_optional_data: bool = False
+    """Whether the answer needs history or an index that only some operators keep."""
 
 
 def _get_monotonic_ms() -> int:
@@ -140,6 +143,18 @@ class OperatorPool:
     def close_connections(self) -> None:
         self._transport.close_connections()
 
+    def wait_for_any_response(self, path: str) -> None:
+        """Sends a long poll to a random operator, and returns when it ends in any way."""
+
+        def send_call() -> None:
+            with suppress(Exception):
+                api_url = secrets.choice(self._api_urls)
+                self._transport.fetch_json(api_url, path, None, bytes, lambda: None, lambda: None)
+
+        thread = Thread(target=send_call, daemon=True)
+        thread.start()
+        thread.join(WAIT_MS / 1_000 + 1)
+
     def fetch_agreed_value(
         self,
         path: str,
@@ -197,7 +212,9 @@ class OperatorPool:
                 result, last_error = _classify_error(error), f"{api_url}: {error}"
                 calls.update_policy(Attempts.finish_call, operator, result)
                 if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
-                    is_local = exchange.needs_agreement and error.code in _LOCAL_CODES
+                    is_local = error.code in _LOCAL_CODES and (
+                        exchange.needs_agreement or exchange.needs_optional_data
+                    )
                     required_count = self.quorum if is_local else self.agreement_count
                     if refusals.add_answer(api_url, error.code) >= required_count:
                         raise RefusedError(error.code, str(error)) from None

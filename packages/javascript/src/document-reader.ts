@@ -1,0 +1,167 @@
+/** Fetches request, title, batch and portfolio proofs, which can take several responses. */
+
+import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
+import { UnavailableError, VerifyError, checkEqual } from "./errors.js";
+import type { Freshness, Integer } from "./expectation.js";
+import type { OperatorPool } from "./failover/driver.js";
+import { type AccountProof, CHECKPOINT, HASH } from "./formats.js";
+import type { FreshReader, ProofOptions } from "./freshness.js";
+import {
+  type BatchProof,
+  COUNTS_PROOF,
+  type CountsProof,
+  type PortfolioProof,
+  type ProofPage,
+  REQUEST_PROOF,
+  type RequestProof,
+  TITLE_PROOF,
+} from "./history-formats.js";
+import { getField } from "./json.js";
+import { mapPages, splitIntoChunks } from "./pages.js";
+import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfolio.js";
+import { type Title, checkTitle, checkTitlePage } from "./title.js";
+import type { Verifier } from "./verifier.js";
+
+const MAX_PAGE_RECEIPTS = 256;
+
+export type ReadOptions = Freshness & ProofOptions;
+
+function parseListedIds(listing: unknown): readonly bigint[] {
+  const ids = defineList(U64).parseValue(getField(listing, "receipts"), "receipts");
+  checkAscending(ids);
+  return ids;
+}
+
+export class DocumentReader {
+  constructor(
+    private readonly pool: OperatorPool,
+    private readonly reader: FreshReader,
+    private readonly verifier: Verifier,
+  ) {}
+
+  async fetchRequestProof(requestId: string, options: ReadOptions): Promise<RequestProof> {
+    const route = {
+      path: `/v1/requests/${HASH.parseValue(requestId, "requestId")}/proof`,
+      needsOptionalData: true,
+    };
+    return this.reader.readProof(route, options, (response, selectPeriod) => {
+      const proof = REQUEST_PROOF.parseValue(response, "proof");
+      if (!("blocks_tree" in proof.anchor)) throwMalformed("proof.anchor", "blocks_tree");
+      const { period } = proof.anchor.blocks_tree.checkpoint;
+      checkEqual("wrong_period", "period", selectPeriod(period), period);
+      return this.verifier.verifyRequestProof(proof, requestId);
+    });
+  }
+
+  async fetchTitle(receipt: Integer, options: ReadOptions): Promise<Title> {
+    let { page, reached } = await this.#fetchTitlePage(U64.parseValue(receipt, "receipt"), options);
+    const [{ current }, pages] = [page, [page.requests]];
+    while (reached) {
+      const end = {
+        version: reached.version,
+        height: page.requests[0]?.request.block.height ?? 0n,
+      };
+      ({ page, reached } = await this.#fetchTitlePage(
+        reached.id,
+        { period: current.checkpoint.period },
+        end,
+      ));
+      pages.push(page.requests);
+    }
+    return checkTitle({ ...page, current, requests: pages.reverse().flat() });
+  }
+
+  async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {
+    const ids = sortIds(receipts);
+    const first = await this.#fetchBatchPage(ids.slice(0, MAX_PAGE_RECEIPTS), options);
+    const others = await this.#fetchPages(ids.slice(MAX_PAGE_RECEIPTS), first.checkpoint.period);
+    return { ...first, pages: [...first.pages, ...others] };
+  }
+
+  /** Returns the portfolio of the account of `account` at the checkpoint of that proof. */
+  async fetchPortfolio(account: AccountProof): Promise<PortfolioProof> {
+    // A false id shows only in its proof. Agreement lets no second operator cost a download.
+    for (let needsAgreement = false; ; needsAgreement = true) {
+      try {
+        return await this.#assemblePortfolio(account, needsAgreement);
+      } catch (error) {
+        if (!(error instanceof VerifyError)) throw error;
+        if (needsAgreement)
+          throw new UnavailableError(`the operators' answer is inconsistent: ${error.message}`);
+      }
+    }
+  }
+
+  async #assemblePortfolio(
+    { format_version, checkpoint, state, leaf }: AccountProof,
+    needsAgreement: boolean,
+  ): Promise<PortfolioProof> {
+    const path = `/v1/accounts/${leaf.id}/portfolio`;
+    let { counts, ids } = await this.#fetchListing(path, leaf.id, checkpoint.period + 1n);
+    // A period without a block repeats the state.
+    while (counts.checkpoint.root === checkpoint.root) {
+      ({ counts, ids } = await this.#fetchListing(path, leaf.id, counts.checkpoint.period + 1n));
+    }
+    if (needsAgreement)
+      ids = await this.pool.fetchAgreedValue(
+        `${path}?period=${counts.checkpoint.period}`,
+        parseListedIds,
+      );
+    if (ids.some((id) => id >= state.receipts.size)) throwMalformed("receipts", "ids that exist");
+    const receipts = {
+      format_version,
+      checkpoint,
+      state,
+      pages: await this.#fetchPages(ids, checkpoint.period),
+    };
+    const proof = { format_version, account: leaf.id, counts, receipts };
+    checkPortfolio(proof);
+    return proof;
+  }
+
+  #fetchListing(
+    path: string,
+    account: number,
+    period: bigint,
+  ): Promise<{ counts: CountsProof; ids: readonly bigint[] }> {
+    return this.reader.readProof({ path, needsOptionalData: true }, { period }, (response) => {
+      const counts = COUNTS_PROOF.parseValue(getField(response, "counts"), "counts");
+      this.verifier.verifyCheckpoint(counts.checkpoint, { period });
+      const [{ held, pledged }, ids] = [checkCounts(counts, account), parseListedIds(response)];
+      if (ids.length < Math.max(held, pledged) || ids.length > held + pledged) {
+        throwMalformed("receipts", `the ids of ${held} held and ${pledged} pledged receipts`);
+      }
+      return { counts, ids };
+    });
+  }
+
+  #fetchPages(ids: readonly bigint[], period: bigint): Promise<ProofPage[]> {
+    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), async (chunk) => [
+      ...(await this.#fetchBatchPage(chunk, { period })).pages,
+    ]);
+  }
+
+  #fetchBatchPage(ids: readonly bigint[], options: ReadOptions): Promise<BatchProof> {
+    const route = { path: "/v1/proofs/batch", buildBody: () => ({ receipts: ids.map(Number) }) };
+    return this.reader.readProof(route, options, (response, selectPeriod) => {
+      checkFieldNames(response, ["format_version", "checkpoint", "state", "pages"], "proof");
+      const period = selectPeriod(CHECKPOINT.parseValue(response.checkpoint, "checkpoint").period);
+      return this.verifier.verifyBatchProof(response, ids, { period });
+    });
+  }
+
+  #fetchTitlePage(
+    receipt: bigint,
+    options: ReadOptions,
+    end?: { version: number; height: bigint },
+  ) {
+    const query = end && `&version=${end.version}&last_height=${end.height}`;
+    const route = { path: `/v1/receipts/${receipt}/title`, query, needsOptionalData: true };
+    return this.reader.readProof(route, options, (response, selectPeriod) => {
+      const page = TITLE_PROOF.parseValue(response, "proof");
+      const period = selectPeriod(page.current.checkpoint.period);
+      this.verifier.verifyReceiptProof(page.current, { receipt, period });
+      return { page, reached: checkTitlePage(page, end?.version).reached };
+    });
+  }
+}

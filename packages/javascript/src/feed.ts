@@ -1,0 +1,102 @@
+/** Reads of the change feed. More operators than can be faulty state the digest of each page. */
+
+import { type Change, getFirstCursor, parseChange } from "./changes.js";
+import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
+import type { Integer } from "./expectation.js";
+import { type OperatorPool, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
+import { HASH } from "./formats.js";
+import { getField, parseResponseJson } from "./json.js";
+import { hashParts } from "./merkle.js";
+import { AccountTracker, type ChangePage } from "./tracker.js";
+import { fetchJson } from "./transport.js";
+
+export interface ChangeQuery {
+  /** The `next_cursor` of a page or the cursor of a portfolio; by default the first block. */
+  readonly cursor?: Integer;
+  /** At most 5,000; by default 1,000. */
+  readonly limit?: number;
+  /** Only the changes that name this account, and every enforcement. */
+  readonly account?: number;
+  /** With `account`, also the releases by these pledgees. */
+  readonly releasedBy?: readonly number[];
+}
+
+function buildPath(query: ChangeQuery): string {
+  const unchecked: unknown = query;
+  checkFieldNames(unchecked, ["cursor", "limit", "account", "releasedBy"], "query");
+  const { cursor = 0, limit = 1_000, account, releasedBy = [] } = query;
+  const path = `/v1/changes?cursor=${U64.parseValue(cursor, "cursor")}&limit=${U32.parseValue(limit, "limit")}`;
+  if (account === undefined) return path;
+  const pledgees = defineList(U32).parseValue(releasedBy, "releasedBy");
+  return `${path}&account=${U32.parseValue(account, "account")}&released_by=${pledgees.join()}`;
+}
+
+function buildQuery(tracker: AccountTracker): ChangeQuery {
+  return { cursor: tracker.cursor, account: tracker.account, releasedBy: tracker.listPledgees() };
+}
+
+export function parseChangePage(value: unknown): ChangePage {
+  const changes = getField(value, "changes");
+  return {
+    changes: Array.isArray(changes)
+      ? changes.map(parseChange)
+      : throwMalformed("changes", "an array"),
+    next_cursor: U64.parseValue(getField(value, "next_cursor"), "next_cursor"),
+    has_more: BOOLEAN.parseValue(getField(value, "has_more"), "has_more"),
+  };
+}
+
+export async function fetchChangePage(
+  pool: OperatorPool,
+  query: ChangeQuery,
+  lastHeight: bigint,
+): Promise<ChangePage> {
+  const path = `${buildPath(query)}&last_height=${lastHeight}`;
+  const digest = await pool.fetchAgreedValue(`${path}&digest=true`, (response) =>
+    HASH.parseValue(getField(response, "digest"), "digest"),
+  );
+  return pool.runExchange({
+    path,
+    needsOptionalData: true,
+    parseBody(content) {
+      if (hashParts(content) !== digest)
+        throw new UnconfirmedError(`expected a page with digest ${digest}`);
+      return parseResponseJson(content);
+    },
+    acceptResponse(response) {
+      const [page, first] = [parseChangePage(response), BigInt(query.cursor ?? 0)];
+      const minCursor = page.has_more ? first + 1n : getFirstCursor(lastHeight + 1n);
+      const isValid =
+        page.next_cursor >= minCursor && page.changes.every(({ cursor }) => cursor >= first);
+      return isValid
+        ? page
+        : throwMalformed("page", `the changes from cursor ${first} up to height ${lastHeight}`);
+    },
+  });
+}
+
+/** A long poll. It decides only when to read, so any answer or failure ends it. */
+export async function waitForChange(
+  { apiUrls }: OperatorPool,
+  tracker: AccountTracker,
+): Promise<void> {
+  const apiUrl = apiUrls[Math.floor(Math.random() * apiUrls.length)] as string;
+  const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), limit: 1 })}&wait_ms=${WAIT_MS}`;
+  await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
+}
+
+/** Applies the changes up to `lastHeight` and returns them. After an error, `tracker` is unchanged. */
+export async function advanceTracker(
+  pool: OperatorPool,
+  tracker: AccountTracker,
+  lastHeight: bigint,
+): Promise<Change[]> {
+  const advanced = new AccountTracker(tracker.account, tracker.cursor, tracker.receipts.values());
+  advanced.gaps = new Set(tracker.gaps);
+  const pages: Change[][] = [];
+  while (advanced.cursor < getFirstCursor(lastHeight + 1n)) {
+    pages.push(advanced.applyPage(await fetchChangePage(pool, buildQuery(advanced), lastHeight)));
+  }
+  Object.assign(tracker, advanced);
+  return pages.flat();
+}

@@ -1,0 +1,150 @@
+/** The checks of batch and portfolio proofs, except those of group signatures. */
+
+import { type Codec, U32, U64, type ValueOf, defineList, throwMalformed } from "./codec.js";
+import { VerifyError, checkEqual } from "./errors.js";
+import { type Integer, checkAccounts } from "./expectation.js";
+import { RECEIPT, type Receipt, SITE, TERMS, type Terms } from "./formats.js";
+import {
+  ACCOUNTS_PER_COUNTS_LEAF,
+  type BatchProof,
+  COUNTS_COMMITMENT,
+  COUNTS_LEAF,
+  type CountsProof,
+  type PortfolioCounts,
+  type PortfolioProof,
+} from "./history-formats.js";
+import { verifyMultiproof } from "./merkle.js";
+import { checkPath, checkState } from "./statement.js";
+
+const COUNTS_COMMITMENT_INDEX = 3n;
+
+export interface Holding {
+  readonly receipt: Receipt;
+  readonly terms: Terms;
+  readonly site: ValueOf<typeof SITE>;
+}
+
+/** Returns the distinct values of `ids` in ascending order. */
+export function sortIds(ids: readonly Integer[]): bigint[] {
+  return [...new Set(defineList(U64).parseValue(ids, "receipts"))].sort((left, right) =>
+    left < right ? -1 : 1,
+  );
+}
+
+export function checkAscending(ids: readonly bigint[]): void {
+  if (ids.some((id, index) => id <= (ids[index - 1] ?? -1n)))
+    throwMalformed("receipts", "strictly ascending ids");
+}
+
+export function listReceipts({ pages }: BatchProof): Receipt[] {
+  return pages.flatMap((page) => page.receipts);
+}
+
+/** Returns the receipts of a verified proof with their terms and sites, by ascending id. */
+export function listHoldings(proof: BatchProof | PortfolioProof): Holding[] {
+  return ("pages" in proof ? proof : proof.receipts).pages.flatMap((page) => {
+    const terms = new Map(page.terms.map((entry) => [entry.index, entry]));
+    const sites = new Map(page.sites.map((site) => [site.id, site]));
+    return page.receipts.map(
+      (receipt) =>
+        ({
+          receipt,
+          terms: terms.get(receipt.terms_index),
+          site: sites.get(receipt.site),
+        }) as Holding,
+    );
+  });
+}
+
+/** Returns why `holding` is not active, pledged to `pledgee` and at a site in good standing. */
+export function findCollateralError(
+  { receipt, site }: Holding,
+  pledgee: number,
+): VerifyError | undefined {
+  const accounts = { pledgee: U32.parseValue(pledgee, "pledgee") };
+  try {
+    checkAccounts(receipt, accounts);
+    if (!site.limits.is_active)
+      throw new VerifyError("site_inactive", `site ${site.id} is suspended`);
+    return undefined;
+  } catch (error) {
+    const { code, message } = error as VerifyError;
+    return new VerifyError(code, `receipt ${receipt.id} is not collateral: ${message}`);
+  }
+}
+
+export function checkCollateral(proof: BatchProof, pledgee: number): void {
+  for (const holding of listHoldings(proof)) {
+    const error = findCollateralError(holding, pledgee);
+    if (error) throw error;
+  }
+}
+
+/** Returns the holdings of a verified `portfolio` that are collateral for its account. */
+export function listCollateral(portfolio: PortfolioProof): Holding[] {
+  return listHoldings(portfolio).filter(
+    (holding) => !findCollateralError(holding, portfolio.account),
+  );
+}
+
+export function isInPortfolio({ status, holder, pledgee }: Receipt, account: number): boolean {
+  return status === "active" && (holder === account || pledgee === account);
+}
+
+/** Checks that the receipts of `proof` are distinct and, with their terms and sites, in its state. */
+export function checkPages(proof: BatchProof): void {
+  checkAscending(listReceipts(proof).map(({ id }) => id));
+  for (const page of proof.pages) {
+    const checkLeaves = <T>(
+      tree: "receipts" | "terms" | "sites",
+      indexField: "id" | "terms_index" | "site",
+      codec: Codec<T>,
+      nodes: readonly string[],
+    ) => {
+      const indexes = sortIds(page.receipts.map((receipt) => receipt[indexField]));
+      const leaves = page[tree].map((leaf) => codec.encodeValue(leaf as T));
+      if (!verifyMultiproof(leaves, indexes, proof.state[tree], nodes)) {
+        throw new VerifyError(
+          "invalid_path",
+          `the nodes do not prove the ${tree} from index ${indexes[0] ?? 0}`,
+        );
+      }
+    };
+    checkLeaves("receipts", "id", RECEIPT, page.receipt_nodes);
+    checkLeaves("terms", "terms_index", TERMS, page.terms_nodes);
+    checkLeaves("sites", "site", SITE, page.site_nodes);
+  }
+}
+
+/** Returns the counts of `account`, if they are under the root of `proof.checkpoint`. */
+export function checkCounts(proof: CountsProof, account: number): PortfolioCounts {
+  const { state, commitment, leaf } = proof;
+  checkState(proof);
+  checkPath(
+    "system",
+    COUNTS_COMMITMENT.encodeValue(commitment),
+    COUNTS_COMMITMENT_INDEX,
+    state.system,
+    proof.commitment_path,
+  );
+  const index = BigInt(Math.floor(account / ACCOUNTS_PER_COUNTS_LEAF));
+  checkPath("counts", COUNTS_LEAF.encodeValue(leaf), index, commitment.counts, proof.path);
+  return leaf.counts[account % ACCOUNTS_PER_COUNTS_LEAF] as PortfolioCounts;
+}
+
+/** Checks that the authentic `receipts` are the whole portfolio that `counts` describes. */
+export function checkPortfolio({ account, counts, receipts }: PortfolioProof): void {
+  checkEqual("state_root", "counted state", receipts.checkpoint.root, counts.commitment.state_root);
+  const [{ held, pledged }, records] = [checkCounts(counts, account), listReceipts(receipts)];
+  const foreign = records.find((receipt) => !isInPortfolio(receipt, account));
+  if (foreign) {
+    throw new VerifyError(
+      "wrong_account",
+      `receipt ${foreign.id} is not an active receipt of account ${account}`,
+    );
+  }
+  const countRole = (role: "holder" | "pledgee") =>
+    records.filter((receipt) => receipt[role] === account).length;
+  checkEqual("incomplete", "a held count of", held, countRole("holder"));
+  checkEqual("incomplete", "a pledged count of", pledged, countRole("pledgee"));
+}

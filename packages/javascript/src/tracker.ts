@@ -1,0 +1,123 @@
+/** A portfolio that follows the change feed, and its reconciliation with a later proof. */
+
+import { type Change, getFirstCursor, listChangedReceipts } from "./changes.js";
+import { RECEIPT, type Receipt } from "./formats.js";
+import type { PortfolioProof } from "./history-formats.js";
+import { isInPortfolio, listReceipts, sortIds } from "./portfolio.js";
+
+export interface ChangePage {
+  readonly changes: readonly Change[];
+  /** Continues after this page, now or later. */
+  readonly next_cursor: bigint;
+  readonly has_more: boolean;
+}
+
+export interface Reconciliation {
+  readonly portfolio: PortfolioProof;
+  /** The changes from the tracker's previous cursor up to `portfolio`. */
+  readonly changes: readonly Change[];
+  /** The receipts for which the feed omitted or misstated a change since the last portfolio. */
+  readonly mismatches: readonly bigint[];
+}
+
+/** Returns the cursor of the first change after `portfolio`. */
+export function getFeedCursor(portfolio: PortfolioProof): bigint {
+  return getFirstCursor(portfolio.receipts.state.height + 1n);
+}
+
+/** Returns a record with the immutable fields that `change` states. */
+function buildTemplate({
+  receipt: id,
+  signer: holder,
+  quantity,
+  terms_index,
+  site,
+  commodity,
+  unit,
+}: Change): Receipt {
+  const fields = { id, holder, quantity, terms_index, site, commodity, unit };
+  return RECEIPT.parseValue({ ...fields, pledgee: null, version: 0, status: "active" }, "change");
+}
+
+/** The portfolio of `account` after all changes before `cursor`. */
+export class AccountTracker {
+  receipts: Map<bigint, Receipt>;
+  /** The receipts with a change that did not follow their tracked version. */
+  gaps = new Set<bigint>();
+
+  /** Resumes from stored values. */
+  constructor(
+    readonly account: number,
+    public cursor: bigint,
+    receipts: Iterable<Receipt>,
+  ) {
+    this.receipts = new Map(Array.from(receipts, (receipt) => [receipt.id, receipt]));
+  }
+
+  /** Starts at the verified `portfolio`. */
+  static fromPortfolio(portfolio: PortfolioProof): AccountTracker {
+    return new AccountTracker(
+      portfolio.account,
+      getFeedCursor(portfolio),
+      listReceipts(portfolio.receipts),
+    );
+  }
+
+  /** Returns the other accounts whose releases the feed must include, because those name no holder. */
+  listPledgees(): number[] {
+    const pledgees = new Set(
+      Array.from(this.receipts.values(), ({ pledgee }) => pledgee ?? this.account),
+    );
+    pledgees.delete(this.account);
+    return [...pledgees].sort((left, right) => left - right);
+  }
+
+  /**
+   * Applies `page`, which starts at `cursor` and has the releases of `listPledgees`, and returns the
+   * changes that concern the account. It stops after a pledge to another account than those.
+   */
+  applyPage(page: ChangePage): Change[] {
+    const [pledgees, applied] = [[this.account, ...this.listPledgees()], [] as Change[]];
+    this.cursor = page.next_cursor;
+    for (const change of page.changes) {
+      if (!this.#applyChange(change)) continue;
+      applied.push(change);
+      if (!pledgees.includes(this.receipts.get(change.receipt ?? -1n)?.pledgee ?? this.account)) {
+        this.cursor = change.cursor + 1n;
+        break;
+      }
+    }
+    return applied;
+  }
+
+  /**
+   * Returns the receipts with an omitted or false change, and starts again at the verified
+   * `portfolio`. The tracker must have reached the cursor of `portfolio`.
+   */
+  reconcilePortfolio(portfolio: PortfolioProof): bigint[] {
+    const { receipts, gaps } = this;
+    Object.assign(this, AccountTracker.fromPortfolio(portfolio));
+    const encodeRecord = (receipt?: Receipt) => receipt && RECEIPT.encodeValue(receipt).join();
+    const isDifferent = (id: bigint) =>
+      encodeRecord(receipts.get(id)) !== encodeRecord(this.receipts.get(id));
+    return sortIds([...gaps, ...[...receipts.keys(), ...this.receipts.keys()].filter(isDifferent)]);
+  }
+
+  /** Returns whether `change` concerns the account. */
+  #applyChange(change: Change): boolean {
+    const { receipt: id, signer } = change;
+    const isNamed = [signer, change.holder, change.pledgee, change.account].includes(this.account);
+    if (id === undefined) return isNamed;
+    const known = this.receipts.get(id);
+    if (!known && !isNamed) return false;
+    const isConsecutive = known
+      ? change.version === known.version + 1
+      : change.kind === "issue" || signer !== this.account;
+    if (!isConsecutive) this.gaps.add(id);
+    this.receipts.delete(id);
+    for (const receipt of listChangedReceipts(known ?? buildTemplate(change), change)) {
+      if (isInPortfolio(receipt, this.account)) this.receipts.set(receipt.id, receipt);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { AccountTracker, Verifier, VerifyError, formatJson } from "vidalia-client";
+
+import { parseChangePage } from "../src/feed.js";
+import { type Case, HISTORY_VECTORS, getDocument, mergeCase, readVectorFile } from "./vectors.js";
+
+let nowMs = HISTORY_VECTORS.now_ms;
+const verifier = new Verifier(HISTORY_VECTORS.group_key, { getTimeMs: () => nowMs });
+
+function verifyCase(vector: Case): object {
+  const { kind, text, now_ms, period, holder, pledgee, at_ms, ...subject } = mergeCase(vector);
+  const { receipt = NaN, receipts = [], id = NaN, request_id = "" } = subject;
+  nowMs = now_ms;
+  if (kind === "request_proof") return verifier.verifyRequestProof(text, request_id);
+  if (kind === "portfolio_proof") return verifier.verifyPortfolioProof(text, id, { period });
+  if (kind === "title_proof") {
+    const accounts = {
+      ...(holder !== undefined && { holder }),
+      ...(pledgee !== undefined && { pledgee }),
+    };
+    return verifier.verifyTitleProof(text, { receipt, period, ...accounts }, at_ms).proof;
+  }
+  return pledgee === undefined
+    ? verifier.verifyBatchProof(text, receipts, { period })
+    : verifier.verifyCollateral(text, receipts, pledgee, { period });
+}
+
+test(`return the expected result of ${HISTORY_VECTORS.cases.length} history cases`, () => {
+  for (const vector of HISTORY_VECTORS.cases) {
+    const name = `${vector.document}: ${vector.name}`;
+    if (vector.result === "valid") {
+      assert.deepEqual(
+        JSON.parse(formatJson(verifyCase(vector))),
+        JSON.parse(mergeCase(vector).text),
+        name,
+      );
+    } else {
+      assert.throws(
+        () => verifyCase(vector),
+        vector.result === "invalid" ? VerifyError : { code: vector.result },
+        name,
+      );
+    }
+  }
+});
+
+test("track and reconcile each feed", () => {
+  nowMs = HISTORY_VECTORS.now_ms;
+  const cases = readVectorFile("feeds.json") as {
+    name: string;
+    document: string;
+    page: object;
+    expected: object;
+  }[];
+  for (const { name, document, page, expected } of cases) {
+    const { text, id = NaN } = getDocument(document);
+    const portfolio = verifier.verifyPortfolioProof(text, id);
+    const tracker = AccountTracker.fromPortfolio(portfolio);
+    const actual = {
+      applied_count: tracker.applyPage(parseChangePage(page)).length,
+      cursor: tracker.cursor,
+      released_by: tracker.listPledgees(),
+      receipts: Array.from(
+        tracker.receipts.values(),
+        ({ id, holder, pledgee, version, quantity }) => [id, holder, pledgee, version, quantity],
+      ).sort(),
+      mismatches: tracker.reconcilePortfolio(portfolio),
+    };
+    assert.deepEqual(JSON.parse(formatJson(actual)), expected, name);
+  }
+});

@@ -1,0 +1,24 @@
+"""Reads an account's changes since a saved portfolio proof, and reconciles them with a new one.
+
+Usage: python follow_account.py REGISTRY_FILE ACCOUNT PORTFOLIO_FILE PERIOD
+"""
+
+import sys
+from pathlib import Path
+
+from vidalia import AccountTracker, Client, format_json, parse_account_id
+
+registry_file, account, portfolio_file, period = sys.argv[1:]
+with Client(Path(registry_file).read_bytes()) as client:
+    portfolio = client.verifier.verify_portfolio_proof(
+        Path(portfolio_file).read_bytes(), parse_account_id(account), period=int(period)
+    )
+    tracker = AccountTracker.from_portfolio(portfolio)
+    # A service repeats this call, and stores the changes together with `tracker.cursor`.
+    changes = client.poll_account_changes(tracker)
+    reconciliation = client.reconcile_account(tracker)
+print(
+    format_json(
+        {"changes": changes + reconciliation.changes, "mismatches": reconciliation.mismatches}
+    )
+)

@@ -1,0 +1,130 @@
+"""Committed operations, from the feed or from a proved request, and their effect on a receipt."""
+
+import itertools
+import typing
+from dataclasses import MISSING, dataclass, fields, replace
+from typing import Any, Literal
+
+from vidalia.codec import U16, U32, U64, Bytes32, derive_codec
+from vidalia.formats import Receipt, Unit
+from vidalia.history_formats import ExecutedRequest
+from vidalia.json_text import get_field
+
+_ORDINAL_BITS = 20
+"""Bits of a cursor below its height."""
+
+
+@dataclass(frozen=True)
+class Change:
+    """`version`, `holder` and `pledgee` are new values. The last five fields describe `receipt`."""
+
+    cursor: U64
+    height: U64
+    timestamp_ms: U64
+    request_id: Bytes32
+    signer: U32
+    kind: Literal[
+        "issue",
+        "transfer",
+        "pledge",
+        "release",
+        "enforce",
+        "split",
+        "cancel",
+        "open_account",
+        "rotate_key",
+    ]
+    receipt: U64 | None = None
+    version: U32 | None = None
+    holder: U32 | None = None
+    pledgee: U32 | None = None
+    parts: tuple[U64, ...] = ()
+    part_quantities: tuple[U64, ...] = ()
+    account: U32 | None = None
+    site: U32 | None = None
+    commodity: U16 | None = None
+    quantity: U64 | None = None
+    unit: Unit | None = None
+    terms_index: U32 | None = None
+
+
+_FIELD_CODECS = {
+    name: derive_codec(annotation)
+    for name, annotation in typing.get_type_hints(Change, include_extras=True).items()
+}
+
+
+def parse_change(value: object) -> Change:
+    """Ignores unknown fields, because the feed may gain some."""
+    values: dict[str, Any] = {
+        field.name: _FIELD_CODECS[field.name].parse_value(get_field(value, field.name), field.name)
+        for field in fields(Change)
+        if field.default is MISSING or get_field(value, field.name) is not None
+    }
+    return Change(**values)
+
+
+def get_first_cursor(height: int) -> int:
+    """Returns the cursor of the first change at `height`."""
+    return height << _ORDINAL_BITS
+
+
+def list_changes(request: ExecutedRequest) -> list[Change]:
+    """Returns the changes that `request` made, each with the first cursor of its block."""
+    result, block, signer = request.result, request.block, request.body.signer.value
+    receipt_ids = itertools.count(result.first_receipt)
+    account_ids = itertools.count(result.first_account)
+    changes = []
+    for variant in request.body.operations:
+        kind, operation = variant.name, variant.value
+        if result.outcome != "committed" or kind in ("governance", "after"):
+            continue
+        values: dict[str, Any] = {"kind": kind}
+        if hasattr(operation, "receipt"):
+            values.update(
+                receipt=operation.receipt.id, version=(operation.receipt.version + 1) % 2**32
+            )
+        match kind:
+            case "transfer":
+                values.update(holder=operation.to)
+            case "pledge":
+                values.update(pledgee=operation.to)
+            case "enforce":
+                values.update(holder=signer)
+            case "split":
+                parts = tuple(itertools.islice(receipt_ids, len(operation.quantities)))
+                values.update(parts=parts, part_quantities=operation.quantities)
+            case "issue":
+                values.update(receipt=next(receipt_ids), version=0)
+                names = ("holder", "pledgee", "site", "commodity", "quantity", "unit")
+                values.update({name: getattr(operation, name) for name in names})
+            case "open_account":
+                values.update(account=next(account_ids))
+        cursor = get_first_cursor(block.height)
+        changes.append(
+            Change(cursor, block.height, block.timestamp_ms, result.request_id, signer, **values)
+        )
+    return changes
+
+
+def list_changed_receipts(previous: Receipt, change: Change) -> list[Receipt]:
+    """Returns the records after `change`: that of its receipt, and those of its parts.
+
+    `previous` supplies the immutable fields, and the holder after a release.
+    """
+    unchanged_holder = previous.holder if change.kind == "release" else change.signer
+    changed = replace(
+        previous,
+        id=previous.id if change.receipt is None else change.receipt,
+        holder=unchanged_holder if change.holder is None else change.holder,
+        pledgee=change.pledgee,
+        version=change.version or 0,
+        status="active",
+    )
+    parts = [
+        replace(changed, id=part, quantity=quantity, version=0)
+        for part, quantity in zip(change.parts, change.part_quantities, strict=False)
+    ]
+    if change.kind in ("split", "cancel"):
+        changed = replace(changed, status="split" if change.kind == "split" else "cancelled")
+    return [changed, *parts]

@@ -1,0 +1,77 @@
+"""Reads of the change feed. More operators than can be faulty state the digest of each page."""
+
+import copy
+from collections.abc import Iterable
+from hashlib import sha256
+
+from vidalia.changes import Change, get_first_cursor, parse_change
+from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
+from vidalia.json_text import get_field, parse_response_json
+from vidalia.tracker import AccountTracker, ChangePage
+from vidalia.transport import WAIT_MS
+
+DEFAULT_PAGE_LENGTH = 1_000
+
+
+def build_feed_path(
+    cursor: int, limit: int, account: int | None, released_by: Iterable[int]
+) -> str:
+    cursor, limit = U64_CODEC.parse_value(cursor, "cursor"), U32_CODEC.parse_value(limit, "limit")
+    path = f"/v1/changes?cursor={cursor}&limit={limit}"
+    if account is None:
+        return path
+    pledgees = ",".join(str(U32_CODEC.parse_value(value, "released_by")) for value in released_by)
+    return f"{path}&account={U32_CODEC.parse_value(account, 'account')}&released_by={pledgees}"
+
+
+def _build_tracker_path(tracker: AccountTracker, limit: int) -> str:
+    return build_feed_path(tracker.cursor, limit, tracker.account, tracker.list_pledgees())
+
+
+def parse_change_page(value: object) -> ChangePage:
+    if not isinstance(changes := get_field(value, "changes"), list):
+        raise_malformed("changes", "an array")
+    return ChangePage(
+        tuple(map(parse_change, changes)),
+        U64_CODEC.parse_value(get_field(value, "next_cursor"), "next_cursor"),
+        BooleanCodec().parse_value(get_field(value, "has_more"), "has_more"),
+    )
+
+
+def fetch_change_page(pool: OperatorPool, path: str, cursor: int, last_height: int) -> ChangePage:
+    """Returns the page at `path`, which starts at `cursor`."""
+    path += f"&last_height={last_height}"
+    digest = pool.fetch_agreed_value(
+        f"{path}&digest=true",
+        lambda response: HASH_CODEC.parse_value(get_field(response, "digest"), "digest"),
+    )
+
+    def accept_response(content: object, _: str) -> ChangePage:
+        if not isinstance(content, bytes) or sha256(content).digest() != digest:
+            raise UnconfirmedError(f"expected a page with digest {digest.hex()}")
+        page = parse_change_page(parse_response_json(content))
+        min_cursor = cursor + 1 if page.has_more else get_first_cursor(last_height + 1)
+        if page.next_cursor < min_cursor or any(change.cursor < cursor for change in page.changes):
+            raise_malformed("page", f"the changes from cursor {cursor} up to height {last_height}")
+        return page
+
+    return pool.run_exchange(
+        Exchange(path, accept_response, needs_optional_data=True, parse_body=bytes)
+    )
+
+
+def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
+    """A long poll. It decides only when to read, so any answer or failure ends it."""
+    pool.wait_for_any_response(f"{_build_tracker_path(tracker, 1)}&wait_ms={WAIT_MS}")
+
+
+def advance_tracker(pool: OperatorPool, tracker: AccountTracker, last_height: int) -> list[Change]:
+    """Applies and returns the changes up to `last_height`. An error leaves `tracker` unchanged."""
+    advanced, changes = copy.copy(tracker), []
+    advanced.receipts, advanced.gaps = dict(tracker.receipts), set(tracker.gaps)
+    while advanced.cursor < get_first_cursor(last_height + 1):
+        path = _build_tracker_path(advanced, DEFAULT_PAGE_LENGTH)
+        changes += advanced.apply_page(fetch_change_page(pool, path, advanced.cursor, last_height))
+    vars(tracker).update(vars(advanced))
+    return changes

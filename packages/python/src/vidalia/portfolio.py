@@ -1,0 +1,126 @@
+"""The checks of batch and portfolio proofs, except those of group signatures."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import pairwise
+
+from vidalia.codec import U32_CODEC, encode_struct, raise_malformed
+from vidalia.errors import VerifyError, check_equal
+from vidalia.expectation import OMITTED, check_accounts
+from vidalia.formats import Receipt, Site, Terms
+from vidalia.history_formats import (
+    ACCOUNTS_PER_COUNTS_LEAF,
+    BatchProof,
+    CountsProof,
+    PortfolioCounts,
+    PortfolioProof,
+)
+from vidalia.merkle import verify_multiproof
+from vidalia.statement import check_path, check_state
+
+_COUNTS_COMMITMENT_INDEX = 3
+
+
+@dataclass(frozen=True)
+class Holding:
+    """A receipt with its terms and its site."""
+
+    receipt: Receipt
+    terms: Terms
+    site: Site
+
+    def find_collateral_error(self, pledgee: int) -> VerifyError | None:
+        """Returns why this is not active, pledged to `pledgee` and at a site in good standing."""
+        pledgee = U32_CODEC.parse_value(pledgee, "pledgee")
+        prefix = f"receipt {self.receipt.id} is not collateral"
+        try:
+            check_accounts(self.receipt, OMITTED, pledgee)
+        except VerifyError as error:
+            return VerifyError(error.code, f"{prefix}: {error}")
+        if not self.site.limits.is_active:
+            return VerifyError("site_inactive", f"{prefix}: site {self.site.id} is suspended")
+        return None
+
+
+def check_ascending(ids: Iterable[int]) -> None:
+    if any(left >= right for left, right in pairwise(ids)):
+        raise_malformed("receipts", "strictly ascending ids")
+
+
+def list_receipts(proof: BatchProof) -> list[Receipt]:
+    return [receipt for page in proof.pages for receipt in page.receipts]
+
+
+def list_holdings(proof: BatchProof | PortfolioProof) -> list[Holding]:
+    """Returns the receipts of a verified proof with their terms and sites, by ascending id."""
+    holdings = []
+    for page in (proof if isinstance(proof, BatchProof) else proof.receipts).pages:
+        terms = {entry.index: entry for entry in page.terms}
+        sites = {site.id: site for site in page.sites}
+        holdings += [
+            Holding(receipt, terms[receipt.terms_index], sites[receipt.site])
+            for receipt in page.receipts
+        ]
+    return holdings
+
+
+def list_collateral(portfolio: PortfolioProof) -> list[Holding]:
+    """Returns the holdings of a verified `portfolio` that are collateral for its account."""
+    return [
+        holding
+        for holding in list_holdings(portfolio)
+        if holding.find_collateral_error(portfolio.account) is None
+    ]
+
+
+def check_collateral(proof: BatchProof, pledgee: int) -> None:
+    for holding in list_holdings(proof):
+        if error := holding.find_collateral_error(pledgee):
+            raise error
+
+
+def is_in_portfolio(receipt: Receipt, account: int) -> bool:
+    return receipt.status == "active" and account in (receipt.holder, receipt.pledgee)
+
+
+def check_pages(proof: BatchProof) -> None:
+    """Checks that the receipts are distinct and, with their terms and sites, in `proof.state`."""
+    check_ascending(receipt.id for receipt in list_receipts(proof))
+    for page in proof.pages:
+        for tree, index_field, nodes in [
+            ("receipts", "id", page.receipt_nodes),
+            ("terms", "terms_index", page.terms_nodes),
+            ("sites", "site", page.site_nodes),
+        ]:
+            indexes = sorted({getattr(receipt, index_field) for receipt in page.receipts})
+            leaves = [encode_struct(leaf) for leaf in getattr(page, tree)]
+            if not verify_multiproof(leaves, indexes, getattr(proof.state, tree), nodes):
+                message = f"the nodes do not prove the {tree} from index {min(indexes, default=0)}"
+                raise VerifyError("invalid_path", message)
+
+
+def check_counts(proof: CountsProof, account: int) -> PortfolioCounts:
+    """Returns the counts of `account`, if they are under the root of `proof.checkpoint`."""
+    check_state(proof)
+    commitment, (index, offset) = proof.commitment, divmod(account, ACCOUNTS_PER_COUNTS_LEAF)
+    check_path(
+        "system", commitment, _COUNTS_COMMITMENT_INDEX, proof.state.system, proof.commitment_path
+    )
+    check_path("counts", proof.leaf, index, commitment.counts, proof.path)
+    return proof.leaf.counts[offset]
+
+
+def check_portfolio(proof: PortfolioProof) -> None:
+    """Checks that the authentic `receipts` are the whole portfolio that `counts` describes."""
+    account, receipts = proof.account, list_receipts(proof.receipts)
+    counted_root = proof.counts.commitment.state_root
+    check_equal("state_root", "counted state", proof.receipts.checkpoint.root, counted_root)
+    counts = check_counts(proof.counts, account)
+    for receipt in receipts:
+        if not is_in_portfolio(receipt, account):
+            message = f"receipt {receipt.id} is not an active receipt of account {account}"
+            raise VerifyError("wrong_account", message)
+    held_count = sum(receipt.holder == account for receipt in receipts)
+    check_equal("incomplete", "a held count of", counts.held, held_count)
+    pledged_count = sum(receipt.pledgee == account for receipt in receipts)
+    check_equal("incomplete", "a pledged count of", counts.pledged, pledged_count)

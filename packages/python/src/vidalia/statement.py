@@ -1,0 +1,25 @@
+"""The checks that tie a leaf to the root of a checkpoint."""
+
+from hashlib import sha256
+
+from vidalia.codec import encode_struct
+from vidalia.errors import VerifyError, check_equal
+from vidalia.formats import FORMAT_VERSION, MerklePath, SignedState, TreeHead
+from vidalia.merkle import verify_inclusion
+
+
+def check_format_version(actual: int) -> None:
+    check_equal("format_version", "format_version", FORMAT_VERSION, actual)
+
+
+def check_state(proof: SignedState) -> None:
+    check_format_version(proof.format_version)
+    check_format_version(proof.state.format_version)
+    state_root = sha256(b"vidalia/state/v1" + encode_struct(proof.state)).digest()
+    check_equal("state_root", "state root", proof.checkpoint.root, state_root)
+
+
+def check_path(tree_name: str, leaf: object, index: int, tree: TreeHead, path: MerklePath) -> None:
+    if not verify_inclusion(encode_struct(leaf), index, tree, path):
+        message = f"the Merkle path does not prove leaf {index} of the {tree_name} tree"
+        raise VerifyError("invalid_path", message)

@@ -1,0 +1,105 @@
+"""A portfolio that follows the change feed, and its reconciliation with a later proof."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Self
+
+from vidalia.changes import Change, get_first_cursor, list_changed_receipts
+from vidalia.codec import parse_struct
+from vidalia.formats import Receipt
+from vidalia.history_formats import PortfolioProof
+from vidalia.portfolio import is_in_portfolio, list_receipts
+
+
+@dataclass(frozen=True)
+class ChangePage:
+    changes: tuple[Change, ...]
+    next_cursor: int
+    """Continues after this page, now or later."""
+    has_more: bool
+
+
+@dataclass(frozen=True)
+class Reconciliation:
+    portfolio: PortfolioProof
+    changes: list[Change]
+    """The changes from the tracker's previous cursor up to `portfolio`."""
+    mismatches: list[int]
+    """The receipts for which the feed omitted or misstated a change since the last portfolio."""
+
+
+def get_feed_cursor(portfolio: PortfolioProof) -> int:
+    """Returns the cursor of the first change after `portfolio`."""
+    return get_first_cursor(portfolio.receipts.state.height + 1)
+
+
+def _build_template(change: Change) -> Receipt:
+    """Returns a record with the immutable fields that `change` states."""
+    names = ("site", "commodity", "quantity", "unit", "terms_index")
+    fields = {name: getattr(change, name) for name in names}
+    fields.update(id=change.receipt, holder=change.signer, pledgee=None, version=0, status="active")
+    return parse_struct(Receipt, fields, "change")
+
+
+class AccountTracker:
+    """The portfolio of `account` after all changes before `cursor`."""
+
+    def __init__(self, account: int, cursor: int, receipts: Iterable[Receipt]) -> None:
+        """Resumes from stored values."""
+        self.account, self.cursor = account, cursor
+        self.receipts = {receipt.id: receipt for receipt in receipts}
+        self.gaps: set[int] = set()
+        """The receipts with a change that did not follow their tracked version."""
+
+    @classmethod
+    def from_portfolio(cls, portfolio: PortfolioProof) -> Self:
+        """Starts at the verified `portfolio`."""
+        return cls(portfolio.account, get_feed_cursor(portfolio), list_receipts(portfolio.receipts))
+
+    def list_pledgees(self) -> list[int]:
+        """Returns the other accounts whose releases, which name no holder, the feed must have."""
+        pledgees = {receipt.pledgee for receipt in self.receipts.values()} - {self.account}
+        return sorted(pledgee for pledgee in pledgees if pledgee is not None)
+
+    def apply_page(self, page: ChangePage) -> list[Change]:
+        """Applies `page`, which starts at `cursor` and has the releases of `list_pledgees`.
+
+        Returns the changes that concern the account. Stops after a pledge to another account.
+        """
+        pledgees, applied = {None, self.account, *self.list_pledgees()}, []
+        self.cursor = page.next_cursor
+        for change in filter(self._apply_change, page.changes):
+            applied.append(change)
+            if change.receipt in self.receipts and change.pledgee not in pledgees:
+                self.cursor = change.cursor + 1
+                break
+        return applied
+
+    def reconcile_portfolio(self, portfolio: PortfolioProof) -> list[int]:
+        """Returns the receipts with an omitted or false change, and starts again at `portfolio`.
+
+        The tracker must have reached the cursor of that verified proof.
+        """
+        proved = self.from_portfolio(portfolio)
+        differences = self.receipts.items() ^ proved.receipts.items()
+        mismatches = sorted(self.gaps | {receipt_id for receipt_id, _ in differences})
+        vars(self).update(vars(proved))
+        return mismatches
+
+    def _apply_change(self, change: Change) -> bool:
+        """Returns whether `change` concerns the account."""
+        is_named = self.account in (change.signer, change.holder, change.pledgee, change.account)
+        if change.receipt is None:
+            return is_named
+        if known := self.receipts.pop(change.receipt, None):
+            is_consecutive = change.version == known.version + 1
+        elif is_named:
+            is_consecutive = change.kind == "issue" or change.signer != self.account
+        else:
+            return False
+        if not is_consecutive:
+            self.gaps.add(change.receipt)
+        for receipt in list_changed_receipts(known or _build_template(change), change):
+            if is_in_portfolio(receipt, self.account):
+                self.receipts[receipt.id] = receipt
+        return True
