@@ -1,6 +1,10 @@
 //! TCP listeners for peers and HTTP clients.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
 
 use rustix::{
     net::sockopt,
@@ -11,6 +15,14 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// Holds a simultaneous connection from every peer on every channel, or a burst of clients.
 const BACKLOG_LENGTH: u32 = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Returns the address under which limits count `address`. An IPv6 client controls a whole /64.
+pub(crate) fn get_client_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
 
 /// A listening socket that could not be opened.
 #[derive(Debug, thiserror::Error)]

@@ -1,16 +1,12 @@
 //! Limits on the connections and requests of one client address.
 
-use std::{
-    collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
-    num::NonZero,
-    sync::Arc,
-};
+use std::{collections::HashMap, net::IpAddr, num::NonZero, sync::Arc};
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use vidalia_types::api::ErrorCode;
 
 use super::{ApiError, ApiResult, memory::MemoryBudget};
+use crate::listener::get_client_address;
 
 /// Addresses without a connection are forgotten after this many new ones.
 const ADDRESSES_PER_CLEANUP: usize = 4_096;
@@ -72,12 +68,9 @@ impl AddressLimits {
     }
 
     /// Returns the budget that a new connection of `address` holds until it ends, or `None` if
-    /// the address has `max_connections`. An IPv6 client controls a whole /64, which counts as one.
+    /// the address has `max_connections`.
     pub fn try_admit_connection(&mut self, address: IpAddr) -> Option<Arc<AddressBudget>> {
-        let key = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let key = get_client_address(address);
         let Some(rate) = self.requests_per_second else {
             return Some(Arc::new(AddressBudget {
                 limiter: None,

@@ -296,6 +296,7 @@ impl EventLoop {
             ..
         } = &self.context;
         let (shard_index, shard_count) = self.shard;
+        let peer_count = table.values().filter(|peer| !peer.is_former).count();
         for (peer_id, peer) in table
             .iter()
             .filter(|(id, _)| get_shard_index(**id, shard_count) == shard_index)
@@ -304,7 +305,9 @@ impl EventLoop {
                 let key = (*channel, *peer_id);
                 let create_link =
                     || Link::new(*operator, key, peer.clone(), statistics.clone(), now);
-                self.links.entry(key).or_insert_with(create_link).peer = peer.clone();
+                let link = self.links.entry(key).or_insert_with(create_link);
+                link.peer = peer.clone();
+                link.set_peer_count(peer_count);
             }
         }
         self.next_maintenance_at = now;

@@ -7,13 +7,14 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     task::AbortHandle,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vidalia_types::{Channel, OperatorId, PublicKey, RegistryId, decode, encode};
 
 use super::{
     dialer::Dialer,
+    handshake_limit::HandshakeLimit,
     hello::{
         HELLO_BYTES, Hello, HelloError, PEER_VERSIONS, SHORT_HELLO_BYTES, SHORT_HELLO_VERSION,
     },
@@ -126,8 +127,12 @@ impl Handshaker {
         handle_session: impl Fn(Session) + Clone + Send + 'static,
     ) {
         let mut pending = VecDeque::<AbortHandle>::new();
+        let (mut limit, started_at) = (HandshakeLimit::new(), Instant::now());
         loop {
             let (socket, address) = accept_connection(&listener).await;
+            if !limit.try_admit_handshake(started_at.elapsed().as_millis() as u64, address.ip()) {
+                continue;
+            }
             pending.retain(|task| !task.is_finished());
             if pending.len() == MAX_PENDING_HANDSHAKES {
                 pending.pop_front().inspect(AbortHandle::abort);

@@ -26,6 +26,8 @@ const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 /// Rate and burst at which messages are read from one link; the rest wait in the socket.
 pub const MESSAGES_PER_SECOND: u64 = 4_000;
+/// The same rate for all peers together, on each channel that the core's thread reads.
+const TOTAL_MESSAGES_PER_SECOND: u64 = 100_000;
 /// A `Bulk` link is not read while the core has not taken this many of its bytes.
 pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
 /// Former members are outside the fault limit. Each of their messages counts this many times, and
@@ -55,6 +57,7 @@ pub struct Link {
     pub undelivered_bytes: usize,
     queue: SendQueue,
     message_budget: TokenBucket,
+    messages_per_second: u64,
     created_at: Instant,
     /// Of two simultaneous connections, both sides keep the one that the lower id dialed.
     has_lower_id: bool,
@@ -81,6 +84,7 @@ impl Link {
             last_message_at: now,
             queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
+            messages_per_second: MESSAGES_PER_SECOND,
             created_at: now,
             paused_until: now,
             undelivered_bytes: 0,
@@ -100,6 +104,16 @@ impl Link {
             counters.sent_bytes.inc_by(frame.len() as u64);
         } else {
             counters.dropped_messages.inc();
+        }
+    }
+
+    /// Limits the link to its share of `TOTAL_MESSAGES_PER_SECOND`. Former members have their own limit.
+    pub fn set_peer_count(&mut self, peer_count: usize) {
+        let is_shared = self.channel != Channel::Bulk && !self.peer.is_former;
+        let share_count = if is_shared { peer_count as u64 } else { 1 };
+        let rate = MESSAGES_PER_SECOND.min(TOTAL_MESSAGES_PER_SECOND / share_count);
+        if std::mem::replace(&mut self.messages_per_second, rate) != rate {
+            self.message_budget = TokenBucket::new(rate, MESSAGES_PER_SECOND);
         }
     }
 

@@ -11,6 +11,7 @@ mod duplicates;
 mod event_loop;
 mod frame;
 mod handshake;
+mod handshake_limit;
 mod hello;
 mod link;
 mod mailbox;

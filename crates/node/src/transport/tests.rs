@@ -600,3 +600,44 @@ fn limit_rate_of_key_updates_across_connections() {
     }
     assert!(started_at.elapsed() > Duration::from_secs(2));
 }
+
+#[test]
+fn divide_one_message_rate_among_many_peers() {
+    let mut network = Network::start(2);
+    // Bound but not listening, so that each dial is refused.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut table = network.table.clone();
+    for id in 2..100 {
+        let peer = Peer {
+            address: socket.local_addr().unwrap().to_string(),
+            identity_key: SigningKey::from_seed(&[id; 32]).get_public_key(),
+            is_former: false,
+        };
+        table.insert(OperatorId(id.into()), peer);
+    }
+    network.endpoints[0].transport.set_peers(table);
+    let delay = measure_delay_after_records(&mut network, |tls| {
+        for _ in 0..link::MESSAGES_PER_SECOND * 9 / 4 {
+            tls.writer().write_all(&[0]).unwrap();
+        }
+    });
+    assert!(delay > Some(Duration::from_millis(1_800)), "{delay:?}");
+}
+
+#[test]
+fn limit_rate_of_handshakes() {
+    let network = Network::start(1);
+    let (address, started_at) = (&network.table[&OperatorId(0)].address, Instant::now());
+    // A handshake that starts answers these bytes with an alert.
+    let starts_handshake = |_: &u64| {
+        let mut socket = std::net::TcpStream::connect(address).unwrap();
+        socket.write_all(&[0; 5]).is_ok() && socket.read(&mut [0]).is_ok_and(|length| length == 1)
+    };
+    let handshake_count = (0..3_000).filter(starts_handshake).count() as u128;
+    let max_count = 1_030 + started_at.elapsed().as_millis() / 4;
+    assert!(
+        (1_024..=max_count).contains(&handshake_count),
+        "{handshake_count} of {max_count}"
+    );
+}
