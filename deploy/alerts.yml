@@ -60,3 +60,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The core thread of {{ $labels.instance }} is busy {{ $value | humanizePercentage }} of the time"}
+      - alert: VidaliaDiskFilling
+        expr: vidalia_disk_full_days < 7
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.directory }} disk of {{ $labels.instance }} is full in {{ $value }} days; add space, or set archive_url"}
+      - alert: VidaliaDiskAlmostFull
+        # One hour of history at 30,000 transfers a second.
+        expr: vidalia_disk_free_bytes < 16e9
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.directory }} disk of {{ $labels.instance }} has {{ $value | humanize }}B left"}
+      - alert: VidaliaArchiveFailing
+        expr: vidalia_archive_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot use its archive; run vidalia doctor"}

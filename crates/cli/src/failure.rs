@@ -92,8 +92,13 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
         {
             ExitStatus::Usage
         }
-        _ if matches!(error.downcast_ref(), Some(NodeError::File(_))) => ExitStatus::Usage,
-        _ => ExitStatus::Failed,
+        _ => match error.downcast_ref() {
+            Some(NodeError::File(_)) => ExitStatus::Usage,
+            Some(NodeError::Preflight(error)) if error.is_configuration_error() => {
+                ExitStatus::Usage
+            }
+            _ => ExitStatus::Failed,
+        },
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::failure::UnavailableError;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Far above the largest status or governance summary.
+const MAX_BODY_BYTES: usize = 16 << 20;
 
 /// An HTTP client without failover.
 #[derive(Clone)]
@@ -14,7 +17,12 @@ pub struct Probe(reqwest::Client);
 
 impl Probe {
     pub fn new() -> reqwest::Result<Self> {
-        let create_builder = || reqwest::Client::builder().no_proxy().timeout(PROBE_TIMEOUT);
+        let create_builder = || {
+            reqwest::Client::builder()
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .timeout(PROBE_TIMEOUT)
+        };
         // Plain HTTP must work on a machine without root certificates.
         (create_builder().build())
             .or_else(|_| create_builder().tls_certs_only([]).build())
@@ -49,11 +57,24 @@ async fn send_request<T: DeserializeOwned>(
     url: &str,
     request: reqwest::RequestBuilder,
 ) -> Result<T, UnavailableError> {
-    let result = async { request.send().await?.error_for_status()?.json().await }.await;
-    result.map_err(|error: reqwest::Error| {
-        UnavailableError(format!(
-            "cannot read {url}: {}",
-            anyhow::Error::from(error).root_cause()
-        ))
-    })
+    read_json(request)
+        .await
+        .map_err(|error| UnavailableError(format!("cannot read {url}: {}", error.root_cause())))
+}
+
+async fn read_json<T: DeserializeOwned>(request: reqwest::RequestBuilder) -> anyhow::Result<T> {
+    let (mut response, mut body) = (request.send().await?, Vec::new());
+    ensure!(
+        response.status().is_success(),
+        "HTTP status {}",
+        response.status()
+    );
+    while let Some(chunk) = response.chunk().await? {
+        ensure!(
+            body.len() + chunk.len() <= MAX_BODY_BYTES,
+            "the body exceeds {MAX_BODY_BYTES} bytes"
+        );
+        body.extend_from_slice(&chunk);
+    }
+    Ok(serde_json::from_slice(&body)?)
 }

@@ -108,6 +108,14 @@ fn append_closed(proposals: &mut Vec<ProposalState>, state: ProposalState, statu
 }
 
 impl Governance {
+    pub fn count_open_proposals(&self) -> usize {
+        self.state
+            .proposals
+            .iter()
+            .filter(|proposal| proposal.is_open())
+            .count()
+    }
+
     /// Returns the id that a proposal must name; `None` under protocol version 1.
     pub fn compute_roster_id(&self) -> Option<Hash> {
         self.rules

@@ -14,15 +14,17 @@ pub enum HistoryError {
     #[error("the log does not determine the results of the block at height {0}")]
     Ambiguous(Height),
     #[error(transparent)]
+    Unavailable(StorageError),
+    #[error(transparent)]
     Storage(StorageError),
 }
 
 impl From<StorageError> for HistoryError {
     fn from(error: StorageError) -> Self {
-        if error.is_corruption() {
-            Self::Damaged(error)
-        } else {
-            Self::Storage(error)
+        match error {
+            StorageError::Corrupt { .. } => Self::Damaged(error),
+            StorageError::Unavailable { .. } => Self::Unavailable(error),
+            _ => Self::Storage(error),
         }
     }
 }

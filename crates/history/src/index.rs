@@ -1,31 +1,32 @@
 //! Construction and maintenance of the index: a log-structured merge of sorted runs.
 //!
-//! The runs and then the pending entries cover consecutive heights without a gap, so the absence
-//! of an id from the index means its absence from those blocks.
+//! Lookups use only the pending entries and the runs that lead up to them without a gap, so the
+//! absence of an id means its absence from those blocks. A corrupt run or a gap in the log ends
+//! that range. It then grows downward, as far as the log has blocks, until it joins the older runs.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
-use vidalia_types::{Height, StateRoot, queries::ChangeKind};
+use vidalia_types::{BlockDigest, Height, queries::ChangeKind};
 
 use crate::{
     HistoryError, HistoryResult,
     block::ExecutedBlock,
     entry::{Entry, Key},
-    run::{FILE_PREFIX, Run, RunName},
+    merge::{Merge, select_sources},
+    run::{INDEX_PREFIX, Run, RunDescriptor, RunName, RunWriter},
 };
 
-/// Number of runs of one level that are merged into one.
-const MERGE_WIDTH: usize = 16;
-/// With the default settings, a run of this level has 512 MiB.
-const MAX_LEVEL: u8 = 2;
+/// Most blocks that one lookup returns.
+pub(crate) const MAX_HEIGHTS: usize = 1_024;
 /// Most blocks, about an hour's, that a restart indexes again.
 const MAX_PENDING_BLOCKS: u64 = 36_000;
 /// Most blocks that are indexed while the lock is held.
 const BLOCKS_PER_STEP: usize = 64;
-/// Blocks, about a minute's, without progress after which a backfill is assumed to have ended.
-const BACKFILL_TIMEOUT_BLOCKS: u64 = 600;
+/// One maintenance merges this many times the entries of a new run, by default 16 MiB. It exceeds
+/// the number of levels, so merges keep up.
+const MERGE_RATE_FACTOR: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct IndexSettings {
@@ -45,23 +46,20 @@ impl IndexSettings {
     }
 }
 
-pub(crate) struct IndexState {
-    /// In order of height.
-    pub(crate) runs: Vec<Run>,
-    /// The entries of the heights `pending_first..end`, in order of height.
-    pub(crate) pending: Vec<Entry>,
-    pub(crate) pending_first: Height,
-    pub(crate) end: Height,
-    /// Set when a read finds a corrupt run.
-    pub(crate) is_corrupt: bool,
-    /// The state root after the last indexed block.
-    state_root: StateRoot,
-    /// Whether older blocks were dropped that a rebuild would drop again.
-    is_cut_off: bool,
+#[derive(Default)]
+struct IndexState {
+    /// Disjoint, in order of height.
+    runs: Vec<Arc<Run>>,
+    /// The entries of the heights `pending_first..end`.
+    pending: Vec<Entry>,
+    pending_first: Height,
+    end: Height,
+    /// The digest of the last of those heights.
+    pending_digest: Option<BlockDigest>,
+    /// Lower heights were dropped for the size limit, or are below a block that cannot be indexed.
+    min_height: Height,
     /// `LogReader::get_diverged_end` when the indexed blocks were last known to be valid.
     diverged_end: Height,
-    /// `LogReader::get_first_height`, and the executed height at which it got that value.
-    log_first: (Height, Height),
 }
 
 /// Finds the blocks that name a receipt, an account or a request.
@@ -69,96 +67,111 @@ pub struct HistoryIndex {
     pub(crate) log: LogReader,
     directory: Arc<dyn FileSystem>,
     settings: IndexSettings,
-    pub(crate) state: Mutex<IndexState>,
+    /// By the level of their sources. Only the maintenance locks them.
+    merges: Mutex<BTreeMap<u8, Merge>>,
+    state: Mutex<IndexState>,
 }
 
 /// Returns the lowest height that `log` has not pruned. A later one may await its repair.
-pub(crate) fn find_lowest_height(log: &LogReader) -> Height {
+fn find_lowest_height(log: &LogReader) -> Height {
     let pruned = (log.list_gaps().into_iter()).find(|gap| gap.start == Height(1));
     pruned.map_or(Height(1), |gap| gap.end)
 }
 
-/// Returns the run `name`, if it is intact and was built from the blocks that `log` has.
-fn open_run(
-    log: &LogReader,
-    directory: &dyn FileSystem,
-    name: RunName,
-) -> StorageResult<Option<Run>> {
-    let last = ignore_corruption(log.read_execution(Height(name.end.0 - 1)))?.flatten();
-    Ok(last.and_then(|execution| Run::open(directory, name, execution.digest.state_root).ok()))
+/// Returns whether `run` was built from the blocks that `log` has. It never reads the archive: an
+/// archived block precedes a signed snapshot, so it is equal in all logs of a registry.
+fn is_run_of_log(run: &Run, log: &LogReader) -> StorageResult<bool> {
+    let read_digest = |height| {
+        ignore_corruption(log.read_execution(height)).map(|execution| Some(execution??.digest))
+    };
+    let last = Height(run.name.end.0 - 1);
+    if !log.is_height_archived(last) {
+        return Ok(
+            read_digest(last)?.is_some_and(|digest| digest.state_root == run.descriptor.state_root)
+        );
+    }
+    let newest = log.get_executed_height();
+    Ok(log.is_height_archived(newest)
+        || read_digest(newest)?
+            .is_none_or(|digest| digest.registry_id == run.descriptor.registry_id))
+}
+
+fn push_entries(block: &ExecutedBlock, offset: u64, entries: &mut Vec<Entry>) {
+    block.visit_requests(|request| {
+        entries.push(Key::from_request(&request.compute_id()).to_entry(offset));
+        for change in request.changes {
+            let receipts = change.receipt.iter().chain(&change.parts).copied();
+            let keys = (receipts.map(Key::from_receipt))
+                .chain(change.iterate_accounts().map(Key::from_account))
+                .chain((change.kind == ChangeKind::Enforce).then_some(Key::ENFORCEMENT));
+            entries.extend(keys.map(|key| key.to_entry(offset)));
+        }
+    });
 }
 
 impl IndexState {
-    pub(crate) fn get_first_height(&self) -> Height {
-        self.runs
-            .first()
-            .map_or(self.pending_first, |run| run.name.first)
+    /// Returns the first height of the range that lookups use.
+    fn get_first_height(&self) -> Height {
+        (self.runs.iter().rev()).fold(self.pending_first, |first, run| {
+            if run.name.end == first {
+                run.name.first
+            } else {
+                first
+            }
+        })
     }
 
     fn get_byte_count(&self) -> u64 {
-        self.runs.iter().map(|run| run.byte_count).sum()
+        self.runs.iter().map(|run| run.get_byte_count()).sum()
     }
 
-    fn add_block(&mut self, block: &ExecutedBlock) {
-        let offset = self.end.0 - self.pending_first.0;
-        block.visit_requests(|request| {
-            self.pending
-                .push(Key::from_request(&request.compute_id()).to_entry(offset));
-            for change in request.changes {
-                let receipts = change.receipt.iter().chain(&change.parts).copied();
-                let keys = (receipts.map(Key::from_receipt))
-                    .chain(change.iterate_accounts().map(Key::from_account))
-                    .chain((change.kind == ChangeKind::Enforce).then_some(Key::ENFORCEMENT));
-                self.pending.extend(keys.map(|key| key.to_entry(offset)));
-            }
-        });
-        (self.end, self.state_root) = (self.end.get_next(), block.execution.digest.state_root);
+    fn restart_pending(&mut self, first: Height) {
+        self.pending.clear();
+        (self.pending_first, self.end, self.pending_digest) = (first, first, None);
     }
 }
 
 impl HistoryIndex {
-    /// Opens the runs in `directory`, and removes every index file that does not continue them.
+    /// Opens the runs in `directory`, and removes every other index file.
     pub fn open(
         log: LogReader,
         directory: Arc<dyn FileSystem>,
         settings: IndexSettings,
     ) -> StorageResult<Self> {
-        let mut file_names = directory.list_files()?;
-        file_names.retain(|name| name.starts_with(FILE_PREFIX));
+        let mut file_names = directory.list_files_with_prefix(INDEX_PREFIX)?;
         // A merged run precedes its sources, which an interrupted merge may have left.
         file_names
             .sort_by_key(|name| RunName::parse(name).map(|name| (name.first, Reverse(name.end))));
-        let mut runs: Vec<Run> = Vec::new();
+        let mut state = IndexState {
+            diverged_end: log.get_diverged_end(),
+            ..IndexState::default()
+        };
         for file_name in file_names {
-            let name = RunName::parse(&file_name)
-                .filter(|name| runs.last().is_none_or(|last| last.name.end == name.first));
-            match name.map_or(Ok(None), |name| open_run(&log, &*directory, name))? {
-                Some(run) => runs.push(run),
-                None => directory.remove_file(&file_name)?,
+            let name = RunName::parse(&file_name).filter(|name| {
+                state
+                    .runs
+                    .last()
+                    .is_none_or(|last| last.name.end <= name.first)
+            });
+            match name.map(|name| Run::open(&*directory, name)) {
+                Some(Ok(run)) if is_run_of_log(&run, &log)? => state.runs.push(Arc::new(run)),
+                Some(Err(error @ StorageError::Io { .. })) => return Err(error),
+                _ => directory.remove_file(&file_name)?,
             }
         }
-        let end = runs
-            .last()
-            .map_or_else(|| log.get_first_height(), |run| run.name.end);
-        let state = IndexState {
-            runs,
-            pending: Vec::new(),
-            pending_first: end,
-            end,
-            is_corrupt: false,
-            state_root: StateRoot::default(),
-            is_cut_off: false,
-            diverged_end: log.get_diverged_end(),
-            log_first: Default::default(),
-        };
-        let index = Self {
+        state.restart_pending(
+            state
+                .runs
+                .last()
+                .map_or_else(|| log.get_first_height(), |run| run.name.end),
+        );
+        Ok(Self {
             log,
             directory,
             settings,
+            merges: Mutex::default(),
             state: Mutex::new(state),
-        };
-        index.restart_outdated_index(&mut index.state.lock())?;
-        Ok(index)
+        })
     }
 
     /// Returns the heights that the index covers.
@@ -167,142 +180,258 @@ impl HistoryIndex {
         state.get_first_height()..state.end
     }
 
-    /// Does a bounded amount of indexing, merging and removal, and returns whether the index has
-    /// reached the last executed block. Only one thread may call it.
+    /// Returns the first `MAX_HEIGHTS` heights of `keys` from `first` on, and the heights that both
+    /// the index and the log cover. They include every block that was executed before the call.
+    pub(crate) fn find_heights(
+        &self,
+        keys: &[Key],
+        first: Height,
+    ) -> HistoryResult<(Vec<Height>, Range<Height>)> {
+        let mut state = self.state.lock();
+        if !self.add_blocks(&mut state)? {
+            return Err(HistoryError::Behind(state.end));
+        }
+        if let Some(heights) = self.find_unindexed_heights(&state) {
+            return Err(HistoryError::Behind(Height(heights.end.0 - 1)));
+        }
+        let searched = state.get_first_height().max(find_lowest_height(&self.log))..state.end;
+        let first = first.max(searched.start);
+        let mut heights = Vec::new();
+        for key in keys {
+            let offsets = (state.pending.iter()).filter_map(|entry| key.match_entry(*entry));
+            heights.extend(offsets.map(|offset| Height(state.pending_first.0 + offset)));
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        heights.retain(|height| *height >= first);
+        for key in keys {
+            let mut stored_heights = Vec::new();
+            for run in &runs {
+                run.find_heights(*key, first, MAX_HEIGHTS, &mut stored_heights)?;
+            }
+            heights.extend(stored_heights);
+        }
+        heights.sort_unstable();
+        heights.dedup();
+        heights.truncate(MAX_HEIGHTS);
+        Ok((heights, searched))
+    }
+
+    /// Does a bounded amount of indexing, merging and removal, and returns whether no block is
+    /// left to index now. Merges continue in later calls. Only one thread may call it.
     pub fn run_maintenance(&self) -> HistoryResult<bool> {
         let mut state = self.state.lock();
-        self.restart_outdated_index(&mut state)?;
+        self.remove_invalid_runs(&mut state)?;
         let is_current = match self.add_blocks(&mut state) {
             Ok(is_current) => is_current,
-            Err(error @ (HistoryError::Storage(_) | HistoryError::Behind(_))) => return Err(error),
-            Err(error) => {
-                let first = self.log.get_first_height().max(state.end.get_next());
-                self.restart_index(&mut state, first)?;
-                state.is_cut_off = matches!(error, HistoryError::Ambiguous(_));
+            Err(error @ HistoryError::Storage(_)) => return Err(error),
+            Err(_) => {
+                self.flush_pending(&mut state)?;
+                state.restart_pending(self.log.get_executed_height().get_next());
                 false
             }
         };
-        self.flush_pending(&mut state)?;
-        let lowest_height = find_lowest_height(&self.log);
-        while let Some(oldest) = state.runs.first()
-            && let is_too_large = state.get_byte_count() > self.settings.max_bytes
-            && (oldest.name.end <= lowest_height || is_too_large)
+        let (pending_count, flush_count) = (state.pending.len(), self.settings.flush_entry_count);
+        if pending_count >= flush_count || state.end.0 - state.pending_first.0 >= MAX_PENDING_BLOCKS
         {
-            state.is_cut_off |= is_too_large;
-            self.remove_runs([state.runs.remove(0)])?;
+            self.flush_pending(&mut state)?;
         }
+        self.remove_oldest_runs(&mut state)?;
+        let unindexed = self.find_unindexed_heights(&state);
         drop(state);
-        while self
-            .try_merge()
-            .inspect_err(|error| self.record_error(error))?
-        {}
-        Ok(is_current)
+        let has_extended = unindexed.map_or(Ok(false), |heights| self.extend_downward(heights))?;
+        let result = self.advance_merges(MERGE_RATE_FACTOR * pending_count.max(flush_count));
+        if self.state.lock().runs.iter().any(|run| run.is_corrupt()) {
+            return Ok(false);
+        }
+        result?;
+        Ok(is_current && !has_extended)
     }
 
     /// Adds up to `BLOCKS_PER_STEP` blocks, and returns whether no executed block is left.
-    pub(crate) fn add_blocks(&self, state: &mut IndexState) -> HistoryResult<bool> {
-        if state.is_corrupt || state.diverged_end != self.log.get_diverged_end() {
+    fn add_blocks(&self, state: &mut IndexState) -> HistoryResult<bool> {
+        if state.diverged_end != self.log.get_diverged_end() {
             return Ok(false);
         }
         for _ in 0..BLOCKS_PER_STEP {
             if state.end > self.log.get_executed_height() {
                 return Ok(true);
             }
-            // Queries add blocks while a merge delays the flush, so the bound is a multiple.
+            // Queries add blocks between two flushes, so the bound is a multiple.
+            let offset = state.end.0 - state.pending_first.0;
             if state.pending.len() >= 4 * self.settings.flush_entry_count
-                || state.end.0 - state.pending_first.0 >= 4 * MAX_PENDING_BLOCKS
+                || offset >= 4 * MAX_PENDING_BLOCKS
             {
                 break;
             }
-            state.add_block(&ExecutedBlock::read(&self.log, state.end)?);
+            let block = ExecutedBlock::read(&self.log, state.end)?;
+            push_entries(&block, offset, &mut state.pending);
+            (state.end, state.pending_digest) =
+                (state.end.get_next(), Some(block.execution.digest));
         }
         Ok(false)
     }
 
-    /// Makes the next maintenance rebuild the index if `error`, of a run, is corruption.
-    pub(crate) fn record_error(&self, error: &StorageError) {
-        self.state.lock().is_corrupt |= error.is_corruption();
-    }
-
-    /// Starts again if the index is corrupt, may hold void results, or lacks blocks that the log has.
-    fn restart_outdated_index(&self, state: &mut IndexState) -> StorageResult<()> {
-        let log_first = self.log.get_first_height();
-        let executed_height = self.log.get_executed_height();
-        if state.log_first.0 != log_first {
-            state.log_first = (log_first, executed_height);
+    /// Returns the heights directly below the indexed ones that the log has and the index needs.
+    fn find_unindexed_heights(&self, state: &IndexState) -> Option<Range<Height>> {
+        let end = state.get_first_height();
+        let older_run = state.runs.iter().rfind(|run| run.name.end < end);
+        // An index that its size limit has cut off has more than half of that size.
+        if older_run.is_none() && state.get_byte_count() >= self.settings.max_bytes / 2 {
+            return None;
         }
-        let has_backfill_ended = log_first == Height(1)
-            || executed_height.0 >= state.log_first.1.0 + BACKFILL_TIMEOUT_BLOCKS;
-        // An index that its size limit cut off before the start has more than half of that size.
-        let is_incomplete = has_backfill_ended
-            && state.get_first_height() > log_first
-            && !state.is_cut_off
-            && state.get_byte_count() < self.settings.max_bytes / 2;
-        if state.is_corrupt || is_incomplete || state.diverged_end != self.log.get_diverged_end() {
-            self.restart_index(state, log_first)?;
+        let gap = (self.log.list_gaps().into_iter()).rfind(|gap| gap.start < end);
+        let start = older_run
+            .map(|run| run.name.end)
+            .max(gap.map(|gap| gap.end));
+        Some(start.unwrap_or(Height(1)).max(state.min_height)..end)
+            .filter(|heights| !heights.is_empty())
+    }
+
+    /// Writes the highest of `heights` as one run. Returns false if not even one could be read.
+    fn extend_downward(&self, heights: Range<Height>) -> HistoryResult<bool> {
+        let lowest = heights
+            .start
+            .0
+            .max(heights.end.0.saturating_sub(MAX_PENDING_BLOCKS));
+        let (mut first, mut entries, mut last_digest) = (heights.end.0, Vec::new(), None);
+        while first > lowest && entries.len() < self.settings.flush_entry_count {
+            match ExecutedBlock::read(&self.log, Height(first - 1)) {
+                Ok(block) => {
+                    first -= 1;
+                    last_digest.get_or_insert(block.execution.digest);
+                    push_entries(&block, first - lowest, &mut entries);
+                }
+                Err(error @ HistoryError::Storage(_)) => return Err(error),
+                Err(HistoryError::Ambiguous(_)) => {
+                    self.state.lock().min_height = Height(first);
+                    break;
+                }
+                Err(_) => break,
+            }
         }
-        Ok(())
+        let Some(digest) = last_digest else {
+            return Ok(false);
+        };
+        entries
+            .iter_mut()
+            .for_each(|entry| *entry -= first - lowest);
+        let run = self.write_run(Height(first)..heights.end, &digest, &mut entries)?;
+        let runs = &mut self.state.lock().runs;
+        runs.insert(
+            runs.partition_point(|other| other.name.first.0 < first),
+            run,
+        );
+        Ok(true)
     }
 
-    fn restart_index(&self, state: &mut IndexState, first: Height) -> StorageResult<()> {
-        state.pending.clear();
-        (state.pending_first, state.end, state.is_corrupt) = (first, first, false);
-        (state.is_cut_off, state.diverged_end) = (false, self.log.get_diverged_end());
-        self.remove_runs(std::mem::take(&mut state.runs))
-    }
-
-    fn remove_runs(&self, runs: impl IntoIterator<Item = Run>) -> StorageResult<()> {
-        runs.into_iter()
-            .try_for_each(|run| self.directory.remove_file(&run.name.to_string()))
+    fn write_run(
+        &self,
+        heights: Range<Height>,
+        last_digest: &BlockDigest,
+        entries: &mut Vec<Entry>,
+    ) -> StorageResult<Arc<Run>> {
+        entries.sort_unstable();
+        entries.dedup();
+        let name = RunName {
+            first: heights.start,
+            end: heights.end,
+            level: 0,
+        };
+        let descriptor = RunDescriptor {
+            registry_id: last_digest.registry_id,
+            state_root: last_digest.state_root,
+            entry_count: entries.len() as u64,
+        };
+        let mut writer = RunWriter::create(self.directory.clone(), name, descriptor)?;
+        entries
+            .iter()
+            .try_for_each(|entry| writer.push_entry(*entry))?;
+        writer.finish_run()
     }
 
     fn flush_pending(&self, state: &mut IndexState) -> StorageResult<()> {
-        let name = RunName {
-            first: state.pending_first,
-            end: state.end,
-            level: 0,
-        };
-        if state.pending.len() < self.settings.flush_entry_count
-            && name.end.0 - name.first.0 < MAX_PENDING_BLOCKS
-        {
-            return Ok(());
+        if let Some(digest) = &state.pending_digest {
+            let run = self.write_run(state.pending_first..state.end, digest, &mut state.pending)?;
+            state.runs.push(run);
+            state.restart_pending(state.end);
         }
-        // Sorting keeps the entries of each key in order of height, so a failed write is harmless.
-        state.pending.sort_unstable();
-        state.pending.dedup();
-        let mut entries = state.pending.iter().copied();
-        let run = Run::write(&*self.directory, name, state.state_root, || {
-            Ok(entries.next())
-        })?;
-        state.runs.push(run);
-        state.pending.clear();
-        state.pending_first = name.end;
         Ok(())
     }
 
-    /// Merges the newest runs if they have one level. Queries continue meanwhile.
-    fn try_merge(&self) -> StorageResult<bool> {
-        let Some(sources) = self.state.lock().runs.last_chunk::<MERGE_WIDTH>().cloned() else {
-            return Ok(false);
-        };
-        let (oldest, newest) = (sources[0].name, sources[MERGE_WIDTH - 1].name);
-        let name = RunName {
-            first: oldest.first,
-            end: newest.end,
-            level: oldest.level.saturating_add(1),
-        };
-        if sources.iter().any(|run| run.name.level != oldest.level)
-            || name.level > MAX_LEVEL
-            || !name.is_valid()
-            || sources.iter().map(|run| run.byte_count).sum::<u64>() > self.settings.max_bytes / 4
-        {
-            return Ok(false);
+    /// Removes the runs that a read has found corrupt, and all that may hold void results.
+    fn remove_invalid_runs(&self, state: &mut IndexState) -> StorageResult<()> {
+        let diverged_end = self.log.get_diverged_end();
+        let has_diverged = state.diverged_end != diverged_end;
+        for index in (0..state.runs.len()).rev() {
+            let run = &state.runs[index];
+            if run.is_corrupt() || (has_diverged && !is_run_of_log(run, &self.log)?) {
+                self.directory
+                    .remove_file(&state.runs.remove(index).name.to_string())?;
+            }
         }
-        let merged = Run::merge(&*self.directory, name, &sources)?;
-        let mut state = self.state.lock();
-        let first_source = state.runs.len() - MERGE_WIDTH;
-        state.runs.splice(first_source.., [merged]);
-        drop(state);
-        self.remove_runs(sources).map(|()| true)
+        if has_diverged {
+            state.restart_pending(state.pending_first);
+            state.diverged_end = diverged_end;
+        }
+        Ok(())
+    }
+
+    /// Removes the runs of pruned blocks, and the oldest ones beyond the size limit.
+    fn remove_oldest_runs(&self, state: &mut IndexState) -> StorageResult<()> {
+        let lowest_height = find_lowest_height(&self.log);
+        while let Some(oldest) = state.runs.first()
+            && let is_too_large = state.get_byte_count() > self.settings.max_bytes
+            && (oldest.name.end <= lowest_height || is_too_large)
+        {
+            if is_too_large {
+                state.min_height = state.min_height.max(oldest.name.end);
+            }
+            self.directory
+                .remove_file(&state.runs.remove(0).name.to_string())?;
+        }
+        Ok(())
+    }
+
+    /// Merges up to `budget` entries, at the lowest levels first. Queries continue meanwhile.
+    fn advance_merges(&self, mut budget: usize) -> StorageResult<()> {
+        let (mut merges, mut runs, mut level) =
+            (self.merges.lock(), self.state.lock().runs.clone(), 0);
+        merges.retain(|_, merge| merge.find_sources(&runs).is_some());
+        while budget > 0 && runs.iter().any(|run| run.name.level >= level) {
+            let running = merges.remove(&level).map(Ok);
+            let Some(mut merge) = running
+                .or_else(|| self.start_merge(&merges, &runs, level).transpose())
+                .transpose()?
+            else {
+                level += 1;
+                continue;
+            };
+            if !merge.write_entries(&mut budget)? {
+                merges.insert(level, merge);
+            } else if let Some(sources) = merge.find_sources(&runs) {
+                let removed = Vec::from_iter(runs.splice(sources, [merge.writer.finish_run()?]));
+                self.state.lock().runs.clone_from(&runs);
+                (removed.iter())
+                    .try_for_each(|run| self.directory.remove_file(&run.name.to_string()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a merge of `level`, if one is due and leaves at least half of the free disk space.
+    fn start_merge(
+        &self,
+        merges: &BTreeMap<u8, Merge>,
+        runs: &[Arc<Run>],
+        level: u8,
+    ) -> StorageResult<Option<Merge>> {
+        let is_idle = |run: &&Arc<Run>| !merges.values().any(|merge| merge.has_source(run));
+        let runs = Vec::from_iter(runs.iter().filter(is_idle).cloned());
+        let sizes = Vec::from_iter(runs.iter().map(|run| (run.name, run.get_byte_count())));
+        let max_bytes = (self.settings.max_bytes / 4).min(self.directory.get_free_bytes()? / 2);
+        let sources = select_sources(&sizes, level, max_bytes);
+        (sources.map(|sources| Merge::start(self.directory.clone(), &runs[sources], level + 1)))
+            .transpose()
     }
 }

@@ -1,7 +1,5 @@
 //! Queries that use the index.
 
-use std::ops::Range;
-
 use vidalia_types::{
     Height, ReceiptId, RequestId,
     queries::{
@@ -15,11 +13,8 @@ use crate::{
     block::{ExecutedBlock, read_execution},
     entry::Key,
     feed::{fill_page, get_start_cursor, read_changes, select_end, start_page},
-    index::find_lowest_height,
+    index::MAX_HEIGHTS,
 };
-
-/// Most blocks that one lookup returns.
-pub(crate) const MAX_HEIGHTS: usize = 1_024;
 
 impl HistoryIndex {
     /// Returns the changes of receipt `id` up to `last_height`, with the split that created it, if
@@ -117,40 +112,5 @@ impl HistoryIndex {
             },
             last_timestamp_ms: read_timestamp(Height(searched.end.0 - 1))?,
         })
-    }
-
-    /// Returns the first `MAX_HEIGHTS` heights of `keys` from `first` on, and the heights that both
-    /// the index and the log cover. They include every block that was executed before the call.
-    pub(crate) fn find_heights(
-        &self,
-        keys: &[Key],
-        first: Height,
-    ) -> HistoryResult<(Vec<Height>, Range<Height>)> {
-        let mut state = self.state.lock();
-        if !self.add_blocks(&mut state)? {
-            return Err(HistoryError::Behind(state.end));
-        }
-        let searched = state.get_first_height().max(find_lowest_height(&self.log))..state.end;
-        let first = first.max(searched.start);
-        let mut heights = Vec::new();
-        for key in keys {
-            let offsets = (state.pending.iter()).filter_map(|entry| key.match_entry(*entry));
-            heights.extend(offsets.map(|offset| Height(state.pending_first.0 + offset)));
-        }
-        let runs = state.runs.clone();
-        drop(state);
-        heights.retain(|height| *height >= first);
-        for key in keys {
-            let mut stored_heights = Vec::new();
-            for run in &runs {
-                (run.find_heights(*key, first, MAX_HEIGHTS, &mut stored_heights))
-                    .inspect_err(|error| self.record_error(error))?;
-            }
-            heights.extend(stored_heights);
-        }
-        heights.sort_unstable();
-        heights.dedup();
-        heights.truncate(MAX_HEIGHTS);
-        Ok((heights, searched))
     }
 }

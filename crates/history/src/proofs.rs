@@ -10,7 +10,7 @@ use crate::{
     block::{ExecutedBlock, ExecutedRequest},
     blocks_tree::BlocksTree,
     entry::Key,
-    lookup::MAX_HEIGHTS,
+    index::MAX_HEIGHTS,
     rebuild_results,
     requests::iterate_executed_requests,
 };

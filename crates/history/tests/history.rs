@@ -8,7 +8,7 @@ use common::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_history::*;
-use vidalia_storage::{FileSystem, HEADER_BYTES, MemoryFileSystem, Record};
+use vidalia_storage::{FileSystem, MemoryArchive, MemoryFileSystem, Record};
 use vidalia_types::{queries::*, *};
 
 const SETTINGS: IndexSettings = IndexSettings {
@@ -409,12 +409,18 @@ fn edit_file(directory: &MemoryFileSystem, name: &str, edit: impl FnOnce(&mut Ve
 
 const PAGE_BYTES: usize = 4_092;
 
+/// Returns the offset of the entries of a run with two layers.
+fn find_first_leaf(run: &[u8]) -> usize {
+    let entry_count = u64::from_le_bytes(run[80..88].try_into().unwrap());
+    88 + 8 * entry_count.div_ceil(511) as usize + 4
+}
+
 #[test]
 fn rebuild_run_that_is_truncated_at_page_boundary() {
     for (run_index, page_count) in [(0, 0), (1, 1), (2, 2)] {
         check_rebuild_after(|directory, names| {
             edit_file(directory, &names[run_index], |bytes| {
-                bytes.truncate(HEADER_BYTES + page_count * PAGE_BYTES)
+                bytes.truncate(find_first_leaf(bytes) + page_count * PAGE_BYTES)
             })
         });
     }
@@ -424,7 +430,8 @@ fn rebuild_run_that_is_truncated_at_page_boundary() {
 fn rebuild_run_with_swapped_pages() {
     check_rebuild_after(|directory, names| {
         edit_file(directory, &names[1], |bytes| {
-            bytes[HEADER_BYTES..][..3 * PAGE_BYTES].rotate_left(PAGE_BYTES)
+            let offset = find_first_leaf(bytes);
+            bytes[offset..][..3 * PAGE_BYTES].rotate_left(PAGE_BYTES)
         })
     });
 }
@@ -535,6 +542,7 @@ fn index_backfill_that_ends_above_height_1() {
     harness.log.height = Height(99);
     let index = harness.open_index(SETTINGS);
     harness.append_and_index(&index, 10);
+    assert_eq!(harness.check_index(&index), Height(100));
     let mut peer = TestLog::open(Arc::new(MemoryFileSystem::new()));
     peer.height = Height(98);
     peer.append_block(&[]);
@@ -548,8 +556,64 @@ fn index_backfill_that_ends_above_height_1() {
         Record::Executed(reader.read_execution(peer.height).unwrap().unwrap()),
     ];
     harness.log.log.get_archive().add_history(&records).unwrap();
-    harness.append_and_index(&index, 100);
-    assert_eq!(harness.check_index(&index), Height(100));
-    harness.append_and_index(&index, 600);
+    catch_up(&index);
     assert_eq!(harness.check_index(&index), Height(99));
+}
+
+/// Returns an indexed log of 800 blocks in three runs, of which all but the newest are archived.
+fn build_archived_history(settings: IndexSettings) -> (Harness, Arc<MemoryArchive>) {
+    let (mut harness, store) = (Harness::new(7), Arc::new(MemoryArchive::default()));
+    harness.log.log.set_segment_blocks(20);
+    harness.append_and_index(&harness.open_index(settings), 800);
+    let segments = harness.log.log.get_archive();
+    segments.set_archive_store(store.clone());
+    segments.move_below(Height(790)).unwrap();
+    while segments.archive_oldest_segment().unwrap().is_some() {}
+    (harness, store)
+}
+
+#[test]
+fn keep_runs_while_archive_is_unavailable_and_rebuild_only_lost_one() {
+    let settings = IndexSettings {
+        flush_entry_count: 4_096,
+        ..SETTINGS
+    };
+    let (mut harness, store) = build_archived_history(settings);
+    let names = harness.directory.list_files().unwrap();
+    harness.directory.remove_file(&names[1]).unwrap();
+    store.lock_state().is_unavailable = true;
+    let index = harness.open_index(settings);
+    harness.append_and_index(&index, 300);
+    let kept = harness.directory.list_files().unwrap();
+    assert!(kept.contains(&names[0]) && kept.contains(&names[2]));
+    assert!(matches!(
+        index.find_request(&harness.model[0].id),
+        Err(HistoryError::Behind(_))
+    ));
+
+    store.lock_state().is_unavailable = false;
+    store.lock_state().read_count = 0;
+    catch_up(&index);
+    // Each of the 39 segments takes two reads.
+    assert!(store.lock_state().read_count < 30);
+    assert_eq!(harness.check_index(&index), Height(1));
+}
+
+#[test]
+fn answer_like_model_during_merge_and_after_corruption_of_its_source() {
+    let mut harness = Harness::new(13);
+    let index = harness.open_index(SETTINGS);
+    let list_names = |harness: &Harness| harness.directory.list_files().unwrap();
+    while !list_names(&harness)
+        .iter()
+        .any(|name| name.ends_with("-2.tmp"))
+    {
+        harness.append_and_index(&index, 1);
+    }
+    assert_eq!(harness.check_index(&index), Height(1));
+    harness.directory.flip_bit(&list_names(&harness)[3], 1_000);
+    index.find_request(&harness.model[0].id).unwrap_err();
+    harness.append_and_index(&index, 100);
+    assert_eq!(harness.check_index(&index), Height(1));
+    assert!(list_names(&harness)[0].ends_with("-2"));
 }

@@ -5,13 +5,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::{Json, Router, http::header, routing::get};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde::{Deserialize, Serialize};
-use vidalia_replica::{Frontend, Status};
+use vidalia_replica::Status;
 use vidalia_types::{BlsPublicKey, OperatorId};
 
 use crate::{
+    archive::ArchiveStatus,
+    disk_usage::DiskUsage,
     http::{ApiError, finish_router},
     metrics::NodeCollector,
-    transport::{PeerStatus, TransportStatistics},
+    transport::PeerStatus,
 };
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -23,17 +25,13 @@ pub struct Diagnostics {
     pub group_public_key: Option<BlsPublicKey>,
     pub status: Arc<Status>,
     pub peers: BTreeMap<OperatorId, PeerStatus>,
+    /// By directory: `data` and `bulk`.
+    pub disks: BTreeMap<String, DiskUsage>,
+    pub archive: Option<ArchiveStatus>,
 }
 
-pub(crate) fn build_admin_router(
-    frontend: Frontend,
-    transport: Arc<TransportStatistics>,
-    mut metrics: Registry,
-) -> Router {
-    metrics.register_collector(Box::new(NodeCollector {
-        frontend: frontend.clone(),
-        transport: transport.clone(),
-    }));
+pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> Router {
+    metrics.register_collector(Box::new(node.clone()));
     let metrics = Arc::new(metrics);
     let get_metrics = async move || {
         let mut body = String::new();
@@ -42,14 +40,17 @@ pub(crate) fn build_admin_router(
     };
     let get_diagnostics = async move || {
         let version = env!("CARGO_PKG_VERSION").to_owned();
-        let group_public_key = frontend
+        let group_public_key = node
+            .frontend
             .get_governance()
             .and_then(|governance| governance.get_group_key());
         Json(Diagnostics {
             version,
             group_public_key,
-            status: frontend.get_status(),
-            peers: transport.get_peers(),
+            status: node.frontend.get_status(),
+            peers: node.transport.get_peers(),
+            disks: node.disks.get_usage(),
+            archive: node.get_archive_status(),
         })
     };
     finish_router(

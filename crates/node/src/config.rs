@@ -32,6 +32,8 @@ pub struct Config {
     pub secrets_directory: PathBuf,
     /// Terms and old history; by default `data_directory`.
     pub bulk_directory: Option<PathBuf>,
+    /// The `file://` or `s3://` URL to which old history moves.
+    pub archive_url: Option<String>,
     /// The group key against which an operator with an empty disk verifies the state it fetches.
     pub group_public_key: Option<BlsPublicKey>,
     /// Whether to delete blocks that precede both snapshots.
@@ -135,8 +137,8 @@ impl Default for AdminConfig {
 pub struct QueriesConfig {
     /// Whether to list an account's receipts, from an index in memory.
     pub holdings: bool,
-    /// Size of the index of receipts and requests in the log; 0 for no index.
-    pub history_index_mib: u64,
+    /// Size of the index of receipts and requests in the log; 0 for no index, and by default no limit.
+    pub history_index_mib: Option<u64>,
     /// Starts each index only at the first query that needs it, which saves up to 2 us of CPU time
     /// and 32 bytes of disk for each transfer until then. Off, because that query waits for the
     /// whole index. Turn it on where many operators share a machine.
@@ -147,7 +149,7 @@ impl Default for QueriesConfig {
     fn default() -> Self {
         Self {
             holdings: true,
-            history_index_mib: 16_384,
+            history_index_mib: None,
             index_on_demand: false,
         }
     }
@@ -163,6 +165,7 @@ impl Config {
             data_directory: "data".into(),
             secrets_directory: "secrets".into(),
             bulk_directory: None,
+            archive_url: None,
             group_public_key: None,
             prune_history: false,
             cpu_count: None,
@@ -238,6 +241,9 @@ impl Config {
                 ));
             }
         }
+        if self.prune_history && self.archive_url.is_some() {
+            return Err("set either prune_history or archive_url, not both".to_owned());
+        }
         let interval_ms = self.peers.coalescing_interval_ms;
         if interval_ms > MAX_COALESCING_INTERVAL_MS {
             return Err(format!(
@@ -280,6 +286,10 @@ mod tests {
         for (addition, expected) in [
             ("prune_histroy = true", "unknown field `prune_histroy`"),
             ("format_version = 2", "expected format_version 1, got 2"),
+            (
+                "prune_history = true\narchive_url = 'file:///a'",
+                "not both",
+            ),
             ("cpu_count = 0", "line 5"),
             ("group_public_key = 'ab'", "expected 192 hex digits"),
             ("bulk_directory = '.'", "secrets_directory must be outside"),

@@ -71,7 +71,7 @@ impl From<HistoryError> for ApiError {
             HistoryError::Pruned(_) | HistoryError::Ambiguous(_) => {
                 Self::new(ErrorCode::PeriodExpired, error)
             }
-            HistoryError::Behind(_) | HistoryError::Damaged(_) => {
+            HistoryError::Behind(_) | HistoryError::Damaged(_) | HistoryError::Unavailable(_) => {
                 Self::new(ErrorCode::NotReady, error)
             }
             HistoryError::Storage(_) => Self::from_internal(error),
@@ -86,7 +86,12 @@ impl HistoryService {
         directory: Arc<dyn FileSystem>,
         config: &QueriesConfig,
     ) -> io::Result<Self> {
-        let settings = IndexSettings::new(config.history_index_mib.saturating_mul(1 << 20));
+        let settings = IndexSettings::new(
+            config
+                .history_index_mib
+                .unwrap_or(u64::MAX)
+                .saturating_mul(1 << 20),
+        );
         let index = (settings.max_bytes > 0)
             .then(|| HistoryIndex::open(log, directory, settings).map(Arc::new));
         let index = index.transpose().map_err(io::Error::other)?;

@@ -7,17 +7,21 @@
 //! | `verify`, `log`, `execute`, `transfer`, `background` | the jobs of each `Queue` |
 //! | `index`, `history` | the history index and its queries, at low priority |
 //! | `read` | proofs and other reads of the state |
+//! | `archiver`, `archive` | uploads to the archive and its I/O, at low priority |
 //! | `http` | clients, metrics and peer handshakes (tokio) |
 //!
 //! This crate makes no protocol decision; it only schedules the core's actions.
 
 pub mod admin;
 mod api;
+pub mod archive;
 mod clock;
 pub mod config;
 pub mod core_dumps;
 pub mod directories;
 pub mod directory_lock;
+mod disk_preparation;
+pub mod disk_usage;
 mod driver;
 pub mod files;
 mod history_service;
@@ -27,6 +31,7 @@ pub mod listener;
 mod metered_scheme;
 mod metrics;
 mod node;
+pub mod preflight;
 pub mod shutdown;
 pub mod transport;
 

@@ -13,13 +13,26 @@ use prometheus_client::{
 };
 use serde_json::json;
 use vidalia_replica::{Frontend, Status};
-use vidalia_types::{Channel, Period};
+use vidalia_types::{Channel, Period, ProtocolVersion};
 
-use crate::transport::{ChannelCounters, TransportStatistics};
+use crate::{
+    archive::{ArchiveStatus, Archiver},
+    disk_usage::DiskMonitor,
+    transport::{ChannelCounters, TransportStatistics},
+};
 
+#[derive(Clone)]
 pub struct NodeCollector {
     pub frontend: Frontend,
     pub transport: Arc<TransportStatistics>,
+    pub disks: DiskMonitor,
+    pub archiver: Option<Arc<Archiver>>,
+}
+
+impl NodeCollector {
+    pub fn get_archive_status(&self) -> Option<ArchiveStatus> {
+        self.archiver.as_ref().map(|archiver| archiver.get_status())
+    }
 }
 
 impl fmt::Debug for NodeCollector {
@@ -33,6 +46,8 @@ impl Collector for NodeCollector {
         let (mut writer, status) = (MetricWriter(encoder), self.frontend.get_status());
         write_status(&mut writer, &status)?;
         write_recovery(&mut writer, &status)?;
+        write_governance(&mut writer, &self.frontend)?;
+        write_resources(&mut writer, self)?;
         write_operator_faults(&mut writer, &status)?;
         write_transport(&mut writer, &self.transport)
     }
@@ -132,6 +147,69 @@ fn write_recovery(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result
     ];
     (gauges.into_iter())
         .try_for_each(|(name, help, value)| writer.write_value((Gauge, name, help), value))
+}
+
+fn write_governance(writer: &mut MetricWriter<'_>, frontend: &Frontend) -> fmt::Result {
+    let descriptor = (Gauge, "release", "1 for the release of this program");
+    writer.write_family(descriptor, "version", [(env!("CARGO_PKG_VERSION"), 1)])?;
+    let (version, proposal_count) = frontend.get_governance().map_or((0, 0), |governance| {
+        (
+            governance.get_rules().version.0,
+            governance.count_open_proposals(),
+        )
+    });
+    #[rustfmt::skip]
+    let gauges = [
+        ("protocol_version", "Active protocol version, or 0 without a state", version.into()),
+        ("newest_protocol_version", "Newest protocol version of this program", ProtocolVersion::NEWEST.0.into()),
+        ("open_proposals", "Proposals that await approvals", proposal_count as u64),
+    ];
+    (gauges.into_iter())
+        .try_for_each(|(name, help, value)| writer.write_value((Gauge, name, help), value))
+}
+
+fn read_resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let page_count: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}
+
+fn write_resources(writer: &mut MetricWriter<'_>, node: &NodeCollector) -> fmt::Result {
+    let (disks, archive) = (
+        node.disks.get_usage(),
+        node.get_archive_status().unwrap_or_default(),
+    );
+    let descriptor = (Gauge, "disk_free_bytes", "Free space of a directory");
+    writer.write_family(
+        descriptor,
+        "directory",
+        disks.iter().map(|(name, disk)| (name, disk.free_bytes)),
+    )?;
+    let descriptor = (
+        Gauge,
+        "disk_full_days",
+        "Whole days until a disk is full; absent unless it is filling",
+    );
+    let samples = disks
+        .iter()
+        .filter_map(|(name, disk)| Some((name, disk.days_until_full? as u64)));
+    writer.write_family(descriptor, "directory", samples)?;
+    let descriptor = (
+        Gauge,
+        "resident_memory_bytes",
+        "Resident memory of the process",
+    );
+    writer.write_value(descriptor, read_resident_bytes().unwrap_or(0))?;
+    let descriptor = (
+        Gauge,
+        "archive_failing",
+        "Whether the archive is unavailable or refuses uploads",
+    );
+    writer.write_value(descriptor, archive.error.is_some().into())?;
+    writer.write_value(
+        (Counter, "archived_bytes", "History moved to the archive"),
+        archive.uploaded_bytes,
+    )
 }
 
 fn write_operator_faults(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {

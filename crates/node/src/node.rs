@@ -14,6 +14,7 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 use vidalia_ceremony::{CeremonyError, OperatorSecrets};
+use vidalia_ledger::LedgerContext;
 use vidalia_replica::{Core, Environment, FatalError, Input, Settings};
 use vidalia_storage::FileSystem;
 use vidalia_types::{Genesis, Now};
@@ -21,18 +22,23 @@ use vidalia_types::{Genesis, Now};
 use crate::{
     admin::build_admin_router,
     api::build_api_router,
+    archive::{Archiver, ObjectArchive},
     clock::Clock,
     config::{ApiConfig, Config},
     core_dumps::disable_core_dumps,
     directories::{Directories, DirectoryError},
+    disk_preparation::prepare_directories,
+    disk_usage::DiskMonitor,
     driver::{CoreHandle, Driver},
     files::{FileError, read_json},
     history_service::HistoryService,
     http::serve_http,
     listener::{ListenError, bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,
+    metrics::NodeCollector,
+    preflight::{PreflightError, check_stored_data, open_archive},
     shutdown::listen_for_shutdown,
-    transport::{Transport, TransportSettings},
+    transport::{Transport, TransportSettings, TransportStatistics},
 };
 
 /// Why an operator did not start, or stopped without a signal.
@@ -43,6 +49,8 @@ pub enum NodeError {
     File(#[from] FileError),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Preflight(#[from] PreflightError),
     #[error(transparent)]
     Listen(#[from] ListenError),
     #[error(transparent)]
@@ -62,6 +70,7 @@ pub fn run_node<C: Core>(
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     let directories = Directories::open_locked(config)?;
     let secrets = load_secrets(config, &genesis, &*directories.secrets)?;
+    let archive = prepare_storage(config, genesis.clone(), &directories)?;
     let runtime = prepare_process(config.get_cpu_count())?;
     let context = runtime.enter();
     let shutdown = listen_for_shutdown()?;
@@ -85,13 +94,22 @@ pub fn run_node<C: Core>(
 
     let (clock, mut metrics) = (Clock::start(), Registry::with_prefix("vidalia"));
     let core = open_core(
-        build_environment(config, genesis.clone(), &directories, &mut metrics)?,
+        build_environment(
+            config,
+            genesis.clone(),
+            &directories,
+            archive.clone(),
+            &mut metrics,
+        )?,
         clock.get_now(),
     )?;
     let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
     let handle = driver.get_handle().clone();
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
-    let admin_router = build_admin_router(handle.frontend.clone(), statistics, metrics);
+    let admin_router = build_admin_router(
+        start_monitors(&handle, statistics, &directories, archive)?,
+        metrics,
+    );
     runtime.spawn(serve_http(
         admin_listener,
         admin_router,
@@ -118,6 +136,42 @@ pub fn run_node<C: Core>(
     drop(context);
     runtime.shutdown_background();
     result
+}
+
+/// Checks and prepares `directories`, and returns the archive.
+fn prepare_storage(
+    config: &Config,
+    genesis: Arc<Genesis>,
+    directories: &Directories,
+) -> Result<Option<Arc<ObjectArchive>>, PreflightError> {
+    let context = LedgerContext {
+        genesis,
+        data: directories.data.clone(),
+        bulk: directories.bulk.clone(),
+    };
+    check_stored_data(config, &context, &*directories.secrets)?;
+    let archive = open_archive(config, &context)?;
+    prepare_directories(config, &context, archive.clone())?;
+    Ok(archive)
+}
+
+/// Starts the threads that watch the disks and fill the archive, and returns what reports on them.
+fn start_monitors(
+    core: &CoreHandle,
+    transport: Arc<TransportStatistics>,
+    directories: &Directories,
+    archive: Option<Arc<ObjectArchive>>,
+) -> io::Result<NodeCollector> {
+    let start_archiver = |store| Archiver::start(core.frontend.get_log(), store);
+    Ok(NodeCollector {
+        frontend: core.frontend.clone(),
+        transport,
+        disks: DiskMonitor::start([
+            ("data", directories.data.clone()),
+            ("bulk", directories.bulk.clone()),
+        ])?,
+        archiver: archive.map(start_archiver).transpose()?,
+    })
 }
 
 /// A signal carries this command, because the administrative port has no authentication.
@@ -203,12 +257,14 @@ fn build_environment(
     config: &Config,
     genesis: Arc<Genesis>,
     directories: &Directories,
+    archive: Option<Arc<ObjectArchive>>,
     metrics: &mut Registry,
 ) -> Result<Environment, FileError> {
     let settings = Settings {
         pinned_group_key: config.group_public_key,
         extra_peers: config.peers.read_identities()?,
         should_prune_history: config.prune_history,
+        archive: archive.map(|store| store as _),
         sync_bytes_per_second: config.peers.sync_bytes_per_second.map(u64::from),
         limits: Default::default(),
     };

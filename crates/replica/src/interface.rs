@@ -7,7 +7,7 @@ use vidalia_ceremony::CeremonyError;
 use vidalia_consensus::ChainLimits;
 use vidalia_crypto::{EntropySource, SignatureScheme};
 use vidalia_ledger::{Ledger, LedgerError, LedgerResult};
-use vidalia_storage::{FileSystem, StorageError, StorageResult};
+use vidalia_storage::{ArchiveStore, FileSystem, StorageError, StorageResult};
 use vidalia_sync::catch_up::{self, CatchUpLimits};
 use vidalia_types::{
     BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
@@ -36,6 +36,8 @@ pub struct Settings {
     pub extra_peers: Vec<OperatorIdentity>,
     /// Removes the blocks below the older of the two snapshots.
     pub should_prune_history: bool,
+    /// The store to which the driver moves old segments of the log.
+    pub archive: Option<Arc<dyn ArchiveStore>>,
     /// Rate at which this operator serves state and old history, over all peers. The default
     /// depends on the number of founders.
     pub sync_bytes_per_second: Option<u64>,

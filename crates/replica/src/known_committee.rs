@@ -63,6 +63,14 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
     }
 }
 
+/// Returns the registry and the operators that the secrets `directory` remembers.
+pub fn read_known_peers(
+    directory: &dyn FileSystem,
+) -> StorageResult<Option<(RegistryId, Vec<OperatorIdentity>)>> {
+    let content = ignore_corruption(read_content(directory))?.flatten();
+    Ok(content.map(|content| (content.registry_id, content.peers)))
+}
+
 impl CommitteeFile {
     /// Reads the file in `directory`. One that is corrupt or of another registry counts as absent.
     pub fn open(directory: Arc<dyn FileSystem>, registry_id: RegistryId) -> StorageResult<Self> {

@@ -31,6 +31,7 @@ mod versions;
 pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
 pub use interface::*;
+pub use known_committee::read_known_peers;
 pub use log_writer::initialize_log;
 pub use peer_directory::PeerDirectory;
 pub use protocol_clock::{MAX_STEP_MS, TimeMessage};

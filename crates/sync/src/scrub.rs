@@ -1,4 +1,4 @@
-//! Reads all terms and history slowly and repeatedly, so that corruption is repaired before a
+//! Reads all terms and local history slowly and repeatedly, so that corruption is repaired before a
 //! client or a peer needs the data. The readers check the checksums and report what fails.
 
 use rand::{RngExt, SeedableRng};
@@ -81,7 +81,9 @@ impl ScrubCursor {
         let (block_count, mut byte_count) = (log.get_last_height().0, 0);
         for _ in 0..block_count.min(STEP_BLOCK_COUNT) {
             let height = Height(advance_index(&mut self.block_index, block_count) + 1);
-            byte_count += log.check_height(height)?;
+            if !log.is_height_archived(height) {
+                byte_count += log.check_height(height)?;
+            }
             if byte_count >= STEP_HISTORY_BYTES {
                 break;
             }
@@ -92,6 +94,7 @@ impl ScrubCursor {
     fn read_checkpoints(&mut self, log: &LogReader) -> StorageResult<()> {
         let end = match self.period_end {
             Some(end) => end,
+            None if log.is_height_archived(Height(self.block_index)) => Period(u64::MAX),
             None => {
                 let execution = ignore_corruption(log.read_execution(Height(self.block_index)))?;
                 let record = execution.flatten().map(|execution| execution.digest.record);
@@ -101,6 +104,7 @@ impl ScrubCursor {
         let periods = log.list_signed_periods(Period(0)..end, STEP_CHECKPOINT_COUNT)?;
         self.period_end = Some(periods.last().copied().unwrap_or(Period(u64::MAX)));
         (periods.into_iter())
+            .filter(|period| !log.is_period_archived(*period))
             .try_for_each(|period| ignore_corruption(log.read_checkpoint(period)).map(drop))
     }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
-use vidalia_storage::{LogReader, StorageResult};
+use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
 use vidalia_types::{
     Height, Job, Now, Parameters, Period, Queue,
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
@@ -30,12 +30,12 @@ pub(crate) struct BacklogPage {
     unsigned: Vec<Period>,
     /// The first period that the page covers.
     first: Period,
-    /// Whether the log has a gap, below which periods were not examined.
+    /// Whether periods were not examined, because of a gap in the log or an unavailable archive.
     has_gap: bool,
 }
 
 fn read_page(log: &LogReader, periods: Range<Period>) -> StorageResult<BacklogPage> {
-    let has_gap = log.get_history_range().start > Height(1);
+    let mut has_gap = log.get_history_range().start > Height(1);
     let signed = log.list_signed_periods(periods.clone(), MAX_SIGNED_PER_PAGE)?;
     let first = signed
         .get(MAX_SIGNED_PER_PAGE - 1)
@@ -48,7 +48,9 @@ fn read_page(log: &LogReader, periods: Range<Period>) -> StorageResult<BacklogPa
         let block = if hole.is_empty() {
             None
         } else {
-            find_last_block(log, hole)?
+            let block = ignore_corruption(find_last_block(log, hole))?;
+            has_gap |= block.is_none();
+            block.flatten()
         };
         let period = block.map(|(_, period)| period);
         unsigned.extend(period);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use vidalia_checkpoint::{Statement, StoredStatement, Subject};
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{Height, Period};
 
 /// Returns the statement about `subject`, or `None` if the log lacks it. A period has a statement
@@ -22,7 +22,9 @@ pub(crate) fn read_statement(
                     signature: Some(checkpoint.signature),
                 }));
             }
-            find_last_block(log, period..period.get_next())?.map(|(height, _)| height)
+            ignore_corruption(find_last_block(log, period..period.get_next()))?
+                .flatten()
+                .map(|(height, _)| height)
         }
     };
     let Some(height) = height else {
@@ -43,24 +45,107 @@ pub(crate) fn read_statement(
 }
 
 /// Returns the height and the period of the last block in `periods`, if the log also holds the
-/// next block, which proves that this period has ended.
+/// next block, which proves that this period has ended. It needs the archive only for old periods.
 pub(super) fn find_last_block(
     log: &LogReader,
     periods: Range<Period>,
 ) -> StorageResult<Option<(Height, Period)>> {
     let heights = log.get_history_range();
-    let (mut low, mut high, mut last) = (heights.start.0, heights.end.0, None);
+    let (mut low, mut high, mut last) = (heights.start.0, heights.end.0, Ok(None));
     while low < high {
         let height = Height(low.midpoint(high));
-        let Some((block, _)) = ignore_corruption(log.read_block(height))?.flatten() else {
+        let result = log.read_block(height);
+        if let Err(error @ StorageError::Unavailable { .. }) = result {
+            (low, last) = (height.0 + 1, Err(error));
+            continue;
+        }
+        let Some((block, _)) = ignore_corruption(result)?.flatten() else {
             return Ok(None);
         };
         let period = Period::from_timestamp(block.timestamp_ms);
         if period < periods.end {
-            (low, last) = (height.0 + 1, Some((height, period)));
+            (low, last) = (height.0 + 1, Ok(Some((height, period))));
         } else {
             high = height.0;
         }
     }
-    Ok(last.filter(|(_, period)| *period >= periods.start && high < heights.end.0))
+    Ok(last?.filter(|(_, period)| *period >= periods.start && high < heights.end.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vidalia_storage::{BlockLog, MemoryArchive, MemoryFileSystem, Record};
+    use vidalia_types::{
+        Block, BlockDigest, BlockRecord, ExecutionRecord, OperatorId, ResultDetails,
+    };
+
+    use super::*;
+
+    /// Returns the records of a chain with one block in each period.
+    fn build_records(height: Height) -> [Record; 2] {
+        let timestamp_ms = Period(height.0).get_end_ms() - 1;
+        let block = Arc::new(Block {
+            epoch: Default::default(),
+            round: Default::default(),
+            height,
+            timestamp_ms,
+            proposer: OperatorId(0),
+            parent: Default::default(),
+            is_final: false,
+            batches: Vec::new(),
+        });
+        let (block_hash, parent_state_root, results, registry_id, state_root) = Default::default();
+        let record = BlockRecord {
+            height,
+            timestamp_ms,
+            block_hash,
+            parent_state_root,
+            results,
+        };
+        [
+            Record::Committed {
+                block,
+                batches: Vec::new(),
+                certificate: None,
+            },
+            Record::Executed(ExecutionRecord {
+                digest: BlockDigest {
+                    registry_id,
+                    record,
+                    state_root,
+                },
+                outcomes: Vec::new(),
+                details: ResultDetails::Listed(Vec::new()),
+                frontier: None,
+            }),
+        ]
+    }
+
+    #[test]
+    fn find_blocks_of_local_periods_while_archive_is_unavailable() -> StorageResult<()> {
+        let (files, store) = (
+            Arc::new(MemoryFileSystem::new()),
+            Arc::new(MemoryArchive::default()),
+        );
+        let (mut log, _) = BlockLog::open(files.clone(), files, Default::default())?;
+        log.set_segment_blocks(10);
+        log.append(
+            &Vec::from_iter((1..=100).map(Height).flat_map(build_records)),
+            true,
+        )?;
+        log.get_archive().set_archive_store(store.clone());
+        log.get_archive().move_below(Height(85))?;
+        while log.get_archive().archive_oldest_segment()?.is_some() {}
+        store.lock_state().is_unavailable = true;
+        let find_block =
+            |period| find_last_block(&log.get_reader(), Period(period)..Period(period + 1));
+        assert_eq!(find_block(81)?, Some((Height(81), Period(81))));
+        assert!(matches!(
+            find_block(40),
+            Err(StorageError::Unavailable { .. })
+        ));
+        Ok(())
+    }
 }

@@ -6,6 +6,7 @@ use std::{
     net::TcpListener,
     os::unix::fs::PermissionsExt,
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -21,19 +22,28 @@ use vidalia_cli::{
 };
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{GovernanceSummary, validate_genesis};
-use vidalia_node::{admin::Diagnostics, config::Config, files::read_json, load_secrets};
-use vidalia_replica::Capability;
-use vidalia_storage::DiskFileSystem;
-use vidalia_types::{Genesis, OperatorIdentity};
+use vidalia_ledger::LedgerContext;
+use vidalia_node::{
+    admin::Diagnostics,
+    config::Config,
+    disk_usage::{DiskUsage, MIN_FREE_BYTES},
+    files::read_json,
+    load_secrets,
+    preflight::{check_stored_data, open_archive},
+};
+use vidalia_replica::{Capability, read_known_peers};
+use vidalia_storage::{DiskFileSystem, FileSystem};
+use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse};
 
 use super::{
     node::ConfigArguments,
-    status::{build_local_url, join_items},
+    status::{build_local_url, describe_duplicate, join_items},
 };
 
-/// One hour of history at 30,000 requests per second.
+/// The growth of the log and its index in one day at 30,000 requests per second.
+const PEAK_BYTES_PER_DAY: u64 = 432_000_000_000;
 const WARNING_FREE_BYTES: u64 = 16_000_000_000;
-const MIN_FREE_BYTES: u64 = 1_000_000_000;
+const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
 /// Every vote waits for one `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 9;
@@ -81,13 +91,30 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     let diagnostics = diagnostics
         .ok()
         .filter(|diagnostics| diagnostics.status.operator == config.operator);
-    let peers = list_peers(&config, &genesis, &probe).await?;
+    let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
+    let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
+    let get_usage = |name| Some(*diagnostics.as_ref()?.disks.get(name)?);
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", check_secrets(&config, &genesis)),
-        ("data disk", check_disk(&config.data_directory)),
-        ("bulk disk", check_disk(config.get_bulk_directory())),
+        (
+            "data disk",
+            check_disk(&config.data_directory, get_usage("data")),
+        ),
+        (
+            "bulk disk",
+            check_disk(config.get_bulk_directory(), get_usage("bulk")),
+        ),
+        ("data", check_data(&config, &genesis, diagnostics.is_some())),
+        (
+            "archive",
+            check_archive(&config, &genesis, diagnostics.as_ref()),
+        ),
         ("ports", check_ports(&config, diagnostics.is_some())),
+        (
+            "api",
+            check_api(&config, own.first(), &probe, diagnostics.is_some()).await,
+        ),
         ("peers", check_peers(&peers, diagnostics.as_ref()).await),
         (
             "clock",
@@ -122,8 +149,8 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     })
 }
 
-/// Returns the other members: as the running operator knows them, or else as configured.
-async fn list_peers(
+/// Returns the operators: as the running node knows them, or else as it does at its next start.
+async fn list_operators(
     config: &Config,
     genesis: &Genesis,
     probe: &Probe,
@@ -134,12 +161,103 @@ async fn list_peers(
             "/v1/governance",
         )
         .await;
-    let mut peers = match summary {
-        Ok(summary) => summary.members,
-        Err(_) => [genesis.operators.clone(), config.peers.read_identities()?].concat(),
+    if let Ok(summary) = summary {
+        return Ok(summary.members);
+    }
+    let secrets = open_existing_directory(&config.secrets_directory).ok();
+    let known = secrets.and_then(|secrets| read_known_peers(&*secrets).ok()?);
+    let mut operators = known.map_or_else(|| genesis.operators.clone(), |(_, peers)| peers);
+    operators.extend(config.peers.read_identities()?);
+    operators.sort_by_key(|operator| operator.id);
+    operators.dedup_by_key(|operator| operator.id);
+    Ok(operators)
+}
+
+fn open_existing_directory(path: &Path) -> Result<Arc<DiskFileSystem>> {
+    ensure!(path.is_dir(), "{} is not a directory", path.display());
+    Ok(Arc::new(DiskFileSystem::open(path)?))
+}
+
+fn open_context(config: &Config, genesis: &Genesis) -> Result<LedgerContext> {
+    Ok(LedgerContext {
+        genesis: Arc::new(genesis.clone()),
+        data: open_existing_directory(&config.data_directory)?,
+        bulk: open_existing_directory(config.get_bulk_directory())?,
+    })
+}
+
+fn check_data(config: &Config, genesis: &Genesis, is_running: bool) -> Result<Finding> {
+    let secrets = open_existing_directory(&config.secrets_directory)?;
+    let log = check_stored_data(config, &open_context(config, genesis)?, &*secrets)?;
+    if log.is_damaged && !is_running {
+        return warn_if(
+            true,
+            "the log is damaged; the operator repairs it from its peers".to_owned(),
+        );
+    }
+    warn_if(
+        false,
+        "the log and the snapshots are those of this registry".to_owned(),
+    )
+}
+
+/// An archive that fails is only a warning, because the operator signs without it.
+fn check_archive(
+    config: &Config,
+    genesis: &Genesis,
+    diagnostics: Option<&Diagnostics>,
+) -> Result<Finding> {
+    // Only the running operator may have the credentials.
+    let error = match diagnostics {
+        Some(running) => running.archive.as_ref().map(|status| status.error.clone()),
+        None => open_archive(config, &open_context(config, genesis)?)?
+            .map(|store| store.check_marker().err().map(|error| error.to_string())),
     };
-    peers.retain(|peer| peer.id != config.operator);
-    Ok(peers)
+    match error {
+        None => warn_if(false, "none is configured".to_owned()),
+        Some(error) => warn_if(
+            error.is_some(),
+            error.unwrap_or("it is available".to_owned()),
+        ),
+    }
+}
+
+/// Reads the status from the API's listener, and from the URL that clients use.
+async fn check_api(
+    config: &Config,
+    identity: Option<&OperatorIdentity>,
+    probe: &Probe,
+    is_running: bool,
+) -> Result<Finding> {
+    if !is_running {
+        return warn_if(false, "the operator is not running".to_owned());
+    }
+    let fetch_status =
+        async |url: &str| probe.fetch_json::<StatusResponse>(url, "/v1/status").await;
+    (fetch_status(&build_local_url(config.api.listen_address)).await)
+        .context("the API does not answer")?;
+    let Some(OperatorIdentity { api_url, .. }) = identity else {
+        return warn_if(false, "it answers; its URL is not yet published".to_owned());
+    };
+    let url = reqwest::Url::parse(api_url)?;
+    let (host, port) = url
+        .host_str()
+        .zip(url.port_or_known_default())
+        .context("the URL has no host")?;
+    // Many networks do not route a machine's own public address back to it.
+    if let Err(error) = connect_socket(&format!("{host}:{port}")).await {
+        return warn_if(
+            true,
+            format!("this machine cannot reach {api_url}: {error}"),
+        );
+    }
+    fetch_status(api_url).await?;
+    warn_if(false, format!("{api_url} answers"))
+}
+
+async fn connect_socket(address: &str) -> std::io::Result<()> {
+    let attempt = tokio::time::timeout(CONNECT_TIMEOUT, tokio::net::TcpStream::connect(address));
+    attempt.await?.map(drop)
 }
 
 fn check_congestion_control() -> Result<Finding> {
@@ -210,11 +328,10 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
     ))
 }
 
-fn check_disk(directory: &Path) -> Result<Finding> {
+fn check_disk(directory: &Path, usage: Option<DiskUsage>) -> Result<Finding> {
     let mut file = tempfile::tempfile_in(directory)
         .with_context(|| format!("cannot write to {}", directory.display()))?;
-    let statistics = rustix::fs::fstatvfs(&file)?;
-    let free_bytes = statistics.f_bavail * statistics.f_frsize;
+    let free_bytes = DiskFileSystem::open(directory)?.get_free_bytes()?;
     let mut durations = [Duration::ZERO; SYNC_SAMPLE_COUNT];
     for duration in &mut durations {
         let start = Instant::now();
@@ -224,14 +341,24 @@ fn check_disk(directory: &Path) -> Result<Finding> {
     }
     durations.sort_unstable();
     let median = durations[SYNC_SAMPLE_COUNT / 2];
+    let days_until_full = usage.and_then(|usage| usage.days_until_full);
+    let forecast = match days_until_full {
+        Some(days) => format!("{days:.1} days at the recent rate"),
+        None => format!(
+            "{:.1} days of unarchived history at 30,000 transfers/s",
+            free_bytes as f64 / PEAK_BYTES_PER_DAY as f64
+        ),
+    };
     let description = format!(
-        "{:.1} GB free in {}, fsync takes {median:.1?}",
+        "{:.1} GB free in {}, full after {forecast}; fsync takes {median:.1?}",
         free_bytes as f64 / 1e9,
         directory.display()
     );
     ensure!(free_bytes >= MIN_FREE_BYTES, description);
     warn_if(
-        free_bytes < WARNING_FREE_BYTES || median > WARNING_SYNC_DURATION,
+        free_bytes < WARNING_FREE_BYTES
+            || days_until_full.is_some_and(|days| days < WARNING_DAYS_UNTIL_FULL)
+            || median > WARNING_SYNC_DURATION,
         description,
     )
 }
@@ -279,22 +406,14 @@ async fn check_peers(
     peers: &[OperatorIdentity],
     diagnostics: Option<&Diagnostics>,
 ) -> Result<Finding> {
+    if let Some(alert) = diagnostics.and_then(describe_duplicate) {
+        return Ok((Level::Failure, alert));
+    }
     let find_problem = async |peer: &OperatorIdentity| {
         let problem = match diagnostics.and_then(|diagnostics| diagnostics.peers.get(&peer.id)) {
             Some(status) if status.is_connected => return None,
             Some(status) => status.last_error.clone().unwrap_or("connecting".to_owned()),
-            None => {
-                let attempt = tokio::time::timeout(
-                    CONNECT_TIMEOUT,
-                    tokio::net::TcpStream::connect(&peer.peer_address),
-                );
-                attempt
-                    .await
-                    .map_err(std::io::Error::from)
-                    .flatten()
-                    .err()?
-                    .to_string()
-            }
+            None => connect_socket(&peer.peer_address).await.err()?.to_string(),
         };
         Some(format!("{} at {} ({problem})", peer.id, peer.peer_address))
     };

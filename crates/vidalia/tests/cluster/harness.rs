@@ -13,7 +13,8 @@ use tempfile::TempDir;
 use vidalia_cli::output::Progress;
 use vidalia_client::Client;
 use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
-use vidalia_node::files::read_json;
+use vidalia_node::{config::Config, files::read_json};
+use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_types::{OperatorId, api::RegistryFile};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia");
@@ -37,6 +38,14 @@ pub async fn wait_until<T>(description: &str, mut get_value: impl AsyncFnMut() -
     }
 }
 
+/// Returns the names of the files in `directory` that start with `prefix`, in ascending order.
+pub fn list_file_names(directory: &Path, prefix: &str) -> Vec<String> {
+    DiskFileSystem::open(directory)
+        .unwrap()
+        .list_files_with_prefix(prefix)
+        .unwrap()
+}
+
 /// A temporary working directory and free ports.
 pub struct Workspace {
     directory: TempDir,
@@ -55,7 +64,7 @@ impl Workspace {
         self.directory.path().join(name)
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         // No command needs root certificates for plain HTTP, and a minimal system has none.
         command
@@ -122,6 +131,34 @@ impl Workspace {
         )
     }
 
+    /// Returns the level and the description of the check `name` of `doctor`, as `level: text`.
+    pub fn run_doctor(&self, operator: OperatorId, name: &str) -> String {
+        let output = self.run_command(&format!(
+            "doctor --json --config net/operator-{operator}/config.toml"
+        ));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let mut checks = report["checks"].as_array().unwrap().iter();
+        let check = checks.find(|check| check["name"] == name).unwrap();
+        ["level", "description"]
+            .map(|field| check[field].as_str().unwrap())
+            .join(": ")
+    }
+
+    #[track_caller]
+    pub fn check_doctor(
+        &self,
+        operator: OperatorId,
+        name: &str,
+        expected_level: &str,
+        expected_text: &str,
+    ) {
+        let finding = self.run_doctor(operator, name);
+        assert!(
+            finding.starts_with(expected_level) && finding.contains(expected_text),
+            "{finding}"
+        );
+    }
+
     pub fn spawn_command(&self, arguments: &str) -> Process {
         Process(
             self.build_command(arguments)
@@ -133,7 +170,7 @@ impl Workspace {
 }
 
 /// A long-running command, which gets SIGTERM when it is dropped.
-pub struct Process(Child);
+pub struct Process(pub Child);
 
 impl Process {
     /// Sends `signal` and returns the exit code.
@@ -240,6 +277,15 @@ impl TestCluster {
             processes,
             workspace,
         }
+    }
+
+    /// Changes the configuration file of `operator`, and returns its new content.
+    pub fn edit_config(&self, operator: OperatorId, edit: impl FnOnce(&mut Config)) -> Config {
+        let layout = self.processes.get_layout();
+        let mut config = layout.load_config(operator).unwrap();
+        edit(&mut config);
+        config.save_file(&layout.get_config_file(operator)).unwrap();
+        config
     }
 
     pub fn create_client(&self) -> Client {

@@ -2,6 +2,7 @@
 
 mod administration;
 mod admission;
+mod archive;
 mod bad_input;
 mod consortium;
 mod device;
@@ -21,6 +22,7 @@ mod proofs;
 mod read_budget;
 mod rebuild;
 mod recovery;
+mod runbook;
 mod serving_state;
 mod spreadsheets;
 mod trader;

@@ -227,7 +227,7 @@ async fn refuse_queries_whose_index_is_disabled() {
         for operator in (0..4).map(OperatorId) {
             let mut config = cluster.get_layout().load_config(operator).unwrap();
             (config.queries.holdings, config.queries.history_index_mib) =
-                (operator >= OperatorId(2), 0);
+                (operator >= OperatorId(2), Some(0));
             config
                 .save_file(&cluster.get_layout().get_config_file(operator))
                 .unwrap();

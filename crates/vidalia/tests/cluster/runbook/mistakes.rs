@@ -1,0 +1,207 @@
+//! Mistakes of an administrator, which `node`, `doctor` and `status` must name.
+
+use std::{fs, path::Path};
+
+use axum::{Router, response::Redirect, routing::get};
+use tokio::net::TcpListener;
+use vidalia_devnet::ClusterPlan;
+use vidalia_node::config::Config;
+use vidalia_types::OperatorId;
+
+use super::{TARGET, copy_files, wait_until_healthy};
+use crate::harness::{TestCluster, Workspace, list_file_names, wait_until};
+
+const ONLY_OPERATOR: OperatorId = OperatorId(0);
+
+async fn start_one_operator() -> TestCluster {
+    let plan = ClusterPlan {
+        operators: Some(1),
+        ..ClusterPlan::default()
+    };
+    TestCluster::start_with_plan(plan, |_| {}).await
+}
+
+fn read_files(directory: &Path) -> Vec<(Vec<u8>, String)> {
+    let read_file = |name: String| (fs::read(directory.join(&name)).unwrap(), name);
+    let names = ["log-", "snapshot-", "terms-"].map(|prefix| list_file_names(directory, prefix));
+    names.into_iter().flatten().map(read_file).collect()
+}
+
+/// Checks that `doctor` and `node` give the same reason not to start, and change no data.
+#[track_caller]
+fn check_refusal(workspace: &Workspace, expected_status: i32, expected_text: &str) {
+    let data = workspace.get_path("net/operator-0/data");
+    let expected_files = read_files(&data);
+    workspace.check_doctor(ONLY_OPERATOR, "data", "failure", expected_text);
+    workspace.check_failure(
+        "node --config net/operator-0/config.toml",
+        expected_status,
+        expected_text,
+    );
+    assert!(read_files(&data) == expected_files);
+}
+
+#[tokio::test]
+async fn refuse_edited_genesis_foreign_data_and_unreadable_log() {
+    let (mut cluster, mut other) = tokio::join!(start_one_operator(), start_one_operator());
+    for cluster in [&mut cluster, &mut other] {
+        cluster.processes.stop_cluster().unwrap();
+    }
+    let (workspace, config) = (
+        &cluster.workspace,
+        cluster.edit_config(ONLY_OPERATOR, |_| {}),
+    );
+    let data = &config.data_directory;
+    workspace.check_doctor(ONLY_OPERATOR, "data", "ok", "");
+    assert!(
+        workspace
+            .run_doctor(ONLY_OPERATOR, "data disk")
+            .contains(" days ")
+    );
+
+    let log_file = data.join("log-00000001.active");
+    let original = fs::read(&log_file).unwrap();
+    let header = vidalia_storage::FileFormat {
+        magic: *b"VDLBKLOG",
+        version: 99,
+    }
+    .encode_header();
+    fs::write(&log_file, [&header, &original[header.len()..]].concat()).unwrap();
+    check_refusal(workspace, 4, "has format version 99");
+    fs::write(&log_file, original).unwrap();
+
+    let genesis = fs::read_to_string(&config.genesis_file).unwrap();
+    fs::write(
+        &config.genesis_file,
+        genesis.replacen("\"name\": \"", "\"name\": \"x", 1),
+    )
+    .unwrap();
+    check_refusal(workspace, 2, "data: it belongs to registry");
+    fs::remove_dir_all(data).unwrap();
+    check_refusal(workspace, 2, "secrets: it belongs to registry");
+    fs::write(&config.genesis_file, genesis).unwrap();
+
+    for prefix in ["log-", "snapshot-"] {
+        copy_files(
+            &other.workspace.get_path("net/operator-0/data"),
+            data,
+            prefix,
+        );
+        check_refusal(workspace, 2, "data: it belongs to registry");
+        fs::remove_dir_all(data).unwrap();
+    }
+}
+
+/// Serves `router` on a free port, and returns its address.
+async fn start_server(router: Router) -> std::net::SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn follow_no_redirect_and_read_no_oversized_body() {
+    let router = Router::new()
+        .route(
+            "/moved/v1/diagnostics",
+            get(async || Redirect::temporary("/large/v1/diagnostics")),
+        )
+        .route("/large/v1/diagnostics", get(async || " ".repeat(17 << 20)));
+    let (address, workspace) = (start_server(router).await, Workspace::create());
+    for (path, expected) in [("moved", "HTTP status 307"), ("large", "the body exceeds")] {
+        workspace.check_failure(
+            &format!("status --admin-url http://{address}/{path}"),
+            3,
+            expected,
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fail_api_check_without_answer_and_for_broken_tls_at_own_url() {
+    let cluster = start_one_operator().await;
+    let (workspace, address) = (&cluster.workspace, start_server(Router::new()).await);
+    let propose = format!(
+        "governance propose --config net/operator-0/config.toml address --operator 0 \
+         --peer-address {address} --api-url https://{address}"
+    );
+    workspace.check_command(&propose, 0);
+    workspace.check_doctor(ONLY_OPERATOR, "api", "failure", "cannot read https://");
+
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.edit_config(ONLY_OPERATOR, |config| {
+        config.api.listen_address = silent_listener.local_addr().unwrap()
+    });
+    workspace.check_doctor(ONLY_OPERATOR, "api", "failure", "the API does not answer");
+}
+
+#[tokio::test]
+async fn dial_remembered_addresses_while_operator_is_stopped() {
+    let mut cluster = TestCluster::start().await;
+    let address = format!("127.0.0.1:{}", cluster.workspace.ports.base_port + 30);
+    let api_url = cluster.get_url(OperatorId(1), "");
+    let change = format!("address --operator 1 --peer-address {address} --api-url {api_url}");
+    let listed = (cluster.workspace).check_command(
+        &format!("governance propose --config net/operator-1/config.toml {change}"),
+        0,
+    );
+    for operator in [2, 3] {
+        let id = listed["id"].as_str().unwrap();
+        (cluster.workspace).check_command(
+            &format!("governance approve --config net/operator-{operator}/config.toml {id}"),
+            0,
+        );
+    }
+    let file = cluster
+        .workspace
+        .get_path("net/operator-3/secrets/committee.public");
+    let is_stored = async || {
+        String::from_utf8_lossy(&fs::read(&file).ok()?)
+            .contains(&address)
+            .then_some(())
+    };
+    wait_until("the address is stored", is_stored).await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    cluster
+        .workspace
+        .check_doctor(TARGET, "peers", "warning", &address);
+}
+
+#[tokio::test]
+async fn tell_both_processes_that_have_one_identity() {
+    let mut cluster = TestCluster::start().await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    let original = cluster.edit_config(TARGET, |_| {});
+    let workspace = &cluster.workspace;
+    let mut copy = Config {
+        data_directory: workspace.get_path("data"),
+        secrets_directory: workspace.get_path("secrets"),
+        ..original.clone()
+    };
+    copy_files(&original.data_directory, &copy.data_directory, "");
+    copy_files(&original.secrets_directory, &copy.secrets_directory, "");
+    let addresses = [
+        &mut copy.api.listen_address,
+        &mut copy.peers.listen_address,
+        &mut copy.admin.listen_address,
+    ];
+    for (address, port) in addresses.into_iter().zip(workspace.ports.base_port + 20..) {
+        address.set_port(port);
+    }
+    copy.save_file(&workspace.get_path("copy.toml")).unwrap();
+    cluster.processes.start_operator(TARGET).unwrap();
+    let second_process = workspace.spawn_command("node --config copy.toml");
+    for config_file in ["copy.toml", "net/operator-3/config.toml"] {
+        wait_until("status names the second process", async || {
+            let output = workspace.run_command(&format!("status --config {config_file}"));
+            let is_named = String::from_utf8_lossy(&output.stdout)
+                .contains("a second process runs as operator 3");
+            is_named.then(|| assert_eq!(output.status.code(), Some(1)))
+        })
+        .await;
+    }
+    workspace.check_doctor(TARGET, "peers", "failure", "stop one of the two");
+    drop(second_process);
+    wait_until_healthy(&cluster, TARGET).await;
+}
