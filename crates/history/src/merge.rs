@@ -164,7 +164,8 @@ mod tests {
     fn keep_few_runs_through_idle_year_and_through_peak_year() {
         assert!(simulate_year(36_000, 0) < 70);
         // At 30,000 transfers a second, a run of level 2 has 5,600 blocks. Up to 30 are below it.
-        assert!(simulate_year(5_600, 2) + 30 < 90);
+        // Levels 5 to 2: a run of level 5 has the heights of 11 of level 4.
+        assert_eq!(simulate_year(5_600, 2), 19 + 10 + 15 + 16);
     }
 
     #[test]

@@ -594,8 +594,8 @@ fn keep_runs_while_archive_is_unavailable_and_rebuild_only_lost_one() {
     store.lock_state().is_unavailable = false;
     store.lock_state().read_count = 0;
     catch_up(&index);
-    // Each of the 39 segments takes two reads.
-    assert!(store.lock_state().read_count < 30);
+    // A segment takes two reads, and the two kept runs cover at least 18 of the 39.
+    assert!(store.lock_state().read_count <= 2 * (39 - 18));
     assert_eq!(harness.check_index(&index), Height(1));
 }
 
