@@ -7,7 +7,8 @@
 //!
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
 //! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
-//! operator whose time is not confirmed takes over the confirmed time of an honest member.
+//! operator whose time is not confirmed takes over the confirmed time of an honest member if that
+//! is earlier than its wall clock. A later time could not be undone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally};
@@ -177,6 +178,7 @@ impl ProtocolClock {
             self.is_confirmed |= is_confirmed;
         } else if is_confirmed
             && !self.is_confirmed
+            && unix_ms < reading.unix_ms
             && has_honest_match(reported, MAX_DISAGREEMENT_MS)
         {
             (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reported), true);

@@ -193,3 +193,20 @@ fn sign_true_periods_after_each_operator_restarts_with_a_future_clock() -> Resul
     }
     Ok(())
 }
+
+/// Over `f` members have a wrong time here, which may stop signing but must not move it ahead.
+#[test]
+fn take_over_no_later_time_than_the_own_clock_has() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(2_000)?;
+    for id in [2, 3] {
+        cluster.set_clock_error(OperatorId(id), DAY_MS);
+        cluster.deliver_input(id.into(), Input::AdoptWallClock)?;
+        cluster.restart_with_clock_error(OperatorId(id - 2))?;
+    }
+    cluster.run_for(10_000)?;
+    set_all_clocks(&mut cluster, 0);
+    (2..4).try_for_each(|index| cluster.deliver_input(index, Input::AdoptWallClock))?;
+    check_true_time(&mut cluster)
+}
