@@ -24,7 +24,7 @@ const SLOT_OFFSETS: [u64; 2] = [0, 4_096];
 
 /// A committed block. It covers the blocks up to `height`, and the periods before `period`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SignedBlock {
+pub struct SignedBlock {
     pub height: Height,
     pub hash: BlockHash,
     pub period: Period,
@@ -46,7 +46,8 @@ impl SignedBlock {
     }
 }
 
-pub(crate) struct SignedBlockFile {
+/// The reader and writer of `signed-block.public`.
+pub struct SignedBlockFile {
     directory: Arc<dyn FileSystem>,
     registry_id: RegistryId,
     /// The block of the last write that has started; of height 0 before the first.
@@ -119,6 +120,30 @@ mod tests {
     use vidalia_storage::MemoryFileSystem;
 
     use super::*;
+
+    #[test]
+    fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
+        let expected = include_bytes!("../../vidalia/tests/fixtures/signed-block.public");
+        let directory = Arc::new(MemoryFileSystem::new());
+        let open_file = || SignedBlockFile::open(directory.clone(), RegistryId([7; 32]));
+        let build_block = |height| SignedBlock {
+            height: Height(height),
+            hash: BlockHash([3; 32]),
+            period: Period(4),
+            epoch: Epoch(5),
+            round: Round {
+                view: View(6),
+                index: 8,
+            },
+        };
+        for height in [1, 2] {
+            open_file()?.start_write(build_block(height)).run()?;
+        }
+        let file = directory.open_file(FILE_NAME)?.expect("the file exists");
+        assert!(file.read_all()? == expected, "the format has changed");
+        assert_eq!(open_file()?.get_block(), build_block(2));
+        Ok(())
+    }
 
     #[test]
     fn keep_previous_block_if_the_last_write_is_torn() -> StorageResult<()> {
