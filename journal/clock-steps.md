@@ -25,7 +25,8 @@ tests would have passed without a fault. A Byzantine core therefore forces the a
 
 ## Not covered
 
-- A process adopts the clock at its start. A quorum that starts with a future time still signs it.
+- A process adopts the clock at its start. A quorum that starts with a future time still signs it,
+  unless [`f + 1` members keep running](open-seams.md#a-future-clock-at-the-start).
 - An operator that restarts with the bad time counts as faulty: `f + 1` such members convince the
   others whose clocks have the same error.
 - Slewing moves the monotonic clock too.

@@ -1,6 +1,6 @@
 # Reviews of the seams
 
-Each review is by a model that did not write the code. None is an outside audit.
+Each review is by a model that did not write the code. None is an outside audit. [open-seams.md](open-seams.md) has what became of the open lists of all reviews.
 
 ## Keys and authority
 
