@@ -9,12 +9,12 @@ use std::sync::Arc;
 use vidalia_crypto::Bls;
 use vidalia_storage::{LogReader, Record};
 use vidalia_sync::{Action, Item, Message, RepairClient, SyncServer};
-use vidalia_types::{FRONTIER_INTERVAL, Height, Now, OperatorId, Recipient};
+use vidalia_types::{FRONTIER_INTERVAL, Height, Now, OperatorId, Recipient, encode};
 
 use self::fixture::{Disk, Source};
 use super::Target;
 
-/// Returns a copy of the log on `disk` after a peer has answered each request with `bytes`.
+/// Returns a copy of the log on `disk` after a peer has answered each request for a page with `bytes`.
 fn backfill_page(source: &Source, disk: &Disk, bytes: &[u8]) -> LogReader {
     let (disk, reader) = (disk.copy_files(), source.ledger.get_reader());
     let log = disk.open_log().get_reader();
@@ -40,7 +40,10 @@ fn backfill_page(source: &Source, disk: &Disk, bytes: &[u8]) -> LogReader {
                     to: Recipient::Operator(peer),
                     message: Message::Request(item),
                 } => {
-                    let bytes = Some(bytes.to_vec());
+                    let bytes = Some(match item {
+                        Item::HistoryStart(_) => encode(&vec![Height(1)]),
+                        _ => bytes.to_vec(),
+                    });
                     client.handle_message(now, peer, Message::Response { item, bytes });
                 }
                 _ => {}

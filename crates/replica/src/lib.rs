@@ -37,5 +37,6 @@ pub use peer_directory::PeerDirectory;
 pub use protocol_clock::{MAX_STEP_MS, TimeMessage};
 pub use replica::Replica;
 pub use serving_state::{Capability, Restriction, ServingState};
+pub use signed_block::{SignedBlock, SignedBlockFile};
 pub use status::{Phase, Status};
 pub use versions::{ProtocolStatus, VersionApproval, VersionReport, VersionSupport};
