@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize},
+    },
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -17,6 +20,7 @@ use crate::{
         Plan,
         driver::{Driver, Exchange},
     },
+    submission::INITIAL_WINDOW_PAGES,
     transport::Transport,
 };
 
@@ -54,6 +58,8 @@ pub(crate) struct Shared {
     pub driver: Driver,
     /// The latest period whose checkpoint this client has verified.
     pub signed_period: AtomicU64,
+    /// Pages of one batch that may be in flight together.
+    pub window_pages: AtomicUsize,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
     pub clock_offset: OffsetCache,
@@ -67,6 +73,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) options: ClientOptions,
     pub(crate) first_operator: Option<usize>,
+    pub(crate) uses_mirrors: bool,
 }
 
 impl Client {
@@ -75,10 +82,17 @@ impl Client {
         group_key: &BlsPublicKey,
         api_urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, ConfigurationError> {
-        let transport = Transport::new(api_urls)?;
+        Self::from_transport(group_key, Transport::new(api_urls, &[])?)
+    }
+
+    fn from_transport(
+        group_key: &BlsPublicKey,
+        transport: Transport,
+    ) -> Result<Self, ConfigurationError> {
         let shared = Shared {
             driver: Driver::new(transport),
             signed_period: AtomicU64::new(0),
+            window_pages: AtomicUsize::new(INITIAL_WINDOW_PAGES),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
             clock_offset: OffsetCache::default(),
@@ -88,6 +102,7 @@ impl Client {
             shared: Arc::new(shared),
             options: ClientOptions::default(),
             first_operator: None,
+            uses_mirrors: true,
         })
     }
 
@@ -101,7 +116,10 @@ impl Client {
             return Err(ConfigurationError::DuplicateOperator(id));
         }
         let api_urls = registry.operators.iter().map(|operator| &operator.api_url);
-        let client = Self::new(&registry.group_public_key, api_urls)?;
+        let client = Self::from_transport(
+            &registry.group_public_key,
+            Transport::new(api_urls, &registry.mirrors)?,
+        )?;
         if let Some(registry_id) = registry.registry_id {
             let result = client.shared.registry_id.set(registry_id);
             result.expect("a new client has no registry_id");
@@ -124,6 +142,15 @@ impl Client {
     pub fn with_first_operator(&self, index: usize) -> Self {
         Self {
             first_operator: Some(index % self.get_operator_count()),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a clone that reads only from operators.
+    #[must_use]
+    pub fn without_mirrors(&self) -> Self {
+        Self {
+            uses_mirrors: false,
             ..self.clone()
         }
     }

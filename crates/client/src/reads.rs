@@ -101,6 +101,7 @@ impl Read {
 struct ReadExchange<T, F> {
     read: Read,
     verify_body: F,
+    operator_count: usize,
     agreement_count: usize,
     quorum: usize,
     refusals: Tally<ErrorCode>,
@@ -134,6 +135,8 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
             code if code.is_transient() => Verdict::RetryLater(description),
             ErrorCode::NotSigned if !self.read.is_past => Verdict::Pending(description),
             ErrorCode::Internal => Verdict::Pending(description),
+            // A mirror does not count toward an agreement.
+            _ if operator >= self.operator_count => Verdict::Pending(description),
             code => {
                 let count = self.refusals.add_answer(operator, code);
                 // Enough other operators may still keep the history or the index.
@@ -175,11 +178,16 @@ impl Client {
             ready_at_ms: self.shared.driver.get_now_ms() + wait.as_millis() as u64,
             period: read.period.map(|period| period.0),
             first_operator: self.first_operator,
-            prefers_mirrors: read.period.is_some() && !read.needs_agreement,
+            // With a slow clock, a current proof rests on the clock of the server.
+            prefers_mirrors: self.uses_mirrors
+                && read.period.is_some()
+                && read.current_at.is_none()
+                && !read.needs_agreement,
         };
         let mut exchange = ReadExchange {
             read,
             verify_body,
+            operator_count: self.get_operator_count(),
             agreement_count: self.get_agreement_count(),
             quorum: get_quorum(self.get_operator_count()),
             refusals: Tally::new(),

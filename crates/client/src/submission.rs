@@ -3,17 +3,16 @@
 use std::{
     collections::{HashMap, HashSet},
     ops::Range,
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use vidalia_types::{
     Acknowledgment,
-    api::{
-        BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, MAX_SUBMITTED_REQUESTS,
-        RequestStatus,
-    },
+    api::{BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, RequestStatus},
     append_request,
 };
 
@@ -29,8 +28,14 @@ use crate::{
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
 const EXPIRY_GRACE: Duration = Duration::from_secs(2);
-/// Number of HTTP bodies of one batch that are in flight together.
-const MAX_CONCURRENT_PAGES: usize = 16;
+/// Few enough that a hedge costs little.
+const MAX_PAGE_REQUESTS: usize = 256;
+pub(crate) const INITIAL_WINDOW_PAGES: usize = 8;
+const MAX_WINDOW_PAGES: usize = 64;
+/// A faster page widens the window by one page, and a slower one narrows it.
+const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
+/// The deadlines of a page allow for its upload at 2 Mbit/s.
+const MIN_UPLOAD_BYTES_PER_MS: usize = 250;
 
 /// A verified acknowledgment, which may prove a rejection, or the reason for its absence.
 pub type SubmitResult = Result<Acknowledgment, SubmitError>;
@@ -191,7 +196,7 @@ fn split_into_pages(requests: &[SignedRequest]) -> Vec<Range<usize>> {
         let entry_bytes = size_of::<u32>() + request.bytes.len();
         page_bytes += entry_bytes;
         match pages.last_mut() {
-            Some(page) if page.len() < MAX_SUBMITTED_REQUESTS && page_bytes <= MAX_BODY_BYTES => {
+            Some(page) if page.len() < MAX_PAGE_REQUESTS && page_bytes <= MAX_BODY_BYTES => {
                 page.end += 1;
             }
             _ => {
@@ -226,13 +231,35 @@ impl Client {
         report_result: impl FnMut(usize, SubmitResult),
     ) {
         let report_result = &Mutex::new(report_result);
-        stream::iter(split_into_pages(requests))
-            .for_each_concurrent(MAX_CONCURRENT_PAGES, |page| {
-                self.submit_page(&requests[page.clone()], move |index, result| {
-                    report_result.lock()(page.start + index, result);
-                })
+        let submit_page = |page: Range<usize>| async move {
+            let started_at = Instant::now();
+            self.submit_page(&requests[page.clone()], move |index, result| {
+                report_result.lock()(page.start + index, result);
             })
             .await;
+            started_at.elapsed()
+        };
+        let (mut pages, window) = (
+            split_into_pages(requests).into_iter(),
+            &self.shared.window_pages,
+        );
+        let (mut running, is_bulk) = (FuturesUnordered::new(), pages.len() > 1);
+        loop {
+            let free_count = window.load(Relaxed).saturating_sub(running.len());
+            running.extend(pages.by_ref().take(free_count).map(submit_page));
+            let Some(duration) = running.next().await else {
+                return;
+            };
+            if is_bulk {
+                let step = if duration < TARGET_PAGE_DURATION {
+                    1
+                } else {
+                    -1
+                };
+                let page_count = window.load(Relaxed).saturating_add_signed(step);
+                window.store(page_count.clamp(1, MAX_WINDOW_PAGES), Relaxed);
+            }
+        }
     }
 
     async fn submit_page(
@@ -244,10 +271,12 @@ impl Client {
         let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
         let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
         let duration = Duration::from_millis(lifetime_ms) + EXPIRY_GRACE;
+        let byte_count: usize = requests.iter().map(|request| request.bytes.len()).sum();
+        let upload_ms = (byte_count / MIN_UPLOAD_BYTES_PER_MS) as u64;
         let plan = Plan {
             traffic: Traffic::Write,
             needs_agreement: false,
-            ready_at_ms: 0,
+            ready_at_ms: self.shared.driver.get_now_ms() + upload_ms,
             period: None,
             first_operator: self.first_operator,
             prefers_mirrors: false,

@@ -9,7 +9,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
 use vidalia_types::{
-    api::{BINARY_CONTENT_TYPE, ErrorResponse},
+    api::{BINARY_CONTENT_TYPE, ErrorResponse, RegistryMirror},
     limits::MAX_OPERATORS,
 };
 
@@ -71,12 +71,15 @@ pub(crate) fn parse_binary<T: borsh::BorshDeserialize>(body: &[u8]) -> Result<T,
 
 pub(crate) struct Transport {
     http: reqwest::Client,
+    /// Those of the operators, followed by those of the mirrors.
     api_urls: RwLock<Vec<String>>,
+    operator_count: usize,
 }
 
 impl Transport {
     pub fn new(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
+        mirrors: &[RegistryMirror],
     ) -> Result<Self, ConfigurationError> {
         let mut api_urls = Vec::new();
         for url in urls {
@@ -85,11 +88,15 @@ impl Transport {
         if !(1..=MAX_OPERATORS).contains(&api_urls.len()) {
             return Err(ConfigurationError::OperatorCount(api_urls.len()));
         }
+        let operator_count = api_urls.len();
+        for mirror in mirrors {
+            api_urls.push(check_url(&mirror.api_url, &api_urls)?);
+        }
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(MAX_CONNECTIONS / api_urls.len())
+            .pool_max_idle_per_host(MAX_CONNECTIONS / operator_count)
             .read_timeout(READ_TIMEOUT);
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
@@ -103,11 +110,16 @@ impl Transport {
         Ok(Self {
             http: builder.build()?,
             api_urls: RwLock::new(api_urls),
+            operator_count,
         })
     }
 
     pub fn get_operator_count(&self) -> usize {
-        self.api_urls.read().len()
+        self.operator_count
+    }
+
+    pub fn get_mirror_count(&self) -> usize {
+        self.api_urls.read().len() - self.operator_count
     }
 
     pub fn get_url(&self, operator: usize) -> String {
@@ -209,4 +221,29 @@ fn describe_error(error: reqwest::Error) -> String {
         cause = source;
     }
     cause.to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, NamedGroup, server::Acceptor};
+
+    use super::*;
+
+    #[test]
+    fn offer_x25519_first_to_a_server_without_ml_kem() {
+        let (config, name) = (build_tls_config().unwrap(), "localhost".try_into().unwrap());
+        let (mut hello, mut acceptor) = (Vec::new(), Acceptor::default());
+        let mut connection = ClientConnection::new(config.into(), name).unwrap();
+        connection.write_tls(&mut hello).unwrap();
+        acceptor.read_tls(&mut hello.as_slice()).unwrap();
+        let accepted = acceptor.accept().unwrap().unwrap();
+        let groups = accepted.client_hello().named_groups().unwrap();
+        let curves = [
+            NamedGroup::X25519,
+            NamedGroup::secp256r1,
+            NamedGroup::secp384r1,
+        ];
+        let first = groups.iter().find(|group| curves.contains(group));
+        assert_eq!(first, Some(&NamedGroup::X25519));
+    }
 }

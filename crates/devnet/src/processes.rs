@@ -235,6 +235,7 @@ impl LocalCluster {
                     operators: members()
                         .map(|id| self.describe_operator(id))
                         .collect::<Result<_>>()?,
+                    mirrors: Vec::new(),
                 });
             }
         }

@@ -237,6 +237,15 @@ pub struct RegistryFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registry_id: Option<RegistryId>,
     pub operators: Vec<RegistryOperator>,
+    /// Untrusted caches, which clients prefer for checkpoints and proofs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<RegistryMirror>,
+}
+
+/// A mirror in a [`RegistryFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryMirror {
+    pub api_url: String,
 }
 
 /// An operator in a [`RegistryFile`]. Only a local cluster has the process and path fields.

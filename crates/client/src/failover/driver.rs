@@ -111,11 +111,14 @@ impl Drop for ExchangeState<'_> {
 impl Driver {
     pub fn new(transport: Transport) -> Self {
         Self {
-            pool: Mutex::new(Pool::new(
-                transport.get_operator_count(),
-                MAX_CONNECTIONS,
-                rand::random(),
-            )),
+            pool: Mutex::new(
+                Pool::new(
+                    transport.get_operator_count(),
+                    MAX_CONNECTIONS,
+                    rand::random(),
+                )
+                .with_mirrors(transport.get_mirror_count()),
+            ),
             transport,
             statistics: Mutex::default(),
             origin: Instant::now(),
@@ -137,7 +140,8 @@ impl Driver {
     }
 
     /// Runs `exchange` until it is complete or `timeout` has passed, and passes the `Date` of each
-    /// reply to `record_date`. Returns a description of the last reply that was not accepted.
+    /// operator's reply to `record_date`. Returns a description of the last reply that was not
+    /// accepted.
     pub async fn run_exchange(
         &self,
         exchange: &mut impl Exchange,
@@ -170,6 +174,7 @@ impl Driver {
             let (_, started_at) = start_times.remove(index.expect("each reply has a call"));
             reply
                 .iter()
+                .filter(|_| operator < self.transport.get_operator_count())
                 .filter_map(|reply| reply.date_ms)
                 .for_each(&record_date);
             let (result, description) = self.evaluate_reply(exchange, operator, reply, started_at);

@@ -17,6 +17,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use parking_lot::Mutex;
+use serde_json::json;
 use vidalia_client::{Client, get_unix_ms};
 use vidalia_crypto::{Bls, BlsSecretKey, Scalar, SignatureScheme, verify_signature};
 use vidalia_types::{api::*, limits::FORMAT_VERSION, *};
@@ -31,6 +32,8 @@ pub enum Behavior {
     Frozen,
     /// Sends the response head and never the body.
     Dropping,
+    /// Is honest, behind a link of 2 Mbit/s that all operators share.
+    Throttled,
     Garbage,
     Refusing(ErrorCode),
     /// Signs with another key, alters holders and reports a false version and registry id.
@@ -45,6 +48,7 @@ pub struct Operator {
     pub behavior: Mutex<Behavior>,
     call_count: AtomicUsize,
     ledger: Arc<Mutex<HashMap<RequestId, Height>>>,
+    link: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub struct Cluster {
@@ -59,27 +63,36 @@ fn create_key(is_genuine: bool) -> BlsSecretKey {
 impl Cluster {
     /// Starts `operator_count` operators, of which the first `faulty_count` have `behavior`.
     pub async fn start(operator_count: usize, faulty_count: usize, behavior: Behavior) -> Self {
+        let mut behaviors = vec![behavior; faulty_count];
+        behaviors.resize(operator_count, Behavior::Honest);
+        let mut cluster = Self::start_servers(&behaviors, &[]).await;
+        cluster.client = cluster.client.with_first_operator(0);
+        cluster
+    }
+
+    /// Starts a server for each behavior. The indexes of the mirrors follow those of the operators.
+    pub async fn start_servers(behaviors: &[Behavior], mirror_behaviors: &[Behavior]) -> Self {
         let ledger = Arc::new(Mutex::new(HashMap::new()));
+        let link = Arc::<tokio::sync::Mutex<()>>::default();
         let (mut operators, mut urls) = (Vec::new(), Vec::new());
-        for index in 0..operator_count {
-            let is_faulty = index < faulty_count;
+        for behavior in [behaviors, mirror_behaviors].concat() {
             let operator = Arc::new(Operator {
-                behavior: Mutex::new(if is_faulty {
-                    behavior
-                } else {
-                    Behavior::Honest
-                }),
+                behavior: Mutex::new(behavior),
                 call_count: AtomicUsize::new(0),
                 ledger: ledger.clone(),
+                link: link.clone(),
             });
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            urls.push(json!({"api_url": format!("http://{}", listener.local_addr().unwrap())}));
             let router = Router::new().fallback(answer_call);
             tokio::spawn(axum::serve(listener, router.with_state(operator.clone())).into_future());
             operators.push(operator);
         }
-        let client = Client::new(&create_key(true).get_public_key(), urls).unwrap();
-        let client = client.with_first_operator(0);
+        let mirrors = urls.split_off(behaviors.len());
+        let key = create_key(true).get_public_key();
+        let registry = json!({"group_public_key": key, "operators": urls, "mirrors": mirrors});
+        let client =
+            Client::from_registry(&serde_json::from_str(&registry.to_string()).unwrap()).unwrap();
         Self { client, operators }
     }
 
@@ -100,6 +113,12 @@ async fn answer_call(
 ) -> Response {
     operator.call_count.fetch_add(1, Ordering::Relaxed);
     let behavior = *operator.behavior.lock();
+    if matches!(behavior, Behavior::Throttled) {
+        for segment in body.chunks(25_000) {
+            let _link = operator.link.lock().await;
+            tokio::time::sleep(Duration::from_micros(4 * segment.len() as u64)).await;
+        }
+    }
     let is_genuine = !matches!(behavior, Behavior::Forging);
     let segments: Vec<&str> = uri.path().split('/').skip(2).collect();
     match (behavior, segments.as_slice()) {

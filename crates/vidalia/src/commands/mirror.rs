@@ -189,7 +189,7 @@ impl ProofSource for Mirror {
 
 pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
     let mirror = Mirror {
-        client: arguments.registry.create_client()?,
+        client: arguments.registry.create_client()?.without_mirrors(),
         feed: CheckpointFeed::default(),
         checkpoints: Arc::new(Cache::new(CACHED_CHECKPOINT_COUNT)),
         proofs: Arc::new(Cache::with_weighter(

@@ -63,7 +63,7 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
             ids.len() as u64,
         );
         let proofs = match client
-            .fetch_proofs(chunk, ProofTarget::Period(period))
+            .fetch_records(chunk, ProofTarget::Period(period))
             .await
         {
             Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
@@ -75,7 +75,7 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
                         ids.len()
                     ))
                 );
-                client.fetch_proofs(chunk, ProofTarget::Latest).await
+                client.fetch_records(chunk, ProofTarget::Latest).await
             }
             result => result,
         };
@@ -88,7 +88,7 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
                     receipt.id, receipt.site
                 ))
             );
-            period = proof.checkpoint.period;
+            period = period.max(proof.period);
             if arguments.include_retired || receipt.status == ReceiptStatus::Active {
                 writer.write_receipt(&receipt, &proof.terms)?;
                 row_count += 1;

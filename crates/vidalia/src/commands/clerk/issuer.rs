@@ -136,7 +136,7 @@ impl Issuer {
         let mut lines = Vec::new();
         for chunk in plan.existing_rows.chunks(CHUNK_ROWS) {
             let ids = Vec::from_iter(chunk.iter().map(|(_, id)| *id));
-            let proofs = self.session.client.fetch_proofs(&ids, target).await?;
+            let proofs = self.session.client.fetch_records(&ids, target).await?;
             lines.extend(chunk.iter().zip(proofs).filter_map(|((line, _), proof)| {
                 (proof.receipt.status == ReceiptStatus::Cancelled).then_some(*line)
             }));

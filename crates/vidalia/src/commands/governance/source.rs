@@ -144,5 +144,6 @@ pub fn build_registry_file(summary: &GovernanceSummary) -> Result<RegistryFile, 
             .ok_or_else(|| UnavailableError("key generation has not finished".to_owned()))?,
         registry_id: Some(summary.registry_id),
         operators: operators.collect(),
+        mirrors: Vec::new(),
     })
 }

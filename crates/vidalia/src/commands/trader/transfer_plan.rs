@@ -6,9 +6,9 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use vidalia_book::{Row, RowError, Transfer};
 use vidalia_cli::output::{Progress, get_variant_name};
-use vidalia_client::ProofTarget;
+use vidalia_client::{ProofTarget, ProvedRecord};
 use vidalia_types::{
-    AccountId, AccountProof, Receipt, ReceiptId, ReceiptProof, ReceiptStatus, queries::ChangeKind,
+    AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus, queries::ChangeKind,
 };
 
 use crate::commands::{
@@ -123,7 +123,7 @@ impl Planner<'_> {
             let done_count = (index * CHUNK_ROWS) as u64;
             (self.progress).report_step("receipts verified", done_count, rows.len() as u64);
             let ids = Vec::from_iter(chunk.iter().map(|resolved| resolved.id));
-            let proofs = self.session.client.fetch_proofs(&ids, target).await?;
+            let proofs = self.session.client.fetch_records(&ids, target).await?;
             for (&resolved, proof) in chunk.iter().zip(proofs) {
                 let (row, receipt) = (resolved.row, &proof.receipt);
                 if let Some(error) = row.value.find_mismatch(row.line, receipt, &proof.terms) {
@@ -159,14 +159,11 @@ impl Planner<'_> {
     }
 
     /// Returns the account to which the signer last transferred the receipt of `proof`.
-    async fn find_last_buyer(&self, proof: &ReceiptProof) -> Result<Option<AccountId>> {
+    async fn find_last_buyer(&self, proof: &ProvedRecord) -> Result<Option<AccountId>> {
         let chain = self
             .session
             .client
-            .fetch_title(
-                proof.receipt.id,
-                ProofTarget::NotBefore(proof.checkpoint.period),
-            )
+            .fetch_title(proof.receipt.id, ProofTarget::NotBefore(proof.period))
             .await?;
         let expected = (
             ChangeKind::Transfer,

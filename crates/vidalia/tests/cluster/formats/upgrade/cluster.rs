@@ -74,6 +74,7 @@ impl UpgradedCluster {
     pub fn build_registry_file(&self, operators: &[OperatorId]) -> RegistryFile {
         let describe_operator = |id: &OperatorId| self.processes.describe_operator(*id).unwrap();
         RegistryFile {
+            mirrors: Vec::new(),
             format_version: FileVersion,
             group_public_key: self.release.expected.group_public_key,
             registry_id: None,
