@@ -8,7 +8,10 @@ mod statements;
 mod timeliness;
 mod violation;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use vidalia_checkpoint::{Message as SigningMessage, Statement, Subject};
@@ -61,6 +64,8 @@ pub(crate) struct Checker {
     proofs: Vec<ReceiptProof>,
     /// The last height of each process that has been compared.
     compared_heights: BTreeMap<OperatorId, Height>,
+    /// The blocks whose digests each operator has served.
+    pub held_blocks: BTreeSet<(OperatorId, Height)>,
 }
 
 impl Checker {
@@ -101,6 +106,7 @@ impl Checker {
             acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
             compared_heights: BTreeMap::new(),
+            held_blocks: BTreeSet::new(),
         }
     }
 
@@ -234,6 +240,7 @@ impl Checker {
         for height in (compared.0 + 1..=status.height.0).map(Height) {
             if let Ok(Some(digest)) = frontend.get_block_digest(height) {
                 self.chain.record_digest(Property::Promise2, digest)?;
+                self.held_blocks.insert((operator, height));
             }
         }
         *compared = status.height;

@@ -1,4 +1,5 @@
-//! Clients: they write, retry through other operators, and fetch acknowledgments and proofs.
+//! The users of a scenario: which requests they write through which clients, and by when each must
+//! be acknowledged.
 
 use std::sync::LazyLock;
 
@@ -7,23 +8,23 @@ use vidalia_crypto::{SigningKey, derive_test_account_key, sign_request};
 use vidalia_history::read_acknowledgment;
 use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
 use vidalia_types::{
-    AccountId, ByteString, CommodityId, Height, Issuance, Operation, OperatorId, Period, ReceiptId,
-    RequestBody, RequestId, Signer, SiteId, Unit, VersionedReceipt, limits::FORMAT_VERSION,
+    AccountId, Acknowledgment, ByteString, CommodityId, Height, Issuance, Operation, OperatorId,
+    Period, ReceiptId, RequestBody, RequestId, Signer, SiteId, Unit, VersionedReceipt,
+    limits::FORMAT_VERSION,
 };
 
 use super::{
     Cluster, TICK_INTERVAL_MS,
     founding::{LOAD_TEST_STATE, TEST_STATE},
-    writes::Request,
+    machine::Machine,
+    writes::{Request, Write},
 };
 use crate::{OperatorSet, Property, Violation, checker::WAREHOUSE};
 
-/// Time without an acknowledgment after which a request goes to another operator.
-const RETRY_INTERVAL_MS: u64 = 1_000;
-/// Time after which a client asks an operator to collect the signature of a block itself.
-const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 /// Longest time for which faulty operators can delay a request at an honest one.
 const MAX_HEALTHY_ACKNOWLEDGMENT_MS: u64 = 5_000;
+/// The same for a client that may call faulty operators first.
+const MAX_FAILOVER_ACKNOWLEDGMENT_MS: u64 = 5_000;
 const EXPIRY_MS: u64 = 55_000;
 /// Most requests without an acknowledgment; an outage then costs the simulation little.
 const MAX_PENDING_REQUESTS: usize = 12;
@@ -34,18 +35,6 @@ static ACCOUNT_KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
         .map(derive_test_account_key)
         .collect()
 });
-
-/// A request that waits for its acknowledgment.
-pub(super) struct PendingRequest {
-    pub id: RequestId,
-    bytes: std::rc::Rc<[u8]>,
-    first_sent_ms: u64,
-    /// The machine that got the request last, and when.
-    pub machine: usize,
-    sent_ms: u64,
-    /// Whether every retry goes to the same machine, until the request expires.
-    is_pinned: bool,
-}
 
 impl Cluster<'_> {
     /// Submits `request` at the machine at `index`, and returns whether it was admitted.
@@ -134,34 +123,67 @@ impl Cluster<'_> {
             id,
             bytes: bytes.into(),
             created_ms,
+            expires_at_ms: created_ms + lifetime_ms,
         }
     }
 
     fn create_request(&mut self, only_operator: Option<OperatorId>) -> Result<(), Violation> {
         let operation = self.choose_operation();
-        let Request { id, bytes, .. } =
-            self.sign_operation(operation, self.queue.now_ms, EXPIRY_MS);
-        // A hedged request reaches two lanes.
-        if only_operator.is_none() && self.rng.random_ratio(1, 8) {
-            let index = self.rng.random_range(0..self.machines.len());
-            self.submit_request(index, &bytes)?;
+        let request = self.sign_operation(operation, self.queue.now_ms, EXPIRY_MS);
+        if let Some(operator) = only_operator {
+            let client = self.create_client(vec![operator.0.into()]);
+            self.start_write(client, request, None);
+            return Ok(());
         }
-        self.requests.push(PendingRequest {
-            id,
-            bytes,
-            first_sent_ms: self.queue.now_ms,
-            machine: only_operator.unwrap_or_default().0.into(),
-            is_pinned: only_operator.is_some(),
-            sent_ms: 0,
-        });
+        // A copy reaches a second lane.
+        if self.rng.random_ratio(1, 8) {
+            let index = self.rng.random_range(0..self.machines.len());
+            self.submit_request(index, &request.bytes)?;
+        }
+        self.start_failover_write(request);
         Ok(())
+    }
+
+    /// Writes `request` through a client that knows every machine: a long-lived one or a new one.
+    fn start_failover_write(&mut self, request: Request) {
+        let machine_count = self.machines.len();
+        let client = self
+            .writes
+            .find_client(machine_count)
+            .filter(|_| self.rng.random());
+        let client = client.unwrap_or_else(|| self.create_client((0..machine_count).collect()));
+        self.start_write(client, request, None);
+    }
+
+    /// Lets the pinned requests for which `should_release` holds go to any operator.
+    fn release_requests(&mut self, should_release: impl Fn(&Request, &Machine) -> bool) {
+        let is_released = |write: &Write| {
+            (self.writes.find_pinned_machine(write))
+                .is_some_and(|index| should_release(&write.request, &self.machines[index]))
+        };
+        let writes = self
+            .writes
+            .pending
+            .iter()
+            .filter(|(_, write)| is_released(write));
+        for (key, request) in
+            Vec::from_iter(writes.map(|(key, write)| (*key, write.request.clone())))
+        {
+            self.writes.remove_write(key, self.queue.now_ms);
+            self.start_failover_write(request);
+        }
+    }
+
+    /// Lets the requests that are pinned to an operator outside `operators` go to any.
+    pub(crate) fn release_requests_outside(&mut self, operators: &OperatorSet) {
+        self.release_requests(|_, machine| !operators.contains(&machine.operator));
     }
 
     /// Runs the clients for one tick. `is_loading` lets them create requests.
     pub(super) fn advance_clients(&mut self, is_loading: bool) -> Result<(), Violation> {
         let interval_ms = self.scenario.request_interval_ms.max(TICK_INTERVAL_MS);
         if is_loading
-            && self.requests.len() < MAX_PENDING_REQUESTS
+            && self.writes.pending.len() < MAX_PENDING_REQUESTS
             && self.rng.random_range(0..interval_ms) < TICK_INTERVAL_MS
         {
             let honest = self
@@ -172,10 +194,17 @@ impl Cluster<'_> {
             let only_operator = honest.filter(|_| self.rng.random_ratio(1, 4));
             self.create_request(only_operator)?;
         }
-        for mut request in std::mem::take(&mut self.requests) {
-            if !self.advance_request(&mut request)? {
-                self.requests.push(request);
-            }
+        for (write, time_ms, acknowledgment) in std::mem::take(&mut self.writes.acknowledged) {
+            self.record_acknowledgment(write.request, time_ms, *acknowledgment)?;
+        }
+        if self.scenario.should_prune_history {
+            // Peers that prune do not keep a block for an operator that was down.
+            let now_ms = self.queue.now_ms;
+            self.release_requests(|request, machine| {
+                now_ms >= request.expires_at_ms
+                    && (machine.process.as_ref())
+                        .is_none_or(|process| process.boot_unix_ms > request.created_ms)
+            });
         }
         if self.rng.random_ratio(1, 4) {
             self.fetch_proof()?;
@@ -183,29 +212,42 @@ impl Cluster<'_> {
         Ok(())
     }
 
-    /// Returns whether the pinned `request` is at an honest operator of a run without outages.
-    fn is_served_on_time(&self, request: &PendingRequest) -> bool {
-        !self
-            .scenario
-            .faulty
-            .contains(&self.machines[request.machine].operator)
-            && self.scenario.list_unhealthy_intervals().is_empty()
-    }
-
+    /// Without outages, neither an honest operator nor the failover policy may take long.
     pub(super) fn check_request_deadlines(&self) -> Result<(), Violation> {
-        for request in &self.requests {
-            if request.is_pinned
-                && self.queue.now_ms > request.first_sent_ms + MAX_HEALTHY_ACKNOWLEDGMENT_MS
-                && self.is_served_on_time(request)
+        for write in self.writes.pending.values() {
+            let machine = self.writes.find_pinned_machine(write);
+            let timeout_ms = match machine {
+                Some(index)
+                    if self
+                        .scenario
+                        .faulty
+                        .contains(&self.machines[index].operator) =>
+                {
+                    continue;
+                }
+                Some(_) => MAX_HEALTHY_ACKNOWLEDGMENT_MS,
+                None => MAX_FAILOVER_ACKNOWLEDGMENT_MS,
+            };
+            if self.queue.now_ms > write.request.created_ms + timeout_ms
+                && self.scenario.list_unhealthy_intervals().is_empty()
             {
-                let detail = format!(
-                    "operator {} has not acknowledged request {}",
-                    request.machine, request.id
-                );
+                let detail = format!("after {timeout_ms} ms, {}", self.describe_write(write));
                 return Err(Property::Recovery.build_violation(detail));
             }
         }
         Ok(())
+    }
+
+    pub(super) fn describe_write(&self, write: &Write) -> String {
+        let (id, machine) = (write.request.id, self.writes.find_pinned_machine(write));
+        format!(
+            "request {id} of {} ms, with result {:?}, has no acknowledgment from {}",
+            write.request.created_ms - self.report.start_unix_ms,
+            self.checker.get_model().get_result(&id),
+            machine.map_or("any operator".to_owned(), |index| format!(
+                "operator {index}"
+            )),
+        )
     }
 
     /// Looks in the result window and then in the log, as the HTTP API does. The model replaces the
@@ -237,43 +279,28 @@ impl Cluster<'_> {
         }
     }
 
-    /// Returns whether `request` is acknowledged. One acknowledged request in ten is sent again, as
-    /// after a lost reply, and must then get the same outcome.
-    fn advance_request(&mut self, request: &mut PendingRequest) -> Result<bool, Violation> {
-        let now_ms = self.queue.now_ms;
-        let frontend = self.machines[request.machine].get_frontend();
-        match frontend.map(|frontend| self.find_acknowledgment(&frontend, &request.id)) {
-            Some(AcknowledgmentLookup::Ready(acknowledgment)) => {
-                self.checker
-                    .observe_acknowledgment(now_ms, &request.id, *acknowledgment)?;
-                self.report.acknowledgment_count += 1;
-                self.report.max_acknowledgment_ms = self
-                    .report
-                    .max_acknowledgment_ms
-                    .max(now_ms - request.first_sent_ms);
-                if self.rng.random_ratio(9, 10) {
-                    return Ok(true);
-                }
-                (request.first_sent_ms, request.sent_ms) = (now_ms, 0);
-            }
-            Some(AcknowledgmentLookup::Unsigned(height))
-                if now_ms >= request.sent_ms + SIGNATURE_REQUEST_DELAY_MS =>
-            {
-                self.deliver_input(request.machine, Input::RequestBlockSignature(height))?;
-            }
-            _ => {}
+    /// One acknowledged request in ten is sent again, as after a lost reply, and must then get the
+    /// same outcome.
+    fn record_acknowledgment(
+        &mut self,
+        request: Request,
+        time_ms: u64,
+        acknowledgment: Acknowledgment,
+    ) -> Result<(), Violation> {
+        self.checker
+            .observe_acknowledgment(time_ms, &request.id, acknowledgment)?;
+        let report = &mut self.report;
+        report.acknowledgment_count += 1;
+        report.max_acknowledgment_ms = report
+            .max_acknowledgment_ms
+            .max(time_ms - request.created_ms);
+        if self.rng.random_ratio(1, 10) {
+            self.start_failover_write(Request {
+                created_ms: self.queue.now_ms,
+                ..request
+            });
         }
-        if now_ms >= request.sent_ms + RETRY_INTERVAL_MS {
-            if !request.is_pinned || now_ms >= request.first_sent_ms + EXPIRY_MS {
-                request.machine = self.rng.random_range(0..self.machines.len());
-            }
-            request.sent_ms = if self.submit_request(request.machine, &request.bytes)? {
-                now_ms
-            } else {
-                0
-            };
-        }
-        Ok(false)
+        Ok(())
     }
 
     /// Returns a request that has executed, or still can, and has no acknowledgment; or a signed
@@ -281,19 +308,15 @@ impl Cluster<'_> {
     pub(crate) fn find_missing_answer(
         &self,
         operators: &OperatorSet,
-        can_sign_old_blocks: bool,
+        can_sign_block: impl Fn(Height) -> bool,
     ) -> Option<String> {
-        let is_due = |request: &&PendingRequest| {
-            self.queue.now_ms < request.first_sent_ms + EXPIRY_MS
-                || (can_sign_old_blocks
-                    && self.checker.get_model().get_result(&request.id).is_some())
+        let is_due = |write: &&Write| {
+            let result = self.checker.get_model().get_result(&write.request.id);
+            self.queue.now_ms < write.request.expires_at_ms
+                || result.is_some_and(|result| can_sign_block(result.height))
         };
-        if let Some(request) = self.requests.iter().find(is_due) {
-            let result = self.checker.get_model().get_result(&request.id);
-            return Some(format!(
-                "request {} with result {result:?} has no acknowledgment",
-                request.id
-            ));
+        if let Some(write) = self.writes.pending.values().find(is_due) {
+            return Some(self.describe_write(write));
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());
@@ -312,12 +335,20 @@ impl Cluster<'_> {
         Some(format!("the checkpoint of period {period} has vanished"))
     }
 
-    /// Creates no more requests, and lets the pending ones go to any operator.
+    /// Returns whether `operator` has held the block at `height` since it last lost its data.
+    pub(crate) fn has_held_block(&self, operator: OperatorId, height: Height) -> bool {
+        self.checker.held_blocks.contains(&(operator, height))
+    }
+
+    pub(crate) fn record_data_loss(&mut self, operator: OperatorId) {
+        self.checker
+            .held_blocks
+            .retain(|(holder, _)| *holder != operator);
+    }
+
+    /// Creates no more requests.
     pub fn end_load(&mut self) {
         self.load_ms = 0;
-        self.requests
-            .iter_mut()
-            .for_each(|request| request.is_pinned = false);
     }
 }
 
@@ -344,7 +375,7 @@ mod tests {
         });
         cluster.create_request(Some(operator))?;
         cluster.run_for(2_000)?;
-        let id = cluster.requests[0].id;
+        let id = cluster.writes.pending[&0].request.id;
         assert!(cluster.checker.get_model().get_result(&id).is_some());
         assert_eq!(cluster.report.acknowledgment_count, 0);
         cluster.stop_operator(operator);

@@ -31,7 +31,6 @@ use vidalia_types::{Genesis, OperatorId, Period, View, limits::PERIOD_MS};
 
 pub(crate) use self::founding::TEST_STATE;
 use self::{
-    clients::PendingRequest,
     events::{Event, EventQueue},
     founding::{Image, load_image},
     machine::Machine,
@@ -129,7 +128,6 @@ pub struct Cluster<'a> {
     load_ms: u64,
     /// The largest forward step of a wall clock that was small enough for its operator to follow.
     followed_step_ms: u64,
-    requests: Vec<PendingRequest>,
     live_fetch: Option<verifiers::LiveFetch>,
     writes: Writes,
     /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
@@ -170,7 +168,6 @@ impl<'a> Cluster<'a> {
             filter: None,
             load_ms: scenario.load_ms,
             followed_step_ms: 0,
-            requests: Vec::new(),
             live_fetch: None,
             trace: DefaultHasher::new(),
             report: RunReport::default(),

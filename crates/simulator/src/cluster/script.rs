@@ -159,6 +159,12 @@ impl<'a> Cluster<'a> {
         (disks.data, disks.bulk) = (backup.data, backup.bulk);
     }
 
+    /// Returns the current and former peers that `operator` knows, or `None` while it is stopped.
+    pub fn list_peers(&self, operator: OperatorId) -> Option<OperatorSet> {
+        let process = self.machines[usize::from(operator.0)].process.as_ref()?;
+        Some(&(&process.peers | &process.former_peers) - &[operator].into())
+    }
+
     pub fn get_disks(&mut self, operator: OperatorId) -> &mut Disks {
         &mut self.machines[usize::from(operator.0)].disks
     }

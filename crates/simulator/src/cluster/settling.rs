@@ -8,11 +8,8 @@ use super::Cluster;
 impl Cluster<'_> {
     /// Returns what keeps the run from ending, once periods are on time again.
     pub(super) fn find_unmet_condition(&self) -> Option<String> {
-        if let Some(request) = self.requests.first() {
-            let (id, machine) = (request.id, request.machine);
-            return Some(format!(
-                "request {id} has no acknowledgment at operator {machine}"
-            ));
+        if let Some(write) = self.writes.pending.values().next() {
+            return Some(self.describe_write(write));
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());

@@ -4,7 +4,7 @@ use rand::RngExt;
 use vidalia_replica::{Capability, Frontend};
 use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId};
 
-use super::Cluster;
+use super::{Cluster, machine::Machine};
 use crate::{FaultKind, Property, Violation};
 
 /// Most by which voters let a block's timestamp exceed their clock.
@@ -13,8 +13,12 @@ const MAX_BLOCK_LEAD_MS: u64 = 500;
 const MAX_LATEST_LAG_MS: u64 = 5_500;
 
 /// A fetch that waits for the period which covers every block committed before `start_ms`.
+#[derive(Clone, Copy)]
 pub(super) struct LiveFetch {
     start_ms: u64,
+    period: Period,
+    /// Whether the operator that named `period` had followed every step of a wall clock.
+    has_current_clock: bool,
 }
 
 impl Cluster<'_> {
@@ -29,14 +33,16 @@ impl Cluster<'_> {
         let Some(frontend) = machine.get_frontend() else {
             return Ok(());
         };
-        let start_ms = self
-            .live_fetch
-            .get_or_insert(LiveFetch { start_ms: now_ms })
-            .start_ms;
-        let now = Now {
-            monotonic_ms: 0,
-            unix_ms: now_ms,
-        };
+        let now = self.read_protocol_time(machine);
+        let LiveFetch {
+            start_ms,
+            period: live_period,
+            has_current_clock,
+        } = *self.live_fetch.get_or_insert(LiveFetch {
+            start_ms: now_ms,
+            period: Period::bound_committed_blocks(now.unix_ms),
+            has_current_clock: now.unix_ms >= now_ms + self.followed_step_ms,
+        });
         if age == 2 {
             self.check_readable_state(machine.operator, &frontend, now)?;
         }
@@ -47,7 +53,7 @@ impl Cluster<'_> {
             {
                 (None, now_ms - MAX_LATEST_LAG_MS)
             }
-            0 | 1 => (Some(Period::bound_committed_blocks(start_ms)), start_ms),
+            0 | 1 => (Some(live_period), start_ms),
             _ => (Some(Period(Period::from_timestamp(now_ms).0 - age)), 0),
         };
         let latest_period = frontend
@@ -58,8 +64,13 @@ impl Cluster<'_> {
         };
         self.live_fetch.take_if(|fetch| fetch.start_ms == due_ms);
         self.report.proof_count += 1;
-        (self.checker.acknowledged_heights)
-            .check_proof(&proof, due_ms.saturating_sub(self.get_clock_lead_ms()))?;
+        // If neither the device nor the operator has followed a step, blocks may be ahead of both.
+        let unknown_step_ms =
+            u64::from(due_ms == start_ms && !has_current_clock) * self.followed_step_ms;
+        let due_ms = due_ms.saturating_sub(self.get_clock_lead_ms() + unknown_step_ms);
+        self.checker
+            .acknowledged_heights
+            .check_proof(&proof, due_ms)?;
         self.checker.observe_proof(
             receipt,
             period.or(latest_period).expect("a proof has a checkpoint"),
@@ -67,9 +78,28 @@ impl Cluster<'_> {
         )
     }
 
+    /// Returns the later of the true time and the protocol time of the running `machine`, as far as
+    /// a step that it may follow explains the difference.
+    fn read_protocol_time(&self, machine: &Machine) -> Now {
+        let now_ms = self.queue.now_ms;
+        let clocks = machine.get_frontend().zip(machine.process.as_ref());
+        let unix_ms = clocks.map_or(now_ms, |(frontend, process)| {
+            frontend
+                .correct_clock_reading(process.read_clocks(now_ms))
+                .unix_ms
+        });
+        Now {
+            monotonic_ms: 0,
+            unix_ms: unix_ms.clamp(now_ms, now_ms + self.followed_step_ms),
+        }
+    }
+
     /// A checkpoint of a future period would look fresh although it lacks later writes.
     fn check_latest_period(&self) -> Result<(), Violation> {
-        let max_end_ms = self.queue.now_ms + self.get_clock_lead_ms() + MAX_BLOCK_LEAD_MS;
+        let max_end_ms = self.queue.now_ms
+            + self.get_clock_lead_ms()
+            + self.followed_step_ms
+            + MAX_BLOCK_LEAD_MS;
         match self.checker.get_latest_period() {
             Some(period) if period.get_end_ms() > max_end_ms => Err(Property::Freshness
                 .build_violation(format!("period {period} is signed before its end"))),
@@ -116,6 +146,6 @@ impl Cluster<'_> {
             }
             _ => None,
         });
-        leads_ms.sum::<u64>() + self.followed_step_ms
+        leads_ms.sum()
     }
 }

@@ -16,7 +16,7 @@ const CALL_TIMEOUT_MS: u64 = WRITE_WAIT_MS + 2_000;
 const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 const RETRY_AFTER_MS: u64 = 1_000;
 
-pub(super) struct Client {
+struct Client {
     pool: Pool,
     /// The index of the machine behind each operator of `pool`.
     machines: Vec<usize>,
@@ -30,12 +30,13 @@ pub(super) struct Request {
     pub id: RequestId,
     pub bytes: Rc<[u8]>,
     pub created_ms: u64,
+    pub expires_at_ms: u64,
 }
 
 /// A request that waits for its acknowledgment.
 pub(super) struct Write {
     pub request: Request,
-    pub client: usize,
+    client: usize,
     attempts: Attempts,
     /// The time of the one `WriteEvent::Poll` that is not stale.
     next_poll_ms: u64,
@@ -89,6 +90,19 @@ impl Writes {
             .attempts
             .close_calls(&mut self.clients[write.client].pool, now_ms);
         Some(write)
+    }
+
+    /// Returns the machine of `write` if its client knows no other.
+    pub fn find_pinned_machine(&self, write: &Write) -> Option<usize> {
+        let machines = &self.clients[write.client].machines;
+        (machines.len() == 1).then(|| machines[0])
+    }
+
+    /// Returns the first client that knows `machine_count` machines.
+    pub fn find_client(&self, machine_count: usize) -> Option<usize> {
+        self.clients
+            .iter()
+            .position(|client| client.machines.len() == machine_count)
     }
 
     fn find_policy(&mut self, key: u64) -> Option<(&mut Attempts, &mut Pool)> {
@@ -272,6 +286,12 @@ impl Cluster<'_> {
                     call.signature_due_ms = Some(next_due_ms);
                     self.deliver_input(index, Input::RequestBlockSignature(height))?;
                 }
+            }
+            // A client asks for the status of an expired request, which this operator does not know.
+            AcknowledgmentLookup::Unknown
+                if !call.is_admitted && now_ms >= request.expires_at_ms =>
+            {
+                return Ok(Some(WriteEvent::Failure(key, CallResult::Pending)));
             }
             AcknowledgmentLookup::Unknown if !call.is_admitted => {
                 self.writes.call_counts.refused += 1;

@@ -50,7 +50,6 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         should_prune_history: scenario.should_prune_history,
         is_upgrading: false,
         backups: BTreeMap::new(),
-        known_members: BTreeMap::new(),
         remaining_ceremony_count: choose_item(&mut rng, &[0, 0, 1, 1, 1, 2]),
         governance,
         cluster,
@@ -133,8 +132,6 @@ struct Schedule<'a> {
     is_upgrading: bool,
     /// An earlier copy of the disks of some operators.
     backups: BTreeMap<OperatorId, Disks>,
-    /// The members at the time at which each operator last stopped.
-    known_members: BTreeMap<OperatorId, OperatorSet>,
     /// A ceremony costs as much as ten runs without one.
     remaining_ceremony_count: u32,
 }
@@ -206,25 +203,7 @@ impl Schedule<'_> {
     fn stop_operator(&mut self, operator: OperatorId) {
         if self.stopped.insert(operator) {
             tracing::warn!(%operator, "operator stops");
-            self.known_members
-                .insert(operator, list_members(&self.governance));
             self.cluster.stop_operator(operator);
-        }
-    }
-
-    /// Sets `peers.identity_files` of `operator`, as the runbook requires, if every honest peer that it
-    /// knew has left or is leaving.
-    fn configure_peers(&mut self, operator: OperatorId) {
-        let mut peers = self
-            .next_members
-            .clone()
-            .unwrap_or_else(|| list_members(&self.governance));
-        peers.remove(&operator);
-        if (&peers - &self.faulty).is_disjoint(&self.known_members[&operator]) {
-            let identities = peers
-                .iter()
-                .map(|id| self.cluster.load_secrets(*id).identity.clone());
-            self.cluster.get_settings(operator).extra_peers = identities.collect();
         }
     }
 
@@ -232,7 +211,6 @@ impl Schedule<'_> {
         for operator in &self.stopped - &self.faulty {
             tracing::warn!(%operator, "operator starts");
             self.stopped.remove(&operator);
-            self.configure_peers(operator);
             self.cluster.start_operator(operator)?;
         }
         Ok(())
@@ -253,5 +231,7 @@ impl Schedule<'_> {
                 self.governance = governance;
             }
         }
+        self.cluster
+            .release_requests_outside(&self.list_honest_members());
     }
 }

@@ -1,9 +1,9 @@
 //! What the honest operators must achieve alone, without a restart of those that run.
 
-use vidalia_types::{OperatorId, Period, ProtocolVersion};
+use vidalia_types::{Height, OperatorId, Period, ProtocolVersion};
 
 use super::{Schedule, list_members};
-use crate::{Delivery, Property, Violation};
+use crate::{Delivery, OperatorSet, Property, Violation};
 
 const RECOVERY_TIMEOUT_MS: u64 = 60_000;
 const POLL_INTERVAL_MS: u64 = 500;
@@ -29,6 +29,7 @@ impl Schedule<'_> {
                     self.cluster.describe_operators()
                 )));
             }
+            self.configure_isolated_members()?;
             self.approve_upgrade()?;
             self.cluster.run_for(POLL_INTERVAL_MS)?;
             self.follow_committee();
@@ -69,14 +70,39 @@ impl Schedule<'_> {
         if let Some(id) = former.iter().find(has_share) {
             return Some(format!("former member {id} keeps its share"));
         }
-        // An operator that prunes fetches no blocks below the snapshot with which it began.
-        let founder_count = self.cluster.get_genesis().operators.len();
-        let holders = members
-            .difference(&self.wiped)
-            .filter(|id| usize::from(id.0) < founder_count);
-        let can_sign_old_blocks = !self.should_prune_history
-            || holders.count() >= self.governance.get_committee().get_quorum();
         self.cluster
-            .find_missing_answer(&members, can_sign_old_blocks)
+            .find_missing_answer(&members, |height| self.can_sign_block(&members, height))
+    }
+
+    /// Returns whether a quorum of `members` must hold the block at `height`. An operator that prunes
+    /// fetches no block below the snapshot with which it began, so it counts only if it executed it.
+    fn can_sign_block(&self, members: &OperatorSet, height: Height) -> bool {
+        let founder_count = self.cluster.get_genesis().operators.len();
+        let holders = members.iter().filter(|id| {
+            (usize::from(id.0) < founder_count && !self.wiped.contains(id))
+                || self.cluster.has_held_block(**id, height)
+        });
+        !self.should_prune_history
+            || holders.count() >= self.governance.get_committee().get_quorum()
+    }
+
+    /// Restarts each honest member that knows no honest peer, current or former, with the members in
+    /// `peers.identity_files`, as the runbook requires.
+    fn configure_isolated_members(&mut self) -> Result<(), Violation> {
+        let members = self.list_honest_members();
+        for operator in members.iter().copied() {
+            let is_isolated = self
+                .cluster
+                .list_peers(operator)
+                .is_some_and(|peers| !peers.is_empty() && peers.is_subset(&self.faulty));
+            if is_isolated {
+                let identities = members
+                    .iter()
+                    .map(|id| self.cluster.load_secrets(*id).identity.clone());
+                self.cluster.get_settings(operator).extra_peers = identities.collect();
+                self.stop_operator(operator);
+            }
+        }
+        self.end_outages()
     }
 }
