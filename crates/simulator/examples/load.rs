@@ -8,7 +8,7 @@ use std::{
 
 use clap::Parser;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
-use vidalia_simulator::{LoadTest, run_load_test};
+use vidalia_simulator::{FaultKind, FaultPlan, LoadFault, LoadTest, run_load_test};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -40,9 +40,24 @@ struct Arguments {
     megabits_per_second: Option<u64>,
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=2_000))]
     loss_basis_points: Option<u32>,
+    /// Adds a Byzantine fault of the fault file, such as `faulty_lane/flood_voters`.
+    #[arg(long, value_name = "KIND/MODE", value_parser = parse_fault)]
+    fault: Vec<FaultKind>,
     /// Also prints one line for each interval of this length.
     #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
     timeline_ms: Option<u64>,
+}
+
+fn parse_fault(text: &str) -> Result<FaultKind, String> {
+    let (kind, mode) = text.split_once('/').ok_or("expected KIND/MODE")?;
+    let file = serde_json::json!({"faults": [{"kind": kind, "mode": mode, "operators": []}]});
+    let mut plan = FaultPlan::parse(&file.to_string()).map_err(|error| error.to_string())?;
+    let kind = plan
+        .faults
+        .pop()
+        .map(|fault| fault.kind)
+        .filter(FaultKind::is_byzantine);
+    kind.ok_or("expected a Byzantine kind and one of its modes".to_owned())
 }
 
 fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
@@ -61,6 +76,8 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
     ] {
         *field = value.unwrap_or(*field);
     }
+    test.faults
+        .extend(arguments.fault.iter().cloned().map(LoadFault::Byzantine));
     test.copy_count = arguments.copy_count.map_or(test.copy_count, usize::from);
     test.hardware.loss_basis_points = arguments
         .loss_basis_points

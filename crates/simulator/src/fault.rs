@@ -223,9 +223,57 @@ pub enum LaneMode {
     FloodLargeRequests,
     /// Like `Flood`, and sends each batch again with every progress report.
     FloodRepeatedBatches,
+    #[serde(untagged)]
+    Framing(FramingMode),
+}
+
+/// How faulty owners try to make honest operators complain about an honest leader. They also
+/// refuse fetches and complain themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FramingMode {
+    /// Floods every operator except the leader.
+    FloodVoters,
+    /// The same, and sends the leader the next batch just often enough that it need not fetch.
+    ThrottleLeader,
+    /// The same, and sends the leader every second batch.
+    GapsAtLeader,
+    /// Sends batches to the leader alone, so that voters must fetch them before they vote.
+    SendToLeader,
+    /// Each owner sends to its own half of `f + 1` honest voters, whose complaints would add up.
+    SplitVoters,
+    /// Sends batches to `f + 1` honest voters, and reports batches to everyone but the leader.
+    HideReports,
+    /// Shows a fork of the lane only to the next leader.
+    ForkAtSuccessor,
+    /// Asks the leader for every batch of each proposal, so that it distrusts all lanes.
+    FetchEveryLane,
+}
+
+impl FramingMode {
+    pub const ALL: [Self; 8] = [
+        Self::FloodVoters,
+        Self::ThrottleLeader,
+        Self::GapsAtLeader,
+        Self::SendToLeader,
+        Self::SplitVoters,
+        Self::HideReports,
+        Self::ForkAtSuccessor,
+        Self::FetchEveryLane,
+    ];
 }
 
 impl LaneMode {
+    /// Returns whether the adversary, and not its replica, creates the lane's batches.
+    pub fn is_flood(self) -> bool {
+        use FramingMode::*;
+        Self::FLOODS.contains(&self)
+            || matches!(
+                self,
+                Self::Framing(FloodVoters | ThrottleLeader | GapsAtLeader)
+            )
+    }
+
     pub const FLOODS: [Self; 3] = [
         Self::Flood,
         Self::FloodLargeRequests,

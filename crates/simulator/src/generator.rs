@@ -12,7 +12,7 @@ use vidalia_types::{OperatorId, get_fault_limit};
 
 use crate::{
     CatchUpForgery, Direction, DisturbanceKind, ENDLESS_MS, FaultKind, Forgery, ForgeryMode,
-    LaneMode, LeaderMode, OperatorSet, PowerLossTrigger, Scenario, Setup, StallMode,
+    FramingMode, LaneMode, LeaderMode, OperatorSet, PowerLossTrigger, Scenario, Setup, StallMode,
     WithholdingMode,
 };
 
@@ -231,7 +231,8 @@ impl Generator {
             6..10 => FaultKind::InvalidVotes(forgery),
             10..13 => FaultKind::WithheldVotes(withholding),
             13..25 => FaultKind::SilentLeader(choose_item(rng, &leader_modes)),
-            25..29 => FaultKind::FaultyLane(choose_item(rng, &lane_modes)),
+            25..27 => FaultKind::FaultyLane(LaneMode::Framing(choose_item(rng, &FramingMode::ALL))),
+            27..29 => FaultKind::FaultyLane(choose_item(rng, &lane_modes)),
             29 => FaultKind::FaultyLane(choose_item(rng, &LaneMode::FLOODS)),
             30..36 => FaultKind::Equivocation { recipients },
             36..38 => FaultKind::LyingToPeers(CatchUpForgery::FalseHeight),

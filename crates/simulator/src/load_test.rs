@@ -1,6 +1,6 @@
 //! The description of a run under open-loop load.
 
-use crate::{FaultKind, Hardware, LaneMode, LeaderMode, StallMode};
+use crate::{FaultKind, Hardware, LaneMode, LeaderMode, StallMode, WithholdingMode};
 
 /// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
 /// Beside a Byzantine fault, `Slow` takes half of them.
@@ -17,6 +17,12 @@ pub enum LoadFault {
     /// Sends conflicting messages to the two halves of the committee.
     Equivocation,
     Byzantine(FaultKind),
+    /// A Byzantine fault that ends before the onset.
+    Earlier {
+        kind: FaultKind,
+        at_ms: u64,
+        until_ms: u64,
+    },
     /// Splits the committee in halves.
     Partition {
         duration_ms: u64,
@@ -42,7 +48,7 @@ pub struct LoadTest {
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 14] = [
+    pub const CASE_NAMES: [&str; 16] = [
         "healthy",
         "frozen",
         "degraded",
@@ -57,6 +63,8 @@ impl LoadTest {
         "overload-frozen",
         "partition",
         "flood",
+        "withheld-votes",
+        "subset-after-ban",
     ];
 
     /// Returns the case with `name`, one of `CASE_NAMES`.
@@ -65,42 +73,58 @@ impl LoadTest {
         let slow = Slow {
             competing_thread_count: 16,
         };
-        let subset = LeaderMode::SendToSubset {
-            honest_recipient_count: None,
+        let [subset, stall] = [
+            LeaderMode::SendToSubset {
+                honest_recipient_count: None,
+            },
+            LeaderMode::Stall(StallMode::PublicOpening),
+        ]
+        .map(|mode| Byzantine(FaultKind::SilentLeader(mode)));
+        let partition = Partition {
+            duration_ms: 12_000,
         };
         let (hardware, faults) = match name {
             "healthy" => (Hardware::REFERENCE, vec![]),
             "frozen" => (Hardware::REFERENCE, vec![Frozen]),
             "degraded-compound" => (Hardware::DEGRADED, vec![slow, Equivocation]),
-            "degraded-stall" => (
-                Hardware::DEGRADED,
-                vec![Byzantine(FaultKind::SilentLeader(LeaderMode::Stall(
-                    StallMode::PublicOpening,
-                )))],
-            ),
+            "degraded-stall" => (Hardware::DEGRADED, vec![stall]),
             "degraded" | "degraded-hot" => (Hardware::DEGRADED, vec![Frozen]),
             "saturated" | "overload-frozen" => (Hardware::SATURATED, vec![Frozen]),
             "slow" => (Hardware::REFERENCE, vec![slow]),
             "slow-saturated" => (Hardware::SATURATED, vec![slow]),
-            "copies" => (
-                Hardware::REFERENCE,
-                vec![DroppedRequests, Byzantine(FaultKind::SilentLeader(subset))],
-            ),
+            "copies" => (Hardware::REFERENCE, vec![DroppedRequests, subset]),
             "overload" => (Hardware::SATURATED, vec![]),
-            "partition" => (
-                Hardware::REFERENCE,
-                vec![
-                    Equivocation,
-                    Partition {
-                        duration_ms: 12_000,
-                    },
-                ],
-            ),
+            "partition" => (Hardware::REFERENCE, vec![Equivocation, partition]),
             "flood" => (
                 Hardware::REFERENCE,
                 vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
             ),
+            "withheld-votes" => (
+                Hardware::REFERENCE,
+                vec![Byzantine(FaultKind::WithheldVotes(
+                    WithholdingMode::AllPeers,
+                ))],
+            ),
+            "subset-after-ban" => {
+                let kind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
+                (
+                    Hardware::REFERENCE,
+                    vec![
+                        Earlier {
+                            kind,
+                            at_ms: 1_000,
+                            until_ms: 8_000,
+                        },
+                        subset,
+                    ],
+                )
+            }
             _ => return None,
+        };
+        let (onset_ms, load_ms) = match name {
+            "partition" => (3_000, 35_000),
+            "subset-after-ban" => (11_300, 20_000),
+            _ => (3_000, 15_000),
         };
         Some(Self {
             seed: 0,
@@ -116,8 +140,8 @@ impl LoadTest {
             copy_count: if name == "copies" { 2 } else { 0 },
             has_hot_operators: matches!(name, "degraded-hot" | "degraded-compound"),
             faults,
-            onset_ms: 3_000,
-            load_ms: if name == "partition" { 35_000 } else { 15_000 },
+            onset_ms,
+            load_ms,
         })
     }
 }

@@ -12,11 +12,12 @@ use vidalia_types::{Epoch, Now, OperatorId, OperatorIdentity, Parameters, Recipi
 
 use super::{
     catch_up::falsify_message,
+    framing::FramingState,
     get_body,
     lanes::LaneState,
     signatures::{SignatureState, Target},
 };
-use crate::{Fault, FaultKind, OperatorSet};
+use crate::{Fault, FaultKind, FramingMode, LaneMode, OperatorSet};
 
 /// A message on its way out.
 #[derive(Clone)]
@@ -44,6 +45,7 @@ pub(super) struct Adversary {
     pub proposer: Option<OperatorId>,
     pub proposal_unix_ms: u64,
     pub lane: LaneState,
+    pub framing: FramingState,
     /// Kept so that every copy of a batch has the same one.
     pub out_of_range_dealing: Option<(CeremonyId, Vec<u8>)>,
     pub signatures: SignatureState,
@@ -71,6 +73,7 @@ impl Adversary {
             proposer: None,
             proposal_unix_ms: 0,
             lane: LaneState::default(),
+            framing: FramingState::default(),
             out_of_range_dealing: None,
             signatures: SignatureState::default(),
             own_messages: Vec::new(),
@@ -140,12 +143,18 @@ impl Adversary {
 
     /// Reacts to a `message` from a peer before the replica does.
     pub fn answer_message(&mut self, fault: &Fault, now: Now, from: OperatorId, message: &Message) {
+        if let Some(Body::Batch(batch)) = get_body(message) {
+            self.framing.record_batch(batch.header);
+        }
         let Some(Body::Proposal(proposal)) = get_body(message) else {
             return;
         };
         match &fault.kind {
             FaultKind::InvalidVotes(forgery) if forgery.send_early && forgery.is_due(now) => {
                 self.send_blind_vote(from, &proposal.block, Some(forgery.mode));
+            }
+            FaultKind::FaultyLane(LaneMode::Framing(FramingMode::FetchEveryLane)) => {
+                self.fetch_every_lane(from)
             }
             FaultKind::Equivocation { .. } => self.send_blind_vote(from, &proposal.block, None),
             _ => {}
@@ -159,7 +168,7 @@ impl Adversary {
             {
                 self.send_early_shares(forgery.mode);
             }
-            FaultKind::FaultyLane(mode) if crate::LaneMode::FLOODS.contains(mode) => {}
+            FaultKind::FaultyLane(mode) if mode.is_flood() => self.send_throttled_batch(now),
             FaultKind::FaultyLane(_) | FaultKind::Equivocation { .. } => self.submit_filler(now),
             _ => {}
         }

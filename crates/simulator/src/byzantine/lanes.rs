@@ -133,21 +133,22 @@ impl Adversary {
                     *batch = invalid;
                 }
             }
-            (_, Some(Body::Progress(progress))) if LaneMode::FLOODS.contains(&mode) => {
+            (_, Some(Body::Progress(progress))) if mode.is_flood() => {
                 let governance = self.frontend.get_governance();
                 let lane = governance
                     .and_then(|governance| governance.get_committee().find_index(self.id));
                 if let Some(held_sequence) = lane.and_then(|lane| progress.held_sequences.get(lane))
                 {
-                    self.flood_lane(mode, now, *held_sequence);
+                    self.flood_lane(fault, mode, now, *held_sequence);
                 }
             }
+            (LaneMode::Framing(mode), _) => self.frame_leader(fault, mode, outgoing),
             _ => {}
         }
     }
 
     /// Sends the unsent batches after `held_sequence` to every peer and to the own replica.
-    fn flood_lane(&mut self, mode: LaneMode, now: Now, held_sequence: u64) {
+    fn flood_lane(&mut self, fault: &Fault, mode: LaneMode, now: Now, held_sequence: u64) {
         let mut previous = std::mem::take(&mut self.lane.flood_batches);
         let lead_count = if mode == LaneMode::FloodLargeRequests {
             FLOOD_LEAD_LARGE_BATCHES
@@ -167,7 +168,11 @@ impl Adversary {
             }
             let body = Body::Batch(batch.clone());
             let message = self.wrap_body(body);
-            self.send_message(Recipient::All, message.clone());
+            let mut outgoing = self.address_message(Recipient::All, message.clone());
+            if let LaneMode::Framing(mode) = mode {
+                self.frame_leader(fault, mode, &mut outgoing);
+            }
+            self.own_messages.push(outgoing);
             self.own_inputs.push(Input::Message {
                 from: self.id,
                 message,

@@ -8,6 +8,7 @@
 mod adversary;
 mod catch_up;
 mod dealings;
+mod framing;
 mod lanes;
 mod leader;
 mod signatures;
@@ -31,9 +32,7 @@ use self::{
     adversary::{Adversary, Outgoing},
     leader::Steering,
 };
-use crate::{
-    Direction, Fault, FaultKind, FaultPlan, LaneMode, LeaderMode, scheme::observe_signing,
-};
+use crate::{Direction, Fault, FaultKind, FaultPlan, LeaderMode, scheme::observe_signing};
 
 /// What an operator's faults have achieved; readable from any thread.
 #[derive(Clone, Debug, Default)]
@@ -161,7 +160,7 @@ impl ByzantineCore {
                 self.adversary.is_censored(fault, message)
             }
             // The flood owns the lane's sequence numbers.
-            (FaultKind::FaultyLane(mode), Input::Submit(_)) => LaneMode::FLOODS.contains(mode),
+            (FaultKind::FaultyLane(mode), Input::Submit(_)) => mode.is_flood(),
             _ => false,
         }
     }

@@ -20,8 +20,6 @@ use crate::{
     Setup, SimulationError, ViewSample, Violation, hardware::REFERENCE_OPERATOR_COUNT,
 };
 
-/// One in each region.
-const CLIENT_COUNT: usize = 5;
 const EXPIRY_MS: u64 = 20_000;
 const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
 /// The mean round trip, in which a client fetches a proof.
@@ -63,7 +61,7 @@ fn draw_rank(rng: &mut ChaCha8Rng, operator_count: u16) -> Option<usize> {
     None
 }
 
-fn build_scenario(test: &LoadTest) -> Scenario {
+fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
     let setup = Setup {
         request_weight: Some(test.request_weight),
         ..Setup::new(test.operator_count)
@@ -71,15 +69,23 @@ fn build_scenario(test: &LoadTest) -> Scenario {
     let is_partition = |fault: &LoadFault| matches!(fault, LoadFault::Partition { .. });
     let faulty_count = usize::from(!test.faults.iter().all(is_partition))
         * get_fault_limit(test.operator_count.into());
-    let operators = (0..test.operator_count).map(OperatorId);
-    let faulty = OperatorSet::from_iter(
-        operators.sample(&mut ChaCha8Rng::seed_from_u64(test.seed), faulty_count),
-    );
     let mut scenario = Scenario {
         hardware: Some(test.hardware),
         load_ms: 0,
         ..Scenario::new(test.seed, setup)
     };
+    let mut operators = Vec::from_iter((0..test.operator_count).map(OperatorId));
+    let attacks_leader =
+        |fault: &LoadFault| matches!(fault, LoadFault::Byzantine(kind) if !kind.needs_leader());
+    if test.faults.iter().any(attacks_leader) {
+        let leader = Cluster::open(&scenario)?.report.initial_leaders[0];
+        operators.retain(|operator| *operator != leader);
+    }
+    let faulty = OperatorSet::from_iter(
+        operators
+            .into_iter()
+            .sample(&mut ChaCha8Rng::seed_from_u64(test.seed), faulty_count),
+    );
     let has_slow_operators = test
         .faults
         .iter()
@@ -95,11 +101,19 @@ fn build_scenario(test: &LoadTest) -> Scenario {
             LoadFault::Equivocation => FaultKind::Equivocation {
                 recipients: split_committee(test),
             },
+            LoadFault::Earlier {
+                kind,
+                at_ms,
+                until_ms,
+            } => {
+                scenario.add_fault(&byzantine, *at_ms, Some(*until_ms), kind.clone());
+                continue;
+            }
             _ => continue,
         };
         scenario.add_fault(&byzantine, test.onset_ms, None, kind);
     }
-    Scenario { faulty, ..scenario }
+    Ok(Scenario { faulty, ..scenario })
 }
 
 /// Runs `test` until every request has a proof or has timed out.
@@ -109,7 +123,8 @@ pub fn run_load_test(test: &LoadTest) -> Result<LoadReport, SimulationError> {
         time_ms,
         violation,
     };
-    let (scenario, openings) = (build_scenario(test), RefCell::new(BTreeMap::new()));
+    let scenario = build_scenario(test).map_err(|violation| build_error(None, violation))?;
+    let openings = RefCell::new(BTreeMap::new());
     let mut cluster = Cluster::open(&scenario).map_err(|violation| build_error(None, violation))?;
     cluster.set_filter(|envelope| {
         if let Message::Consensus(message) = envelope.message
@@ -143,8 +158,10 @@ impl LoadRun<'_> {
     }
 
     fn run_load(&mut self) -> Result<(), Violation> {
-        let machines = Vec::from_iter(0..self.cluster.machines.len());
-        let clients = [(); CLIENT_COUNT].map(|()| self.cluster.create_client(machines.clone()));
+        // One client makes about as many calls to each operator as one of several real drivers.
+        let client = self
+            .cluster
+            .create_client((0..self.test.operator_count.into()).collect());
         self.cluster.get_resources().reset_usage();
         self.start_height = self.find_median_height();
         while let elapsed_ms = self.get_elapsed_ms()
@@ -155,7 +172,7 @@ impl LoadRun<'_> {
                 self.start_faults();
             }
             if elapsed_ms < self.test.load_ms {
-                self.create_requests(&clients);
+                self.create_requests(client);
             }
             self.cluster.run_until_tick()?;
             self.record_blocks();
@@ -208,13 +225,13 @@ impl LoadRun<'_> {
                 LoadFault::Partition { duration_ms } => {
                     cluster.cut_links(&split_committee(self.test)[0], duration_ms)
                 }
-                LoadFault::Equivocation | LoadFault::Byzantine(_) => {}
+                LoadFault::Equivocation | LoadFault::Byzantine(_) | LoadFault::Earlier { .. } => {}
             }
         }
     }
 
     /// Schedules the requests of the next tick at random times. Each transfers the next receipt.
-    fn create_requests(&mut self, clients: &[usize]) {
+    fn create_requests(&mut self, client: usize) {
         let due_count = (self.get_elapsed_ms() + TICK_INTERVAL_MS) * self.test.requests_per_second
             / (1_000 * self.test.request_weight);
         let cluster = &mut self.cluster;
@@ -249,11 +266,7 @@ impl LoadRun<'_> {
             let rank = draw_rank(&mut cluster.rng, self.test.operator_count)
                 .filter(|_| self.test.has_hot_operators);
             let first_operator = rank.map(|rank| self.hot_operators[rank]);
-            cluster.start_write(
-                clients[request_index as usize % clients.len()],
-                request,
-                first_operator,
-            );
+            cluster.start_write(client, request, first_operator);
         }
     }
 

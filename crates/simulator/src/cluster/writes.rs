@@ -20,8 +20,6 @@ struct Client {
     pool: Pool,
     /// The index of the machine behind each operator of `pool`.
     machines: Vec<usize>,
-    /// An operator in the client's region.
-    neighbor: OperatorId,
 }
 
 /// A signed request.
@@ -118,7 +116,6 @@ impl Cluster<'_> {
         self.writes.clients.push(Client {
             pool: Pool::new(machines.len(), usize::MAX, self.rng.random()),
             machines,
-            neighbor: OperatorId(index as u16),
         });
         index
     }
@@ -156,10 +153,10 @@ impl Cluster<'_> {
             .schedule_event(next_poll_ms, Event::Write(WriteEvent::Poll(key)));
     }
 
-    /// Schedules `event` after the one-way delay between the two ends of `call`.
+    /// Schedules `event` after the one-way delay between the two ends of a call. Consecutive writes
+    /// come from different regions.
     fn transmit_event(&mut self, (machine, key, _): CallKey, event: WriteEvent) {
-        let client = &self.writes.clients[self.writes.pending[&key].client];
-        let delay_ms = 1 + get_delay_ms(client.neighbor, self.machines[machine].operator);
+        let delay_ms = 1 + get_delay_ms(OperatorId(key as u16), self.machines[machine].operator);
         self.queue
             .schedule_event(self.queue.now_ms + delay_ms, Event::Write(event));
     }
@@ -181,6 +178,12 @@ impl Cluster<'_> {
                 .map(|operator| (client.machines[operator], key, operator)),
         );
         for call in calls {
+            tracing::trace!(
+                write = key,
+                machine = call.0,
+                time_ms = self.get_elapsed_ms(),
+                "call"
+            );
             self.writes.call_counts.total += 1;
             self.transmit_event(call, WriteEvent::Call(call));
         }
