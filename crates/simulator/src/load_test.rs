@@ -47,6 +47,61 @@ pub struct LoadTest {
     pub load_ms: u64,
 }
 
+fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
+    use LoadFault::*;
+    let slow = Slow {
+        competing_thread_count: 16,
+    };
+    let [subset, stall] = [
+        LeaderMode::SendToSubset {
+            honest_recipient_count: None,
+        },
+        LeaderMode::Stall(StallMode::PublicOpening),
+    ]
+    .map(|mode| Byzantine(FaultKind::SilentLeader(mode)));
+    let partition = Partition {
+        duration_ms: 12_000,
+    };
+    Some(match name {
+        "healthy" => (Hardware::REFERENCE, vec![]),
+        "frozen" => (Hardware::REFERENCE, vec![Frozen]),
+        "degraded-compound" => (Hardware::DEGRADED, vec![slow, Equivocation]),
+        "degraded-stall" => (Hardware::DEGRADED, vec![stall]),
+        "degraded" | "degraded-hot" => (Hardware::DEGRADED, vec![Frozen]),
+        "saturated" | "overload-frozen" => (Hardware::SATURATED, vec![Frozen]),
+        "slow" => (Hardware::REFERENCE, vec![slow]),
+        "slow-saturated" => (Hardware::SATURATED, vec![slow]),
+        "copies" => (Hardware::REFERENCE, vec![DroppedRequests, subset]),
+        "overload" => (Hardware::SATURATED, vec![]),
+        "partition" => (Hardware::REFERENCE, vec![Equivocation, partition]),
+        "flood" => (
+            Hardware::REFERENCE,
+            vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
+        ),
+        "withheld-votes" => (
+            Hardware::REFERENCE,
+            vec![Byzantine(FaultKind::WithheldVotes(
+                WithholdingMode::AllPeers,
+            ))],
+        ),
+        "subset-after-ban" => {
+            let kind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
+            (
+                Hardware::REFERENCE,
+                vec![
+                    Earlier {
+                        kind,
+                        at_ms: 1_000,
+                        until_ms: 8_000,
+                    },
+                    subset,
+                ],
+            )
+        }
+        _ => return None,
+    })
+}
+
 impl LoadTest {
     pub const CASE_NAMES: [&str; 16] = [
         "healthy",
@@ -69,58 +124,7 @@ impl LoadTest {
 
     /// Returns the case with `name`, one of `CASE_NAMES`.
     pub fn find_case(name: &str, operator_count: u16) -> Option<Self> {
-        use LoadFault::*;
-        let slow = Slow {
-            competing_thread_count: 16,
-        };
-        let [subset, stall] = [
-            LeaderMode::SendToSubset {
-                honest_recipient_count: None,
-            },
-            LeaderMode::Stall(StallMode::PublicOpening),
-        ]
-        .map(|mode| Byzantine(FaultKind::SilentLeader(mode)));
-        let partition = Partition {
-            duration_ms: 12_000,
-        };
-        let (hardware, faults) = match name {
-            "healthy" => (Hardware::REFERENCE, vec![]),
-            "frozen" => (Hardware::REFERENCE, vec![Frozen]),
-            "degraded-compound" => (Hardware::DEGRADED, vec![slow, Equivocation]),
-            "degraded-stall" => (Hardware::DEGRADED, vec![stall]),
-            "degraded" | "degraded-hot" => (Hardware::DEGRADED, vec![Frozen]),
-            "saturated" | "overload-frozen" => (Hardware::SATURATED, vec![Frozen]),
-            "slow" => (Hardware::REFERENCE, vec![slow]),
-            "slow-saturated" => (Hardware::SATURATED, vec![slow]),
-            "copies" => (Hardware::REFERENCE, vec![DroppedRequests, subset]),
-            "overload" => (Hardware::SATURATED, vec![]),
-            "partition" => (Hardware::REFERENCE, vec![Equivocation, partition]),
-            "flood" => (
-                Hardware::REFERENCE,
-                vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
-            ),
-            "withheld-votes" => (
-                Hardware::REFERENCE,
-                vec![Byzantine(FaultKind::WithheldVotes(
-                    WithholdingMode::AllPeers,
-                ))],
-            ),
-            "subset-after-ban" => {
-                let kind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
-                (
-                    Hardware::REFERENCE,
-                    vec![
-                        Earlier {
-                            kind,
-                            at_ms: 1_000,
-                            until_ms: 8_000,
-                        },
-                        subset,
-                    ],
-                )
-            }
-            _ => return None,
-        };
+        let (hardware, faults) = find_conditions(name)?;
         let (onset_ms, load_ms) = match name {
             "partition" => (3_000, 35_000),
             "subset-after-ban" => (11_300, 20_000),

@@ -119,6 +119,7 @@ impl Cluster<'_> {
             &body,
         );
         self.checker.record_request(id, body);
+        self.report.request_count += 1;
         Request {
             id,
             bytes: bytes.into(),

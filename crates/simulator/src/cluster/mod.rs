@@ -72,6 +72,7 @@ pub struct RunReport {
     pub trace_hash: u64,
     pub event_count: u64,
     pub duration_ms: u64,
+    pub request_count: u64,
     pub acknowledgment_count: u64,
     pub proof_count: u64,
     /// The longest time from a request's creation to its acknowledgment, outages included.

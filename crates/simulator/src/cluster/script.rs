@@ -203,7 +203,13 @@ impl<'a> Cluster<'a> {
     }
 
     /// Compares everything that clients have seen so far with the model and the chain.
-    pub fn check_history(&self) -> Result<(), Violation> {
+    pub fn check_history(&mut self) -> Result<(), Violation> {
+        // A client can see a block before the status of any operator shows it to the model.
+        let start_ms = self.queue.now_ms;
+        while !self.checker.is_model_complete() {
+            self.run_until_tick()?;
+            self.check_timeout(start_ms, "no honest operator serves a committed block")?;
+        }
         self.checker.check_history()
     }
 }

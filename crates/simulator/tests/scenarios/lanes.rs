@@ -24,15 +24,19 @@ fn keep_leader_when_lanes_carry_invalid_signatures() {
 
 #[test]
 fn serve_honest_lanes_during_a_flood() {
-    for (mode, min_count) in LaneMode::FLOODS.into_iter().zip([200, 60, 200]) {
+    // The ordering rate carries four of the largest requests during a run.
+    for (mode, min_count) in LaneMode::FLOODS.into_iter().zip([200, 4, 200]) {
         let add_flood =
             |scenario: &mut Scenario| add_endless_fault(scenario, FaultKind::FaultyLane(mode));
         for (scenario, report) in run_seeds(FirstLeader::Honest, add_flood) {
             let (first_view, last_view, leader) = get_views(&scenario, &report);
             assert_eq!(first_view, last_view);
+            let [first, last] = [&report.initial_statuses, &report.statuses]
+                .map(|statuses| statuses[&leader].executed_request_count);
+            let flood_count = last - first - report.request_count;
             assert!(
-                report.statuses[&leader].executed_request_count > min_count,
-                "{mode:?} was not ordered"
+                flood_count > min_count,
+                "{mode:?}: {flood_count} requests were ordered"
             );
             assert!(report.max_lag_ms < 1_000, "lag {} ms", report.max_lag_ms);
         }
