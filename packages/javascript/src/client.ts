@@ -1,8 +1,9 @@
 /** Verified reads and writes through any operator. */
 
 import type { Change } from "./changes.js";
+import { Batcher } from "./batcher.js";
 import { DeviceClock, describeOffset } from "./clock.js";
-import { type Codec, type JsonInput, U32, U64, checkFieldNames, throwMalformed } from "./codec.js";
+import { type Codec, type JsonInput, U32, U64, checkFieldNames, defineHex } from "./codec.js";
 import { DocumentReader, type ReadOptions } from "./document-reader.js";
 import {
   RefusedError,
@@ -30,7 +31,6 @@ import {
   CHECKPOINT,
   type Checkpoint,
   HASH,
-  RECEIPT,
   RECEIPT_PROOF,
   type ReceiptProof,
   SITE_PROOF,
@@ -40,7 +40,7 @@ import {
 import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { type RequestLookup, searchHistory } from "./history.js";
-import { getField, parseBulkJson } from "./json.js";
+import { getField } from "./json.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkCollateral } from "./portfolio.js";
 import { type Registry, parseRegistry } from "./registry.js";
@@ -53,25 +53,17 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
-import {
-  MAX_PAGE_REQUESTS,
-  type PageResult,
-  SubmissionQueue,
-  splitIntoPages,
-  submitPage,
-} from "./submission.js";
+import { MAX_PAGE_REQUESTS, type PageResult, splitIntoPages, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
+import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
 /** Number of times that `writeReceipt` signs again after a proved version conflict. */
 const MAX_CONFLICT_RETRIES = 2;
-
-/** The records of this many receipts fit in `MAX_DOCUMENT_BYTES`. */
-const MAX_PAGE_RECEIPTS = 1_000;
 
 /** What `submitRequest` returns or throws. */
 export type SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError;
@@ -91,7 +83,8 @@ export class Client {
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
   readonly #documents: DocumentReader;
-  readonly #queue: SubmissionQueue;
+  readonly #submissions: Batcher<SignedRequest, PageResult>;
+  readonly #fetchVersion: (id: bigint) => Promise<number>;
   readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
 
@@ -100,12 +93,19 @@ export class Client {
     this.registry = parseRegistry(registry);
     this.verifier = new Verifier(this.registry.group_public_key, options);
     const apiUrls = this.registry.operators.map((operator) => operator.api_url);
-    this.#pool = new OperatorPool(apiUrls, options.timeoutMs ?? DEFAULT_TIMEOUT_MS, (unixMs) =>
-      this.#clock.recordOperatorTime(unixMs),
+    this.#pool = new OperatorPool(
+      apiUrls,
+      options.timeoutMs ?? DEFAULT_TIMEOUT_MS,
+      (unixMs) => this.#clock.recordOperatorTime(unixMs),
+      this.registry.mirrors?.map((mirror) => mirror.api_url) ?? [],
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
-    this.#queue = new SubmissionQueue(this.#pool, this.verifier);
+    this.#submissions = new Batcher(
+      (requests) => splitIntoPages(requests.slice(0, MAX_PAGE_REQUESTS))[0] ?? [],
+      (page) => submitPage(this.#pool, this.verifier, page),
+    );
+    this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
@@ -295,8 +295,10 @@ export class Client {
    * `RefusedError` if it can never apply, and `UnknownOutcomeError` if it may have.
    */
   async submitRequest(request: SignedRequest): Promise<Acknowledgment> {
+    // A malformed request must not fail the others of its page.
+    defineHex().parseValue(request.encoding, "request.encoding");
     await this.#recordRequest?.(request);
-    const result = await this.#buildResult(request, await this.#queue.submitRequest(request));
+    const result = await this.#buildResult(request, await this.#submissions.runItem(request));
     if (result instanceof Error) throw result;
     return result;
   }
@@ -340,24 +342,11 @@ export class Client {
    * The ledger rejects a request with a false version or an unknown receipt.
    */
   async fetchVersions(receipts: readonly Integer[]): Promise<VersionedReceipt[]> {
-    const allIds = receipts.map((id) => U32.parseValue(id, "receipt"));
-    return mapPages(splitIntoChunks(allIds, MAX_PAGE_RECEIPTS), (ids) => {
-      const acceptResponse = (response: unknown) => {
-        const records = getField(response, "receipts");
-        if (!Array.isArray(records) || records.length !== ids.length)
-          throwMalformed("receipts", `${ids.length} records`);
-        return ids.map((id, index) => ({
-          id: BigInt(id),
-          version: U32.parseValue(getField(records[index], "version") ?? 0, "version"),
-        }));
-      };
-      return this.#pool.runExchange({
-        path: "/v1/receipts",
-        buildBody: () => ({ receipts: ids }),
-        parseBody: parseBulkJson,
-        acceptResponse,
-      });
-    });
+    const ids = receipts.map((id) => U32.parseValue(id, "receipt"));
+    const versions = await mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), (page) =>
+      fetchVersionPage(this.#pool, page),
+    );
+    return ids.map((id, index) => ({ id: BigInt(id), version: versions[index] ?? 0 }));
   }
 
   /**
@@ -370,10 +359,7 @@ export class Client {
     buildOperation: (receipt: VersionedReceipt) => Operation,
   ): Promise<Acknowledgment> {
     const id = U64.parseValue(receipt, "receipt");
-    let { version } = await this.#pool.runExchange({
-      path: `/v1/receipts/${id}`,
-      acceptResponse: (response) => RECEIPT.parseValue(response, "receipt"),
-    });
+    let version = await this.#fetchVersion(id);
     for (let retryCount = 0; ; retryCount++) {
       const request = await this.signOperations(key, [buildOperation({ id, version })]);
       try {

@@ -43,6 +43,7 @@ interface Read<T> extends Pick<
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
+  readonly isCurrent?: boolean;
   readonly verifyResponse: VerifyResponse<T>;
 }
 
@@ -100,8 +101,17 @@ export class FreshReader {
     const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}${query}`;
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
-    const path = isExact || after ? fixedPath : buildPath;
-    return this.#runRead({ ...call, traffic: "proof", path, minPeriod, isExact, verifyResponse });
+    const isCurrent = !isExact && !after;
+    const path = isCurrent ? buildPath : fixedPath;
+    return this.#runRead({
+      ...call,
+      traffic: "proof",
+      path,
+      minPeriod,
+      isExact,
+      isCurrent,
+      verifyResponse,
+    });
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */
@@ -111,10 +121,18 @@ export class FreshReader {
     return this.#clock.getTimeMs() + Math.max(offsetMs, 0);
   }
 
-  async #runRead<T>({ minPeriod, isExact, verifyResponse, ...call }: Read<T>): Promise<T> {
+  async #runRead<T>({
+    minPeriod,
+    isExact,
+    isCurrent,
+    verifyResponse,
+    ...call
+  }: Read<T>): Promise<T> {
     const clock = this.#clock;
     const exchange = {
       ...call,
+      // With a slow clock, a current proof rests on the clock of the server.
+      prefersMirrors: !isCurrent,
       period: Number(minPeriod),
       readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
       acceptResponse(response: unknown) {

@@ -10,12 +10,14 @@ export interface Registry {
   readonly group_public_key: string;
   readonly registry_id?: string;
   readonly operators: readonly { readonly api_url: string }[];
+  /** Untrusted caches, which the client prefers for checkpoints and proofs. */
+  readonly mirrors?: readonly { readonly api_url: string }[];
 }
 
-function parseApiUrl(operator: unknown, index: number): string {
-  const text = getField(operator, "api_url");
+function parseApiUrl(server: unknown, path: string): string {
+  const text = getField(server, "api_url");
   if (typeof text !== "string" || !/^https?:\/\//.test(text) || !URL.canParse(text)) {
-    throwMalformed(`registry.operators[${index}].api_url`, "an http:// or https:// URL");
+    throwMalformed(`${path}.api_url`, "an http:// or https:// URL");
   }
   return new URL(text).href.replace(/\/+$/, "");
 }
@@ -26,7 +28,9 @@ function parseValue(value: unknown): Registry {
     throwMalformed("registry.format_version", "1");
   }
   const operators = getField(value, "operators");
-  const apiUrls = Array.isArray(operators) ? operators.map(parseApiUrl) : [];
+  const apiUrls = Array.isArray(operators)
+    ? operators.map((entry, index) => parseApiUrl(entry, `registry.operators[${index}]`))
+    : [];
   const ids = Array.isArray(operators)
     ? operators.flatMap((entry) => getField(entry, "id") ?? [])
     : [];
@@ -38,6 +42,13 @@ function parseValue(value: unknown): Registry {
   ) {
     throwMalformed("registry.operators", `1 to ${MAX_OPERATORS} distinct operators`);
   }
+  const mirrors = getField(value, "mirrors") ?? [];
+  if (!Array.isArray(mirrors)) throwMalformed("registry.mirrors", "an array");
+  const mirrorUrls = mirrors.map((entry, index) =>
+    parseApiUrl(entry, `registry.mirrors[${index}]`),
+  );
+  if (new Set([...apiUrls, ...mirrorUrls]).size < apiUrls.length + mirrorUrls.length)
+    throwMalformed("registry.mirrors", "distinct URLs that no operator has");
   const groupKey = getField(value, "group_public_key");
   const registryId = getField(value, "registry_id") ?? null;
   return {
@@ -46,6 +57,7 @@ function parseValue(value: unknown): Registry {
       registry_id: HASH.parseValue(registryId, "registry.registry_id"),
     }),
     operators: apiUrls.map((api_url) => ({ api_url })),
+    ...(mirrors.length > 0 && { mirrors: mirrorUrls.map((api_url) => ({ api_url })) }),
   };
 }
 

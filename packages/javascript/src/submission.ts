@@ -19,7 +19,6 @@ import { type Verifier, verifyInSameBlock } from "./verifier.js";
 export const MAX_PAGE_REQUESTS = 100;
 /** Half a second at 2 Mbit/s. */
 const MAX_PAGE_CHARACTERS = 125_000;
-const MAX_QUEUE_WORKERS = 32;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
 
 export type PageResult = Acknowledgment | RefusedError | UnavailableError;
@@ -47,38 +46,6 @@ function createPageVerifier(verifier: Verifier) {
       last && last.signature === document.signature
         ? verifyInSameBlock(document, requestId, last)
         : verifier.verifyAcknowledgment(document, requestId));
-}
-
-/** Submits single requests at once, or in shared pages while many are open. */
-export class SubmissionQueue {
-  readonly #entries: [SignedRequest, (result: Promise<PageResult>) => void][] = [];
-  #workerCount = 0;
-
-  constructor(
-    readonly pool: OperatorPool,
-    readonly verifier: Verifier,
-  ) {}
-
-  submitRequest(request: SignedRequest): Promise<PageResult> {
-    return new Promise((resolve) => {
-      this.#entries.push([request, resolve]);
-      if (this.#workerCount < MAX_QUEUE_WORKERS) void this.#drainEntries();
-    });
-  }
-
-  async #drainEntries(): Promise<void> {
-    this.#workerCount++;
-    while (this.#entries.length > 0) {
-      const [page = []] = splitIntoPages(
-        this.#entries.slice(0, MAX_PAGE_REQUESTS).map(([request]) => request),
-      );
-      const results = submitPage(this.pool, this.verifier, page);
-      for (const [index, [, resolve]] of this.#entries.splice(0, page.length).entries())
-        resolve(results.then((list) => list[index] as PageResult));
-      await Promise.allSettled([results]);
-    }
-    this.#workerCount--;
-  }
 }
 
 /** Returns the verified acknowledgment of each request, or the reason for its absence. */

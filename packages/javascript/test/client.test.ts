@@ -66,6 +66,61 @@ test("call another operator when the first one stalls", async (context) => {
   assert.equal((await client.fetchProof({ receipt: 2 })).receipt.holder, 42);
 });
 
+async function createMirrorClient(context: TestContext, operator: Behavior, mirror: Behavior) {
+  const { operators: mirrors } = await startOperators(context, [mirror, mirror]);
+  return new Client(
+    { ...(await startOperators(context, [operator])), mirrors },
+    { getTimeMs: () => NOW_MS },
+  );
+}
+
+test("prefer a mirror, except for a current proof", async (context) => {
+  const client = await createMirrorClient(context, refuseWith("not_found"), respondWith(PROOF));
+  assert.equal((await client.fetchProof({ receipt: 2, period: 900_000_000 })).receipt.holder, 42);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), { code: "not_found" });
+  assert.equal(new Client(JSON.stringify(client.registry)).registry.mirrors?.length, 2);
+});
+
+test("fall back from mirrors that stall, refuse or lie", async (context) => {
+  for (const mirror of [
+    respondNever,
+    refuseWith("not_found"),
+    respondWith(getDocument("unpledged").text),
+  ]) {
+    const client = await createMirrorClient(context, respondWith(PROOF), mirror);
+    assert.equal((await client.fetchProof({ receipt: 2, period: 900_000_000 })).receipt.holder, 42);
+  }
+});
+
+test("share calls among many concurrent submissions", async (context) => {
+  const urls: string[] = [];
+  const recordCall: Behavior = (url) => {
+    urls.push(url);
+    return null;
+  };
+  const client = await createClient(context, [recordCall], 1_000);
+  const submitRequest = () =>
+    assert.rejects(client.submitRequest(REQUEST), { name: "UnknownOutcomeError" });
+  await Promise.all(Array.from({ length: 200 }, submitRequest));
+  assert.ok(urls.length <= 18, `${urls.length} calls`);
+});
+
+test("return a signing error as the result of its entry", async (context) => {
+  const routes = {
+    "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`),
+    "/v1/requests/batch": refuseWith("too_large"),
+  };
+  const client = await createClient(context, [routeByPath({ ...routes, ...reportTime(NOW_MS) })]);
+  const entries = [-1, 2, 2 ** 32].map((to) => [
+    { transfer: { receipt: { id: 1n, version: 0 }, to } },
+  ]);
+  const results = await client.submitOperations(AccountKey.parseFile(REQUEST.key_file), entries);
+  assert.deepEqual(
+    results.map((result) => (result as Error).name),
+    ["VerifyError", "RefusedError", "VerifyError"],
+  );
+});
+
 test("skip an authentic checkpoint that is not the latest", async (context) => {
   const client = await createClient(context, [
     respondWith(getDocument("old_checkpoint").text),

@@ -1,7 +1,9 @@
 import _thread
+import gzip
 import json
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Event, Thread
@@ -18,9 +20,11 @@ from vidalia import (
     RefusedError,
     RejectedError,
     SignedRequest,
+    Transfer,
     UnavailableError,
     UnknownOutcomeError,
     VerifyError,
+    VersionedReceipt,
 )
 
 Reply = tuple[int, str] | None
@@ -78,10 +82,11 @@ def start_operator(stack: ExitStack, behavior: Script | Routes) -> str:
                 return
             with suppress(ConnectionError):
                 self.send_response_only(reply[0])
+                self.send_header("content-encoding", "gzip")
                 self.end_headers()
                 is_batch = "/batch" in self.path and reply[0] < 400
                 body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
-                self.wfile.write(body.encode())
+                self.wfile.write(gzip.compress(body.encode()))
 
         do_POST = do_GET  # noqa: N815
 
@@ -104,9 +109,13 @@ def create_client() -> Iterator[ClientFactory]:
     with ExitStack() as stack:
 
         def start_registry(
-            *scripts: Script | Routes, timeout_s: float = 20, clock_error_ms: int = 0
+            *scripts: Script | Routes,
+            mirrors: tuple[Script, ...] = (),
+            timeout_s: float = 20,
+            clock_error_ms: int = 0,
         ) -> Client:
             registry = build_registry([start_operator(stack, script) for script in scripts])
+            registry["mirrors"] = [{"api_url": start_operator(stack, item)} for item in mirrors]
             client = Client(
                 registry, timeout_s=timeout_s, get_time_ms=lambda: NOW_MS + clock_error_ms
             )
@@ -135,6 +144,43 @@ def test_call_another_operator_when_first_one_stalls(create_client: ClientFactor
     shared_script: Script = [None, (200, PROOF)]
     client = create_client(shared_script, shared_script, timeout_s=5)
     assert client.fetch_proof(2).receipt.holder == 42
+
+
+def test_prefer_mirror_except_for_current_proof(create_client: ClientFactory) -> None:
+    client = create_client([build_refusal("not_found")], mirrors=([(200, PROOF)],))
+    assert client.fetch_proof(2, period=900_000_000).receipt.holder == 42
+    with pytest.raises(RefusedError):
+        client.fetch_proof(2)
+
+
+@pytest.mark.parametrize("reply", [None, build_refusal("not_found"), (200, TEXTS["unpledged"])])
+def test_fall_back_from_faulty_mirrors(create_client: ClientFactory, reply: Reply) -> None:
+    client = create_client([(200, PROOF)], mirrors=([reply], [reply]))
+    assert client.fetch_proof(2, period=900_000_000).receipt.holder == 42
+
+
+def test_share_calls_among_many_threads(create_client: ClientFactory) -> None:
+    script: Script = [None] * 1_000
+    client = create_client(script, timeout_s=1)
+
+    def submit_request(_: int) -> None:
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_request(REQUEST)
+
+    with ThreadPoolExecutor(200) as executor:
+        list(executor.map(submit_request, range(200)))
+    assert 1_000 - len(script) <= 48
+
+
+def test_return_signing_error_as_result_of_its_entry(create_client: ClientFactory) -> None:
+    routes: Routes = {
+        "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
+        "/v1/requests/batch": [build_refusal("too_large")],
+    }
+    entries = [[Transfer(VersionedReceipt(1, 0), to)] for to in [-1, 2, 2**32]]
+    client = create_client(routes | report_time(NOW_MS))
+    results = client.submit_operations(AccountKey(1, bytes(32)), entries)
+    assert list(map(type, results)) == [VerifyError, RefusedError, VerifyError]
 
 
 def test_skip_authentic_checkpoint_that_is_not_latest(create_client: ClientFactory) -> None:

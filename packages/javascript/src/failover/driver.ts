@@ -30,6 +30,8 @@ export interface Exchange<T> {
   readonly needsAgreement?: boolean;
   /** Whether the answer needs history or an index that only some operators keep. */
   readonly needsOptionalData?: boolean;
+  /** Whether the client verifies the answer, so that a mirror may give it. */
+  readonly prefersMirrors?: boolean;
   /** Time until an answer can exist. The timeout starts then. */
   readonly readyInMs?: number;
   readonly timeoutMs?: number;
@@ -77,8 +79,14 @@ export class OperatorPool {
     readonly apiUrls: readonly string[],
     readonly timeoutMs: number,
     readonly recordDate: (unixMs: number) => void,
+    readonly mirrorUrls: readonly string[],
   ) {
-    this.#pool = new Pool(apiUrls.length, MAX_OPEN_CALLS, Math.floor(Math.random() * 2 ** 32));
+    this.#pool = new Pool(
+      apiUrls.length,
+      MAX_OPEN_CALLS,
+      Math.floor(Math.random() * 2 ** 32),
+      mirrorUrls.length,
+    );
     this.agreementCount = this.#pool.agreementCount;
     this.quorum = apiUrls.length + 1 - this.agreementCount;
   }
@@ -114,13 +122,8 @@ export class OperatorPool {
   }
 
   async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
-    const {
-      traffic = "read",
-      needsAgreement = false,
-      period,
-      timeoutMs = this.timeoutMs,
-    } = exchange;
-    const attempts = new Attempts(this.#pool, { traffic, needsAgreement, readyAtMs, period });
+    const { traffic = "read", needsAgreement = false, timeoutMs = this.timeoutMs } = exchange;
+    const attempts = new Attempts(this.#pool, { ...exchange, traffic, needsAgreement, readyAtMs });
     const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
     const replies: [operator: number, apiUrl: string, response: Promise<unknown>][] = [];
     let [lastError, wakeUp] = ["no response", () => {}];
@@ -128,7 +131,7 @@ export class OperatorPool {
       while (getMonotonicMs() < readyAtMs + timeoutMs && !exchange.signal?.aborted) {
         const [operators, wakeAtMs] = attempts.pollCalls(getMonotonicMs());
         for (const operator of operators) {
-          const apiUrl = this.apiUrls[operator] as string;
+          const apiUrl = [...this.apiUrls, ...this.mirrorUrls][operator] as string;
           const response = this.#sendCall(exchange, attempts, operator, apiUrl, controllers);
           void Promise.allSettled([response]).then(() => {
             replies.push([operator, apiUrl, response]);
@@ -188,6 +191,7 @@ export class OperatorPool {
       clearTimeout(timer);
       timer = startTimer();
     };
+    const isMirror = operator >= this.apiUrls.length;
     controllers.add(controller);
     try {
       const url = apiUrl + (typeof path === "string" ? path : path());
@@ -196,13 +200,18 @@ export class OperatorPool {
         recordHead: (dateMs) => {
           restartTimer();
           attempts.recordHead(getMonotonicMs(), operator);
-          if (!Number.isNaN(dateMs)) this.recordDate(dateMs);
+          if (!isMirror && !Number.isNaN(dateMs)) this.recordDate(dateMs);
         },
         recordTransfer: () => {
           restartTimer();
           attempts.recordTransfer(getMonotonicMs(), operator);
         },
       });
+    } catch (error) {
+      // A mirror does not count toward an agreement.
+      if (isMirror && classifyError(error) === "unconfirmed")
+        throw new PendingError((error as Error).message);
+      throw error;
     } finally {
       clearTimeout(timer);
       controllers.delete(controller);

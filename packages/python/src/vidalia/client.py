@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Self
 
+from vidalia.batcher import Batcher
 from vidalia.changes import Change
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import (
@@ -14,7 +15,6 @@ from vidalia.codec import (
     U32_CODEC,
     U64_CODEC,
     JsonInput,
-    parse_struct,
     raise_malformed,
     require_object,
 )
@@ -33,14 +33,13 @@ from vidalia.formats import (
     AccountProof,
     Acknowledgment,
     Checkpoint,
-    Receipt,
     ReceiptProof,
     SiteProof,
 )
 from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history import RequestLookup, search_history
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
-from vidalia.json_text import get_field, parse_bulk_json
+from vidalia.json_text import get_field
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_collateral
@@ -56,19 +55,17 @@ from vidalia.submission import (
     MAX_PAGE_REQUESTS,
     PageResult,
     Submission,
-    SubmissionQueue,
     split_into_pages,
 )
 from vidalia.title import Title
 from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
+from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
 _MAX_CONFLICT_RETRIES = 2
 """Number of times that `write_receipt` signs again after a proved version conflict."""
-_MAX_PAGE_RECEIPTS = 1_000
-"""The records of this many receipts fit in `MAX_DOCUMENT_BYTES`."""
 
 SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError
 """What `Client.submit_request` returns or raises."""
@@ -92,10 +89,16 @@ class Client:
         """
         self.registry = parse_registry(registry)
         self.verifier = Verifier(self.registry.group_public_key, get_time_ms=get_time_ms)
-        self._pool = OperatorPool(self.registry.api_urls, timeout_s, self._record_date)
+        self._pool = OperatorPool(
+            self.registry.api_urls, self.registry.mirror_urls, timeout_s, self._record_date
+        )
         self._clock = DeviceClock(self._pool, get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
-        self._queue = SubmissionQueue(self._pool, self.verifier)
+        self._versions = VersionReader(self._pool)
+        self._submissions = Batcher[SignedRequest, PageResult](
+            lambda requests: split_into_pages(requests[:MAX_PAGE_REQUESTS])[0],
+            lambda page: Submission(self._pool, self.verifier, page).submit_page(),
+        )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
@@ -287,9 +290,11 @@ class Client:
         Raises `RejectedError` or `RefusedError` if it can never apply, and `UnknownOutcomeError`
         if it may have.
         """
+        if not isinstance(request.encoding, bytes):  # It would fail the others of its page.
+            raise_malformed("request.encoding", "bytes")
         try:
             self._record_request(request)
-            result = self._build_result(request, self._queue.submit_request(request))
+            result = self._build_result(request, self._submissions.run_item(request))
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(
                 f"the outcome of request {request.id.hex()}, which expires at Unix time "
@@ -334,7 +339,8 @@ class Client:
         The ledger rejects a request with a false version or an unknown receipt.
         """
         ids = [U32_CODEC.parse_value(receipt, "receipt") for receipt in receipts]
-        return map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), self._fetch_version_page)
+        versions = map_pages(split_into_chunks(ids, MAX_PAGE_RECEIPTS), self._versions.fetch_page)
+        return list(map(VersionedReceipt, ids, (version or 0 for version in versions)))
 
     def write_receipt(
         self,
@@ -351,9 +357,7 @@ class Client:
             operation = build_operation(VersionedReceipt(receipt, version))
             return self.submit_request(self.sign_operations(key, [operation]))
 
-        path = f"/v1/receipts/{U64_CODEC.parse_value(receipt, 'receipt')}"
-        exchange = Exchange(path, lambda response, _: parse_struct(Receipt, response, "receipt"))
-        version = self._pool.run_exchange(exchange).version
+        version = self._versions.fetch_version(U64_CODEC.parse_value(receipt, "receipt"))
         for _ in range(_MAX_CONFLICT_RETRIES):
             try:
                 return submit_version(version)
@@ -371,26 +375,6 @@ class Client:
 
     def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
-
-    def _fetch_version_page(self, ids: Sequence[int]) -> list[VersionedReceipt]:
-        def accept_response(response: object, _: str) -> list[VersionedReceipt]:
-            records = get_field(response, "receipts")
-            if not isinstance(records, list) or len(records) != len(ids):
-                raise_malformed("receipts", f"{len(ids)} records")
-            versions = (
-                U32_CODEC.parse_value(get_field(record, "version") or 0, "version")
-                for record in records
-            )
-            return list(map(VersionedReceipt, ids, versions))
-
-        return self._pool.run_exchange(
-            Exchange(
-                "/v1/receipts",
-                accept_response,
-                lambda _: {"receipts": ids},
-                parse_body=parse_bulk_json,
-            )
-        )
 
     def _submit_page(self, requests: list[SignedRequest]) -> list[SubmitResult]:
         for request in requests:

@@ -95,7 +95,7 @@ class FreshReader:
             return f"{path}&max_age_ms={int(1_000 * (time.monotonic() - started_at))}"
 
         return self._read_live(
-            route, build_path if after is None else path, verify_document, min_period
+            route, build_path if after is None else path, verify_document, min_period, after is None
         )
 
     def _get_later_time_ms(self) -> int:
@@ -120,6 +120,7 @@ class FreshReader:
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=period,
+            prefers_mirrors=True,
             ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
         )
         value = self._pool.run_exchange(exchange)
@@ -133,6 +134,7 @@ class FreshReader:
         path: str | Callable[[], str],
         verify_document: Callable[..., T],
         min_period: int,
+        is_current: bool = False,
     ) -> T:
         def accept_response(response: object, _: str) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
@@ -148,6 +150,8 @@ class FreshReader:
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=min_period,
+            # With a slow clock, a current proof rests on the clock of the server.
+            prefers_mirrors=not is_current,
             ready_in_s=self._get_remaining_s(min_period),
         )
         value, period = self._run_live_exchange(exchange)

@@ -15,6 +15,8 @@ class Registry:
     group_public_key: str
     registry_id: bytes | None
     api_urls: tuple[str, ...]
+    mirror_urls: tuple[str, ...] = ()
+    """Untrusted caches, which the client prefers for checkpoints and proofs."""
 
 
 def _parse_api_url(operator: object) -> str:
@@ -40,9 +42,16 @@ def parse_registry(document: JsonInput) -> Registry:
     # An operator that is listed twice would count twice toward an agreement.
     if not 1 <= len(set(api_urls)) == len(api_urls) <= _MAX_OPERATORS or len(set(ids)) < len(ids):
         raise_malformed("registry.operators", f"1 to {_MAX_OPERATORS} distinct operators")
+    mirrors = get_field(value, "mirrors")
+    if not isinstance(mirrors, list | None):
+        raise_malformed("registry.mirrors", "an array")
+    mirror_urls = tuple(map(_parse_api_url, mirrors or []))
+    if len({*api_urls, *mirror_urls}) < len(api_urls + mirror_urls):
+        raise_malformed("registry.mirrors", "distinct URLs that no operator has")
     group_key, registry_id = get_field(value, "group_public_key"), get_field(value, "registry_id")
     return Registry(
         HexCodec(96).parse_value(group_key, "registry.group_public_key").hex(),
         None if registry_id is None else HASH_CODEC.parse_value(registry_id, "registry_id"),
         api_urls,
+        mirror_urls,
     )

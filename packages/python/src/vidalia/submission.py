@@ -1,10 +1,6 @@
 """The submission of the requests of one HTTP body."""
 
-from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future, wait
-from itertools import islice
-from threading import Lock, Thread
 
 from vidalia.codec import raise_malformed
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
@@ -27,7 +23,6 @@ MAX_PAGE_REQUESTS = 100
 """The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`."""
 _MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
-_MAX_QUEUE_WORKERS = 32
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
 
 PageResult = Acknowledgment | RefusedError | UnavailableError
@@ -119,42 +114,3 @@ class Submission:
             return UnconfirmedError(f"{code}: {message}")
         self._results[request] = RefusedError(code, message)
         return None
-
-
-class SubmissionQueue:
-    """Submits single requests at once, or in shared pages while many are open."""
-
-    def __init__(self, pool: OperatorPool, verifier: Verifier) -> None:
-        self._pool, self._verifier = pool, verifier
-        self._entries: deque[tuple[SignedRequest, Future[PageResult]]] = deque()
-        self._lock, self._worker_count = Lock(), 0
-
-    def submit_request(self, request: SignedRequest) -> PageResult:
-        future: Future[PageResult] = Future()
-        with self._lock:
-            if self._worker_count < _MAX_QUEUE_WORKERS:
-                Thread(target=self._drain_entries, daemon=True).start()
-                self._worker_count += 1
-            self._entries.append((request, future))
-        # On Windows, Ctrl-C does not end a wait without a timeout.
-        while not future.done():
-            wait([future], timeout=1)
-        return future.result()
-
-    def _drain_entries(self) -> None:
-        while True:
-            with self._lock:
-                if not self._entries:
-                    self._worker_count -= 1
-                    return
-                requests = [request for request, _ in islice(self._entries, MAX_PAGE_REQUESTS)]
-                page = split_into_pages(requests)[0]
-                futures = [self._entries.popleft()[1] for _ in page]
-            try:
-                results = Submission(self._pool, self._verifier, page).submit_page()
-            except Exception as error:
-                for future in futures:
-                    future.set_exception(error)
-            else:
-                for future, result in zip(futures, results, strict=True):
-                    future.set_result(result)

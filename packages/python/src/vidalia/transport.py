@@ -3,7 +3,7 @@
 import os
 import ssl
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
@@ -41,8 +41,8 @@ def _get_ssl_context(*_environment: str | None) -> ssl.SSLContext:
 class Transport:
     """One connection pool for each operator, because `httpx` scans its whole pool at each call."""
 
-    def __init__(self, record_date: Callable[[int], None]) -> None:
-        self._record_date = record_date
+    def __init__(self, record_date: Callable[[int], None], mirror_urls: Sequence[str]) -> None:
+        self._record_date, self._mirror_urls = record_date, mirror_urls
         self._clients: dict[str, httpx.Client] = {}
         self._clients_lock = Lock()
 
@@ -82,7 +82,8 @@ class Transport:
             record_head()
             with suppress(ValueError, OverflowError):
                 date = parsedate_to_datetime(response.headers.get("date", ""))
-                self._record_date(int(1_000 * date.timestamp()))
+                if api_url not in self._mirror_urls:
+                    self._record_date(int(1_000 * date.timestamp()))
             content = _read_body(response, record_transfer)
         if not response.is_success:
             _raise_error(response, content)

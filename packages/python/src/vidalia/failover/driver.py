@@ -66,6 +66,8 @@ class Exchange(Generic[T]):
     parse_body: Callable[[bytes], object] = parse_response_json
     needs_optional_data: bool = False
     """Whether the answer needs history or an index that only some operators keep."""
+    prefers_mirrors: bool = False
+    """Whether the client verifies the answer, so that a mirror may give it."""
 
 
 def _get_monotonic_ms() -> int:
@@ -129,13 +131,18 @@ class OperatorPool:
     """The operators of a registry."""
 
     def __init__(
-        self, api_urls: Sequence[str], timeout_s: float, record_date: Callable[[int], None]
+        self,
+        api_urls: Sequence[str],
+        mirror_urls: Sequence[str],
+        timeout_s: float,
+        record_date: Callable[[int], None],
     ) -> None:
         self._api_urls, self.timeout_s = api_urls, timeout_s
-        self._pool = Pool(len(api_urls), _MAX_OPEN_CALLS, secrets.randbits(32))
+        self._pool = Pool(len(api_urls), _MAX_OPEN_CALLS, secrets.randbits(32), len(mirror_urls))
+        self._server_urls = [*api_urls, *mirror_urls]
         self._pool_lock, self._succeeded_at_ms = Lock(), 0
         self._permits = {traffic: Semaphore(_MAX_EXCHANGES) for traffic in get_args(Traffic)}
-        self._transport = Transport(record_date)
+        self._transport = Transport(record_date, mirror_urls)
         self.agreement_count = self._pool.agreement_count
         """The least number of operators that includes an honest one."""
         self.quorum = len(api_urls) + 1 - self.agreement_count
@@ -177,7 +184,13 @@ class OperatorPool:
         """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
         ready_at_ms = _get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
         timeout_s = exchange.timeout_s or self.timeout_s
-        plan = Plan(exchange.traffic, exchange.needs_agreement, ready_at_ms, exchange.period)
+        plan = Plan(
+            exchange.traffic,
+            exchange.needs_agreement,
+            ready_at_ms,
+            exchange.period,
+            prefers_mirrors=exchange.prefers_mirrors,
+        )
         calls = _Calls(Attempts(self._pool, plan), self._pool_lock, self._transport)
         with self._permits[exchange.traffic]:
             # The wait for a permit counts toward the timeout only while no exchange succeeds.
@@ -192,7 +205,7 @@ class OperatorPool:
         while (now_ms := _get_monotonic_ms()) < deadline_ms:
             operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
             for operator in operators:
-                api_url = self._api_urls[operator]
+                api_url = self._server_urls[operator]
                 path = exchange.path if isinstance(exchange.path, str) else exchange.path()
                 body = exchange.build_body(api_url) if exchange.build_body else None
                 arguments = (operator, api_url, path, body, exchange.parse_body)
@@ -203,13 +216,15 @@ class OperatorPool:
                 )
             except Empty:
                 continue
-            api_url = self._api_urls[operator]
+            api_url = self._server_urls[operator]
             try:
                 if isinstance(response, OperatorError):
                     raise response
                 value = exchange.accept_response(response, api_url)
             except VidaliaError as error:
                 result, last_error = _classify_error(error), f"{api_url}: {error}"
+                if result == "unconfirmed" and operator >= len(self._api_urls):
+                    result = "pending"  # A mirror does not count toward an agreement.
                 calls.update_policy(Attempts.finish_call, operator, result)
                 if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
                     is_local = error.code in _LOCAL_CODES and (
