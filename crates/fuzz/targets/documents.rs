@@ -13,9 +13,15 @@ use vidalia_dealing::{
     DealingContext, DecryptionKey, create_dealing, read_constant_term, verify_dealing,
 };
 use vidalia_types::{Epoch, OperatorId, RegistryId, SiteId, decode, encode};
-use vidalia_verify::{Expectation, Freshness, Verifier, parse_document};
+use vidalia_verify::{
+    Expectation, Freshness, RequestProof, TitleProof, Verifier, parse_document,
+    parse_large_document,
+};
 
-use self::fixture::{PLEDGED_RECEIPT, Registry};
+use self::fixture::{
+    PERIOD, PLEDGED_RECEIPT, Registry, expect_receipt,
+    history::{BANK, History},
+};
 use super::Target;
 
 /// In either encoding, no document but `original` is valid.
@@ -53,6 +59,65 @@ pub fn build_acknowledgment_target() -> Target {
     build_document_target(registry.build_acknowledgment(2), move |acknowledgment| {
         let id = acknowledgment.result.request_id;
         verifier.verify_acknowledgment(acknowledgment, &id).is_ok()
+    })
+}
+
+/// No JSON document but `originals` is valid.
+fn build_json_target<T>(
+    originals: Vec<T>,
+    is_valid: impl Fn(&T) -> bool + Send + Sync + 'static,
+) -> Target
+where
+    T: Serialize + DeserializeOwned + Debug + PartialEq + Send + Sync + 'static,
+{
+    let seed_inputs = Vec::from_iter(
+        originals
+            .iter()
+            .map(|original| serde_json::to_vec(original).unwrap()),
+    );
+    Target::new(seed_inputs, move |input| {
+        (parse_large_document(input).ok().filter(&is_valid))
+            .inspect(|document| assert!(originals.contains(document), "{document:?}"))
+            .is_some()
+    })
+}
+
+pub fn build_request_proof_target() -> Target {
+    let registry = Registry::new(1);
+    let (verifier, history) = (Verifier::new(registry.key), History::new(&registry, 0));
+    let originals = vec![
+        history.prove_acknowledged_request(8),
+        history.prove_past_request(0),
+    ];
+    build_json_target(originals, move |proof: &RequestProof| {
+        let id = proof.request.result.request_id;
+        verifier.verify_request_proof(proof, &id).is_ok()
+    })
+}
+
+pub fn build_title_target() -> Target {
+    let registry = Registry::new(1);
+    let (verifier, history) = (Verifier::new(registry.key), History::new(&registry, 0));
+    let originals = vec![
+        history.prove_title(5, &[0, 4, 5, 6, 8, 9]),
+        history.prove_title(0, &[2, 7]),
+    ];
+    build_json_target(originals, move |proof: &TitleProof| {
+        let expectation = expect_receipt(proof.current.receipt.id);
+        verifier
+            .verify_title_proof(proof.clone(), &expectation)
+            .is_ok()
+    })
+}
+
+pub fn build_portfolio_target() -> Target {
+    let registry = Registry::new(1);
+    let (verifier, history) = (Verifier::new(registry.key), History::new(&registry, 0));
+    let originals = vec![history.prove_portfolio(BANK, &[&[0, 3], &[4, 5]])];
+    build_json_target(originals, move |proof| {
+        verifier
+            .verify_portfolio_proof(proof, BANK, Freshness::Period(PERIOD))
+            .is_ok()
     })
 }
 

@@ -41,5 +41,8 @@ pub const TARGETS: &[(&str, TargetBuilder)] = &[
     ("dealings", documents::build_dealing_target),
     ("proofs", documents::build_proof_target),
     ("acknowledgments", documents::build_acknowledgment_target),
+    ("request_proofs", documents::build_request_proof_target),
+    ("titles", documents::build_title_target),
+    ("portfolios", documents::build_portfolio_target),
     ("csv", documents::build_csv_target),
 ];
