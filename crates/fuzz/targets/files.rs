@@ -3,14 +3,16 @@
 #[path = "../../storage/tests/common/mod.rs"]
 mod fixture;
 
+use std::sync::Arc;
+
 use vidalia_ledger::Ledger;
-use vidalia_storage::FileSystem;
+use vidalia_storage::{FileSystem, MemoryArchive, MemoryFileSystem};
 use vidalia_types::{Height, Period};
 
 use self::fixture::{Disks, build_block, build_checkpoint, build_execution};
 use super::{Target, state::GenesisDisk};
 
-const LAST_HEIGHT: u64 = 9;
+const LAST_HEIGHT: u64 = 13;
 
 fn list_seed_inputs(files: &dyn FileSystem) -> Vec<Vec<u8>> {
     let build_input = |(name, index): (String, u8)| {
@@ -46,16 +48,27 @@ pub fn build_snapshot_target() -> Target {
     })
 }
 
-/// The log returns the original records or none.
+/// The log, whose oldest segment is archived, returns the original records or none.
 pub fn build_log_target() -> Target {
-    let original = Disks::default();
-    original.write_rounds(LAST_HEIGHT);
+    let join_disks = |data: MemoryFileSystem| Disks {
+        bulk: data.clone(),
+        data,
+    };
+    let (original, store) = (
+        join_disks(MemoryFileSystem::new()),
+        Arc::new(MemoryArchive::default()),
+    );
+    let segments = original.write_rounds(LAST_HEIGHT).get_archive();
+    segments.set_archive_store(store.clone());
+    segments.move_below(Height(LAST_HEIGHT)).unwrap();
+    segments.archive_oldest_segment().unwrap().unwrap();
     Target::new(list_seed_inputs(&original.data), move |input| {
-        let disks = original.copy_files();
+        let disks = join_disks(original.data.copy_files());
         overwrite_file(&disks.data, input);
         let Ok((log, recovered)) = disks.open_log() else {
             return false;
         };
+        log.get_archive().set_archive_store(store.clone());
         let (reader, mut block_count) = (log.get_reader(), 0);
         for height in 1..=LAST_HEIGHT {
             let (expected_block, expected_batches) = build_block(height);

@@ -205,6 +205,12 @@ impl Frontend {
     ) -> Result<T, ReadError> {
         let ledger = self.get_ledger().ok_or(ReadError::NotReady)?;
         let checkpoint = match period {
+            Some(period)
+                if self.get_recent_checkpoint(period).is_none()
+                    && self.log.is_period_archived(period) =>
+            {
+                return Err(LedgerError::ViewUnavailable(period).into());
+            }
             Some(period) => self.get_checkpoint(period).map_err(LedgerError::from)?,
             None => self.get_latest_checkpoint(),
         };

@@ -19,7 +19,7 @@ pub(super) fn format_name(number: u64, suffix: &str) -> String {
 
 /// Returns the numbers of the snapshot files with `suffix`, highest first.
 pub(super) fn list_numbers(data: &dyn FileSystem, suffix: &str) -> StorageResult<Vec<u64>> {
-    let names = data.list_files()?;
+    let names = data.list_files_with_prefix(PREFIX)?;
     let names = names.iter().rev();
     Ok(names
         .filter_map(|name| parse_file_number(name, PREFIX, suffix))

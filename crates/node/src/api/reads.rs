@@ -11,7 +11,8 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use vidalia_governance::{Governance, ProposalCheck};
 use vidalia_ledger::{LedgerReader, LedgerResult};
-use vidalia_replica::{Capability, ReadError, ServingState, Status};
+use vidalia_replica::{Capability, Frontend, ReadError, ServingState, Status};
+use vidalia_storage::StorageResult;
 use vidalia_types::{
     AccountId, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
     api::{
@@ -48,6 +49,23 @@ impl From<ReadError> for ApiError {
     }
 }
 
+/// Runs `read` on the threads of proofs, or on those of history if it has to wait for the archive.
+async fn read_log<T: Send + 'static>(
+    api: &Api,
+    cost: usize,
+    is_archived: bool,
+    read: impl FnOnce(&Frontend) -> StorageResult<T> + Clone + Send + 'static,
+) -> ApiResult<T> {
+    if is_archived {
+        let frontend = api.core.frontend.clone();
+        return api.history.run_query(move || Ok(read(&frontend)?)).await;
+    }
+    api.run_read(cost, |api| {
+        read(&api.core.frontend).map_err(ApiError::from_internal)
+    })
+    .await
+}
+
 impl ProofSource for Api {
     fn get_feed(&self) -> &CheckpointFeed {
         &self.core.feed
@@ -73,11 +91,9 @@ impl ProofSource for Api {
         if let Some(checkpoint) = self.core.frontend.get_recent_checkpoint(period) {
             return Ok(checkpoint);
         }
-        let read = self.run_read(1, move |api| {
-            api.core
-                .frontend
-                .get_checkpoint(period)
-                .map_err(ApiError::from_internal)
+        let is_archived = self.core.frontend.get_log().is_period_archived(period);
+        let read = read_log(self, 1, is_archived, move |frontend| {
+            frontend.get_checkpoint(period)
         });
         read.await?.ok_or_else(|| build_unsigned_error(period))
     }
@@ -256,11 +272,10 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
 
 pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> ApiResult<Response> {
     let recent = api.core.frontend.get_recent_block_digest(height);
-    let read = api.run_read(recent.map_or(OLD_BLOCK_COST, |_| 0), move |api| {
-        api.core
-            .frontend
-            .get_block_digest(height)
-            .map_err(ApiError::from_internal)
+    let is_archived = recent.is_none() && api.core.frontend.get_log().is_height_archived(height);
+    let cost = recent.map_or(OLD_BLOCK_COST, |_| 0);
+    let read = read_log(&api, cost, is_archived, move |frontend| {
+        frontend.get_block_digest(height)
     });
     let build_error = || {
         ApiError::new(

@@ -20,8 +20,10 @@ use super::{
 };
 use crate::{File, archive::ObjectDigest};
 
-/// A local group has the segments that end within this many heights, about 3.6 hours of blocks.
-const GROUP_HEIGHTS: u64 = 1 << 17;
+/// The segments of a local group end within this many heights and periods, and have this many
+/// consecutive numbers at most. Each is about eight hours at 30,000 transfers a second.
+const GROUP_WIDTHS: [u64; 3] = [1 << 18, 1 << 14, 1 << 11];
+type GroupKey = [u64; 3];
 
 /// One stored copy of a sealed segment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +68,7 @@ pub(super) struct Group {
 #[derive(Default)]
 pub(super) struct Catalog {
     /// The ascending names of each group of local segments.
-    local: BTreeMap<u64, (Vec<SealedName>, Group)>,
+    local: BTreeMap<GroupKey, (Vec<SealedName>, Group)>,
     /// By the number of the manifest file. A corrupt file has an empty group.
     pub(super) archived: BTreeMap<u64, Group>,
     /// Sealed segments that are missing, or whose index is corrupt or that of another segment.
@@ -84,8 +86,13 @@ pub(super) struct Catalog {
     pub(super) diverged: Vec<Range<Height>>,
 }
 
-fn get_group_number(name: &SealedName) -> u64 {
-    name.get_end_height().0 / GROUP_HEIGHTS
+fn get_group_key(name: &SealedName) -> GroupKey {
+    let values = [
+        name.get_end_height().0,
+        name.get_range(Table::Checkpoints).end,
+        name.number,
+    ];
+    std::array::from_fn(|index| values[index] / GROUP_WIDTHS[index])
 }
 
 impl Catalog {
@@ -94,19 +101,19 @@ impl Catalog {
         for name in names {
             catalog
                 .local
-                .entry(get_group_number(&name))
+                .entry(get_group_key(&name))
                 .or_default()
                 .0
                 .push(name);
         }
-        for number in Vec::from_iter(catalog.local.keys().copied()) {
-            catalog.edit_local_group(number, Vec::shrink_to_fit);
+        for key in Vec::from_iter(catalog.local.keys().copied()) {
+            catalog.edit_local_group(key, Vec::shrink_to_fit);
         }
         catalog
     }
 
-    fn edit_local_group(&mut self, number: u64, edit_names: impl FnOnce(&mut Vec<SealedName>)) {
-        let (names, group) = self.local.entry(number).or_default();
+    fn edit_local_group(&mut self, key: GroupKey, edit_names: impl FnOnce(&mut Vec<SealedName>)) {
+        let (names, group) = self.local.entry(key).or_default();
         edit_names(names);
         names.sort();
         names.dedup();
@@ -115,19 +122,19 @@ impl Catalog {
         group.listed = Coverage::from_names(names.iter());
         group.intact = Coverage::from_names(names.iter().filter(is_intact));
         if names.is_empty() {
-            self.local.remove(&number);
+            self.local.remove(&key);
         }
     }
 
     pub(super) fn has_local(&self, name: SealedName) -> bool {
-        (self.local.get(&get_group_number(&name)))
+        (self.local.get(&get_group_key(&name)))
             .is_some_and(|(names, _)| names.binary_search(&name).is_ok())
     }
 
     /// Records that the local file `name` has been written, or with `is_present` false, removed.
     pub(super) fn set_local(&mut self, name: SealedName, is_present: bool) {
         self.corrupt.remove(&SegmentCopy::from_local(name));
-        self.edit_local_group(get_group_number(&name), |names| {
+        self.edit_local_group(get_group_key(&name), |names| {
             names.retain(|other| *other != name);
             names.extend(is_present.then_some(name));
         });
@@ -154,12 +161,12 @@ impl Catalog {
         } else if self.corrupt.insert(copy) {
             self.checkpoint_loss_count += 1;
         }
-        self.edit_local_group(get_group_number(&copy.name), |_| {});
+        self.edit_local_group(get_group_key(&copy.name), |_| {});
     }
 
     /// Iterates over the local segments that hold only heights below `height`.
     pub(super) fn iterate_local_below(&self, height: Height) -> impl Iterator<Item = SealedName> {
-        let groups = self.local.range(..=height.0 / GROUP_HEIGHTS);
+        let groups = self.local.range(..[height.0 / GROUP_WIDTHS[0] + 1, 0, 0]);
         (groups.flat_map(|(_, (names, _))| names).copied())
             .filter(move |name| name.get_end_height() <= height)
     }

@@ -11,7 +11,10 @@ use vidalia_node::{
     config::Config,
     files::{read_json, write_json},
 };
-use vidalia_storage::{BlockLog, DiskFileSystem, FileSystem, Record, SEGMENT_TERMS, TermsStore};
+use vidalia_storage::{
+    BlockLog, DiskFileSystem, FileSystem, MANIFEST_PREFIX, MemoryArchive, Record, SEGMENT_TERMS,
+    TermsStore,
+};
 use vidalia_sync::{Item, Message, SyncServer};
 use vidalia_types::{
     AccountId, Acknowledgment, ByteString, Genesis, Height, OperatorIdentity, ReceiptId,
@@ -204,6 +207,23 @@ fn write_expected_sealed_segments_and_history_index() {
     });
     store.append(&Vec::from_iter(terms)).unwrap();
     check_samples("file-hashes.txt", &hash_files(&*data));
+}
+
+#[test]
+fn write_expected_manifest_and_archive_object() {
+    let workspace = copy_registry();
+    let (LedgerContext { data, .. }, mut log) = open_data(&workspace);
+    log.append(&[Record::Diverged(Height(2)..Height(3))], true)
+        .unwrap();
+    let (segments, store) = (log.get_archive(), Arc::new(MemoryArchive::default()));
+    segments.set_archive_store(store.clone());
+    segments.move_below(Height(u64::MAX)).unwrap();
+    segments.archive_oldest_segment().unwrap().unwrap();
+    let mut samples = hash_files(&*data);
+    samples.retain(|(name, _)| name.starts_with(MANIFEST_PREFIX));
+    let objects = std::mem::take(&mut store.lock_state().objects).into_iter();
+    samples.extend(objects.map(|(key, bytes)| (key, encode(&hash_parts(&[&bytes])))));
+    check_samples("archive-hashes.txt", &samples);
 }
 
 #[test]

@@ -1,0 +1,67 @@
+"""Builds a later release from a copy of the source, with one more rule and one changed message."""
+
+import subprocess
+from pathlib import Path
+
+from programs import PACKAGES_DIRECTORY
+
+_REPOSITORY = PACKAGES_DIRECTORY.parent
+_EDITS = {
+    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V2;": "NEWEST: Self = Self(3);"},
+    # Protocol version 3 allows a split into two parts only.
+    "crates/ledger/src/operations.rs": {
+        "(2..=MAX_SPLIT_PARTS).contains(&quantities.len()),": """
+            (2..=MAX_SPLIT_PARTS).contains(&quantities.len())
+                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(3))),"""
+    },
+    # Peer version 3 adds a field to the report of versions.
+    "crates/node/src/transport/hello.rs": {"<u16> = 2..=2;": "<u16> = 2..=3;"},
+    "crates/replica/src/interface.rs": {
+        "}\n\nimpl Message {": "NamedVersions(String, VersionReport) } impl Message {",
+        "| Self::Versions(_)": "| Self::Versions(_) | Self::NamedVersions(..)",
+    },
+    "crates/replica/src/running/mod.rs": {
+        "Message::Versions(report)": "Message::Versions(report) | Message::NamedVersions(_, report)"
+    },
+    "crates/replica/src/running/versions.rs": {
+        "VersionAction::Send(to, report) => {": """VersionAction::Send(to, report) => {
+            let named = Message::NamedVersions("next".to_owned(), report.clone());
+            host.send_message(Recipient::Operator(to), named);"""
+    },
+    "crates/node/src/driver.rs": {
+        "impl PeerMessage for Message {": """impl PeerMessage for Message {
+            fn get_peer_versions(&self) -> std::ops::RangeInclusive<u16> {
+                match self {
+                    Self::Versions(_) => 2..=2,
+                    Self::NamedVersions(..) => 3..=3,
+                    _ => 2..=3,
+                }
+            }"""
+    },
+}
+
+
+def _copy_source(destination: Path) -> None:
+    """Writes only changed files, so that a later build is incremental."""
+    paths = [*_REPOSITORY.glob("Cargo.*"), *_REPOSITORY.glob("crates/**/*")]
+    contents = {str(p.relative_to(_REPOSITORY)): p.read_bytes() for p in paths if p.is_file()}
+    for name, edits in _EDITS.items():
+        for old, new in edits.items():
+            assert contents[name].count(old.encode()) == 1, f"expected {old!r} once in {name}"
+            contents[name] = contents[name].replace(old.encode(), new.encode())
+    for path in destination.glob("crates/**/*"):
+        if path.is_file() and str(path.relative_to(destination)) not in contents:
+            path.unlink()
+    for name, content in contents.items():
+        path = destination / name
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+
+
+def build_next_release(directory: Path) -> str:
+    """Builds in `directory`, and returns the path of the `vidalia` binary."""
+    _copy_source(directory)
+    command = ["cargo", "build", "--locked", "--package=vidalia", "--target-dir=target"]
+    subprocess.run(command, cwd=directory, check=True)
+    return str(directory / "target/debug/vidalia")
