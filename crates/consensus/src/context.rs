@@ -37,6 +37,8 @@ pub enum Action {
         to: Recipient,
         message: Message,
     },
+    /// Sends to the current peers outside the committee.
+    SendToFollowers(Arc<Committee>, Message),
     /// Makes `safety` and `voted` durable, and only then sends `message`.
     Persist {
         safety: Box<SafetyState>,
@@ -137,6 +139,13 @@ impl Context {
             to: Recipient::All,
             message: self.build_message(body),
         });
+    }
+
+    pub fn send_to_followers(&mut self, body: Body) {
+        self.actions.push(Action::SendToFollowers(
+            self.committee.clone(),
+            self.build_message(body),
+        ));
     }
 
     /// Persists `safety` and `voted`, and then sends `message` to its member.

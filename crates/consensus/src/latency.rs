@@ -34,6 +34,8 @@ struct Link {
     /// The member's latest `Progress::sent_ms`, and when that arrived.
     last_progress: Option<(u16, u64)>,
     round_trips: Durations<ROUND_TRIP_SAMPLES>,
+    /// The round trip without a queue. It rises by 1 ms with each sample, because routes change.
+    min_round_trip_ms: Option<u64>,
 }
 
 pub(crate) struct Latency {
@@ -79,6 +81,8 @@ impl Latency {
         // A longer time shows an outage, or an echo of this operator's previous process.
         if let Some(sample_ms) = sample_ms.filter(|ms| *ms < context.timing.min_absence_ms) {
             link.round_trips.record_sample(sample_ms);
+            link.min_round_trip_ms =
+                Some(sample_ms.min(link.min_round_trip_ms.map_or(sample_ms, |ms| ms + 1)));
         }
         true
     }
@@ -99,6 +103,19 @@ impl Latency {
             Vec::from_iter(self.links.iter().enumerate().filter_map(find_round_trip_ms));
         times_ms.sort_unstable();
         times_ms.get(context.committee.get_quorum() - 1).copied()
+    }
+
+    /// Returns the median, over the reachable members, of the time that the last round trip spent in
+    /// queues. Only a queue on this operator's own link delays most of them.
+    pub fn compute_queue_delay_ms(&self, context: &Context, now_ms: u64) -> u64 {
+        let find_delay_ms = |link: &Link| {
+            let is_reachable = now_ms <= link.last_progress?.1 + context.timing.max_report_age_ms;
+            let delay_ms = link.round_trips.samples_ms.front()? - link.min_round_trip_ms?;
+            is_reachable.then_some(delay_ms)
+        };
+        let mut delays_ms = Vec::from_iter(self.links.iter().filter_map(find_delay_ms));
+        delays_ms.sort_unstable();
+        delays_ms.get(delays_ms.len() / 2).copied().unwrap_or(0)
     }
 
     /// Returns by how much a round exceeds what the configured timeout allows for.

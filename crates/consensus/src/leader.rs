@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_crypto::ShareSet;
 use vidalia_types::{
-    Block, BlsSignature, ComplaintCertificate, Multisignature, Now, Period, QuorumCertificate,
-    Round, VoteData, limits::MAX_BLOCK_BATCHES,
+    Block, BlockHash, BlsSignature, ComplaintCertificate, Multisignature, Now, Period,
+    QuorumCertificate, Round, VoteData, limits::MAX_BLOCK_BATCHES,
 };
 
 use crate::{
@@ -78,6 +78,13 @@ impl Leader {
             ballot.votes.insert(member, signature);
             ballot.last_voter = member;
         }
+    }
+
+    /// Returns the outstanding proposal, with every digest, if it is for the block with `hash`.
+    pub fn find_proposal(&self, hash: BlockHash) -> Option<&Proposal> {
+        let ballot = self.ballot.as_ref()?;
+        let has_batches = !ballot.proposal.block.batches.is_empty();
+        (has_batches && ballot.data.block_hash == hash).then_some(&ballot.proposal)
     }
 
     /// Records the `queries` for batches of the outstanding proposal, and returns whether there are any.
@@ -182,11 +189,8 @@ impl Leader {
             return None;
         }
         let (block, is_parent_final) = self.build_block(context, now, inputs, round)?;
-        let data = build_vote_data(
-            &block,
-            block.compute_hash(&context.local.registry_id),
-            is_parent_final,
-        );
+        let hash = block.compute_hash(&context.local.registry_id);
+        let data = build_vote_data(&block, hash, is_parent_final);
         let opening = is_opening.then(|| {
             Box::new(Opening {
                 view_certificate: inputs.view_certificate,
@@ -195,11 +199,17 @@ impl Leader {
         });
         let proposal = Proposal {
             block: Arc::new(block),
+            abbreviation: None,
             opening,
             batch_delay_ms: self.batch_delay_ms,
             needs_report: self.selector.needs_reports(now.monotonic_ms),
         };
-        context.broadcast_message(Body::Proposal(proposal.clone()));
+        proposal.send_abbreviated(
+            context,
+            now.monotonic_ms,
+            (inputs.lanes, inputs.peers),
+            hash,
+        );
         let committed = &inputs.chain.committed;
         if committed.round.view == round.view && committed.round.index > 0 {
             self.announced_period = Some(Period::from_timestamp(committed.timestamp_ms));

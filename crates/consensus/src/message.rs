@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Batch, BatchDigest, BatchHeader, Block, BlockHash, BlsSignature, ComplaintCertificate, Epoch,
-    Height, Multisignature, OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData,
-    encode,
+    Height, OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData, encode,
 };
+
+use crate::Proposal;
 
 /// Hash-to-curve domain separation tag of every `Statement`.
 pub const CONSENSUS_DST: &[u8] = b"VIDALIA_CONSENSUS_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -27,26 +28,6 @@ impl Statement {
     pub fn build_message(&self, registry_id: &RegistryId, epoch: Epoch) -> Vec<u8> {
         encode(&(registry_id, epoch, self))
     }
-}
-
-/// Evidence that a quorum has entered the view of a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Opening {
-    pub view_certificate: ComplaintCertificate,
-    /// A quorum's signatures on `Statement::NewView`.
-    pub new_views: Multisignature,
-}
-
-/// A leader's block. The connection authenticates the proposer.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    pub block: Arc<Block>,
-    /// Required unless the block's round directly follows its parent's.
-    pub opening: Option<Box<Opening>>,
-    /// How long a lane can wait before it sends a batch, and still reach the next block.
-    pub batch_delay_ms: u16,
-    /// Asks for a `Report` with the vote.
-    pub needs_report: bool,
 }
 
 /// An operator's progress, sent to all peers about five times a second.

@@ -9,7 +9,7 @@ use vidalia_consensus::LocalOperator;
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
 use vidalia_sync::SyncClient;
-use vidalia_types::{BlsPublicKey, Height, Job, Now, OperatorIdentity, Recipient};
+use vidalia_types::{BlsPublicKey, Committee, Height, Job, Now, OperatorIdentity, Recipient};
 
 use crate::{
     Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
@@ -60,6 +60,14 @@ impl Host {
     ) {
         self.actions
             .push(Action::Run(job.map(|result| Completion(wrap(result)))));
+    }
+
+    /// Sends `message` to the current peers outside `committee`.
+    pub fn send_to_followers(&mut self, committee: &Committee, message: &Message) {
+        let peers = self.peers.current.iter().map(|peer| peer.id);
+        for peer in Vec::from_iter(peers.filter(|peer| committee.find_index(*peer).is_none())) {
+            self.send_message(Recipient::Operator(peer), message.clone());
+        }
     }
 
     /// Returns a client for a snapshot from `min_height` on, which asks all current peers.

@@ -1,6 +1,8 @@
 //! Handlers of peer messages.
 
-use vidalia_types::{BlsSignature, Now, OperatorId, VoteData};
+use std::sync::Arc;
+
+use vidalia_types::{Block, BlockHash, BlsSignature, Now, OperatorId, VoteData};
 
 use super::Consensus;
 use crate::{
@@ -70,14 +72,39 @@ impl Consensus {
             Body::ForkEvidence(_) | Body::BlockRequest(_)
                 if !self.request_budgets.try_take(now_ms, sender, 1) => {}
             Body::ForkEvidence(evidence) => _ = self.handle_fork_evidence(now_ms, &evidence, false),
-            Body::BlockRequest(hash) => {
-                if let Some(block) = self.chain.get_block(&hash) {
-                    self.context
-                        .send_message(sender, Body::Block(block.clone()));
-                }
-            }
+            Body::BlockRequest(hash) => self.serve_block(sender, hash),
             Body::ProbeRequest { nonce } => self.answer_probe(now_ms, from, nonce),
         }
+    }
+
+    fn serve_block(&mut self, sender: usize, hash: BlockHash) {
+        let proposal = self
+            .leader
+            .as_ref()
+            .and_then(|leader| leader.find_proposal(hash));
+        let find_block = || self.chain.get_block(&hash).cloned().map(Body::Block);
+        if let Some(body) = proposal.cloned().map(Body::Proposal).or_else(find_block) {
+            self.context.send_message(sender, body);
+        }
+    }
+
+    /// Returns the complete block of `proposal`, or else asks `leader` for the complete proposal.
+    fn restore_block(
+        &mut self,
+        now_ms: u64,
+        leader: usize,
+        proposal: &Proposal,
+    ) -> Option<Arc<Block>> {
+        let Some(abbreviation) = &proposal.abbreviation else {
+            return Some(proposal.block.clone());
+        };
+        let block = abbreviation.restore_block(&self.context, &self.lanes, proposal.block.clone());
+        if block.is_none() {
+            self.request_budgets.charge_tokens(now_ms, leader, 1);
+            self.context
+                .send_message(leader, Body::BlockRequest(abbreviation.block_hash));
+        }
+        block
     }
 
     fn record_contact(&mut self, now_ms: u64, sender: usize) {
@@ -145,12 +172,7 @@ impl Consensus {
     }
 
     pub(super) fn handle_proposal(&mut self, now: Now, sender: usize, proposal: Proposal) {
-        let Proposal {
-            block,
-            opening,
-            batch_delay_ms,
-            needs_report,
-        } = proposal;
+        let Proposal { block, opening, .. } = &proposal;
         let now_ms = now.monotonic_ms;
         if let Some(opening) = &opening {
             self.handle_view_certificate(now, sender, &opening.view_certificate);
@@ -195,11 +217,28 @@ impl Consensus {
                     &opening.new_views,
                 )
             });
-        if !is_valid || block.batches.len() > vidalia_types::limits::MAX_BLOCK_BATCHES {
-            return;
+        if is_valid
+            && block.batches.len() <= vidalia_types::limits::MAX_BLOCK_BATCHES
+            && let Some(block) = self.restore_block(now_ms, sender, &proposal)
+        {
+            self.accept_proposal(now, sender, Proposal { block, ..proposal });
         }
+    }
+
+    fn accept_proposal(&mut self, now: Now, sender: usize, proposal: Proposal) {
+        let Proposal {
+            block,
+            opening,
+            batch_delay_ms,
+            needs_report,
+            ..
+        } = proposal;
+        let now_ms = now.monotonic_ms;
+        // While the leader waits for reports, no batch reaches the next block, so the vote gets the link first.
+        let write_ms = self.latency.writes.find_percentile_ms(90).unwrap_or(0);
+        let vote_ms = u64::from(needs_report) * (write_ms + self.context.timing.tick_ms);
         self.own_lane
-            .schedule_cut(now_ms + u64::from(batch_delay_ms));
+            .schedule_cut(now_ms + vote_ms.max(batch_delay_ms.into()));
         self.lanes
             .set_required(block.batches.iter().map(|reference| reference.digest));
         self.scheduler.update_required(&self.lanes);

@@ -436,6 +436,10 @@ impl Consensus {
             self.next_report_scan_ms = now_ms + self.context.timing.report_scan_ms;
             self.lanes.scan_reports(&self.context, now_ms, &self.peers);
         }
+        let compute_delay_ms = || self.latency.compute_queue_delay_ms(&self.context, now_ms);
+        self.own_lane
+            .pacer
+            .update_rate(&self.context, now_ms, compute_delay_ms);
         self.send_new_view(now_ms);
         self.monitor_leader(now);
     }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod own;
+mod pacer;
 mod recent;
 mod repair;
 mod scheduler;

@@ -8,7 +8,7 @@ use vidalia_types::{
     hash_parts, limits::MAX_BATCH_BYTES,
 };
 
-use super::{Lanes, Scheduler, backlog::Backlog, recent::SharedRequests};
+use super::{Lanes, Scheduler, backlog::Backlog, pacer::Pacer, recent::SharedRequests};
 use crate::{Body, context::Context, limits::MAX_LANE_BATCHES};
 
 /// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
@@ -57,6 +57,7 @@ fn compute_sendable_bytes(
 
 pub(crate) struct OwnLane {
     pub backlog: Backlog,
+    pub pacer: Pacer,
     first_cut_ms: u64,
     next_cut_ms: u64,
     earliest_cut_ms: u64,
@@ -68,6 +69,7 @@ impl OwnLane {
     pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
+            pacer: Pacer::default(),
             first_cut_ms,
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
@@ -91,6 +93,7 @@ impl OwnLane {
         }
         let max_bytes =
             compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) + limits.quota_bytes;
+        let max_bytes = max_bytes.min(self.pacer.compute_backlog_limit(context));
         let free_bytes = match max_bytes.saturating_sub(self.backlog.waiting_bytes) {
             0 => 0,
             // The largest request must fit.
@@ -134,12 +137,14 @@ impl OwnLane {
         let retained_bytes = if is_due { 0 } else { max_bytes };
         while let Some(own) = own
             && self.backlog.waiting_bytes > retained_bytes
+            && self.pacer.may_send(context, now_ms)
             && compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) > 0
         {
             let payload = self.backlog.take_payload((context, lanes), now, max_bytes);
             if payload.is_empty() {
                 break;
             }
+            self.pacer.record_batch(now_ms, payload.len());
             let (local, sequence) = (&context.local, lanes.lanes[own].held_sequence + 1);
             let batch = sign_batch(
                 &local.registry_id,

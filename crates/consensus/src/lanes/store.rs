@@ -107,6 +107,11 @@ impl Lane {
         Some(self.served_ms.max(ready_ms) + context.limits.compute_service_ms(head.weight))
     }
 
+    /// Returns whether evidence of a fork was ever accepted.
+    pub fn has_forked(&self) -> bool {
+        !self.forked_sequences.is_empty()
+    }
+
     pub fn is_forked(&self, now_ms: u64) -> bool {
         now_ms < self.forked_ms + self.fork_penalty_ms
     }

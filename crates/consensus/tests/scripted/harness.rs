@@ -99,6 +99,7 @@ pub fn build_reference(batch: &Batch) -> BatchReference {
 pub fn build_proposal(block: &Block, opening: Option<Opening>) -> Body {
     Body::Proposal(Proposal {
         block: Arc::new(block.clone()),
+        abbreviation: None,
         opening: opening.map(Box::new),
         batch_delay_ms: 0,
         needs_report: false,
@@ -217,7 +218,7 @@ impl Harness {
         }
     }
 
-    fn run_until_idle(&mut self) {
+    pub fn run_until_idle(&mut self) {
         loop {
             let actions = self.consensus.poll_actions(self.now);
             if actions.is_empty() {
@@ -232,6 +233,7 @@ impl Harness {
     fn apply_action(&mut self, action: Action) {
         match action {
             Action::Send { message, .. } => self.sent.push((message.body, false)),
+            Action::SendToFollowers(..) => {}
             Action::Persist {
                 safety,
                 voted,

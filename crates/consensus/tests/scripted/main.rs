@@ -6,6 +6,7 @@ mod flow_control;
 mod harness;
 mod lanes;
 mod leading;
+mod links;
 mod restart;
 mod takeover;
 mod uncommitted;

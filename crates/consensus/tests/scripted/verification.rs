@@ -82,6 +82,7 @@ fn verify_batches_of_proposal_before_earlier_ones() {
         ..harness.build_block(None, 0, 1)
     };
     let proposal = Proposal {
+        abbreviation: None,
         block: Arc::new(block.clone()),
         opening: None,
         batch_delay_ms: 0,

@@ -319,6 +319,9 @@ impl Running {
                 vidalia_consensus::Action::Send { to, message } => {
                     host.send_message(to, Message::Consensus(message))
                 }
+                vidalia_consensus::Action::SendToFollowers(committee, message) => {
+                    host.send_to_followers(&committee, &Message::Consensus(message))
+                }
                 vidalia_consensus::Action::Persist {
                     safety,
                     voted,

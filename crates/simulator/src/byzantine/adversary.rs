@@ -151,12 +151,12 @@ impl Adversary {
         };
         match &fault.kind {
             FaultKind::InvalidVotes(forgery) if forgery.send_early && forgery.is_due(now) => {
-                self.send_blind_vote(from, &proposal.block, Some(forgery.mode));
+                self.send_blind_vote(from, proposal, Some(forgery.mode));
             }
             FaultKind::FaultyLane(LaneMode::Framing(FramingMode::FetchEveryLane)) => {
                 self.fetch_every_lane(from)
             }
-            FaultKind::Equivocation { .. } => self.send_blind_vote(from, &proposal.block, None),
+            FaultKind::Equivocation { .. } => self.send_blind_vote(from, proposal, None),
             _ => {}
         }
     }
@@ -245,6 +245,7 @@ impl Adversary {
             Some(Body::Batch(batch)) => Body::Batch(self.fork_batch(batch)?),
             Some(Body::Proposal(proposal)) => {
                 let mut proposal = proposal.clone();
+                proposal.abbreviation = None;
                 let block = Arc::make_mut(&mut proposal.block);
                 block.timestamp_ms += 1;
                 block.batches.pop();

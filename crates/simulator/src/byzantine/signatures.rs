@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use vidalia_checkpoint::{Message as SigningMessage, Share, Subject};
-use vidalia_consensus::{Body, CONSENSUS_DST, Statement, safety::build_vote_data};
+use vidalia_consensus::{Body, CONSENSUS_DST, Proposal, Statement, safety::build_vote_data};
 use vidalia_crypto::{BlsSecretKey, Scalar};
 use vidalia_replica::Message;
 use vidalia_types::{
-    ACKNOWLEDGMENT_DST, Block, BlsSignature, CHECKPOINT_DST, Height, Now, OperatorId, Period,
-    Recipient, StateRoot, build_checkpoint_message, hash_value,
+    ACKNOWLEDGMENT_DST, BlsSignature, CHECKPOINT_DST, Height, Now, OperatorId, Period, Recipient,
+    StateRoot, build_checkpoint_message, hash_value,
 };
 
 use super::{
@@ -156,10 +156,14 @@ impl Adversary {
     pub(super) fn send_blind_vote(
         &mut self,
         leader: OperatorId,
-        block: &Block,
+        proposal: &Proposal,
         mode: Option<ForgeryMode>,
     ) {
-        let data = build_vote_data(block, block.compute_hash(&self.registry_id), false);
+        let hash = (proposal.abbreviation.as_ref()).map_or_else(
+            || proposal.block.compute_hash(&self.registry_id),
+            |abbreviation| abbreviation.block_hash,
+        );
+        let data = build_vote_data(&proposal.block, hash, false);
         let signature = match mode {
             Some(mode) => self.forge_signature(Target::Votes, mode, &data.block_hash.0),
             None => self.sign_statement(Statement::Vote(data)),

@@ -132,6 +132,7 @@ fn encode_consensus_messages() -> Samples {
         ))),
         Body::Progress(progress.clone()),
         Body::Proposal(consensus::Proposal {
+            abbreviation: None,
             block: build_block(),
             opening: Some(Box::new(Opening {
                 view_certificate: COMPLAINTS,

@@ -1,0 +1,187 @@
+//! A leader's proposal, and its abbreviation for a recipient that holds the batches.
+//!
+//! With 100 operators and two control connections, 100 digests occupy a link of 200 Mbit/s for
+//! 27 ms. An abbreviated reference has 4 bytes in place of 34.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_types::{
+    BatchDigest, BatchReference, Block, BlockHash, ComplaintCertificate, Multisignature, OperatorId,
+};
+
+use crate::{Body, context::Context, lanes::Lanes, limits::MAX_LANE_BATCHES, peers::Peers};
+
+const _: () = assert!(MAX_LANE_BATCHES <= u8::MAX as u64);
+
+/// Evidence that a quorum has entered the view of a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    pub view_certificate: ComplaintCertificate,
+    /// A quorum's signatures on `Statement::NewView`.
+    pub new_views: Multisignature,
+}
+
+/// The digests of a block that its encoding omits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Abbreviation {
+    /// The hash of the complete block.
+    pub block_hash: BlockHash,
+    /// For each batch of the block, the low byte of its sequence if its digest is omitted.
+    pub sequences: Vec<Option<u8>>,
+}
+
+/// A leader's block. The connection authenticates the proposer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The digests that `abbreviation` omits decode as zero.
+    pub block: Arc<Block>,
+    pub abbreviation: Option<Box<Abbreviation>>,
+    /// Required unless the block's round directly follows its parent's.
+    pub opening: Option<Box<Opening>>,
+    /// How long a lane can wait before it sends a batch, and still reach the next block.
+    pub batch_delay_ms: u16,
+    /// Asks for a `Report` with the vote.
+    pub needs_report: bool,
+}
+
+impl Proposal {
+    /// Sends this complete proposal to every member, without the digests of the batches that the
+    /// member reports to hold. A silent member is assumed to hold all. A sequence does not
+    /// identify a batch of a lane that has forked.
+    pub(crate) fn send_abbreviated(
+        &self,
+        context: &mut Context,
+        now_ms: u64,
+        (lanes, peers): (&Lanes, &Peers),
+        block_hash: BlockHash,
+    ) {
+        let find_slot = |reference: &BatchReference| {
+            let index = context.committee.find_index(reference.lane)?;
+            let lane = Some(&lanes.lanes[index]).filter(|lane| !lane.has_forked())?;
+            let mut slots = lane.iterate_held();
+            let (sequence, _) =
+                slots.find(|(_, slot)| slot.batch.get_digest() == reference.digest)?;
+            Some((index, sequence))
+        };
+        let slots = Vec::from_iter(self.block.batches.iter().map(find_slot));
+        if slots.iter().all(Option::is_none) {
+            return context.broadcast_message(Body::Proposal(self.clone()));
+        }
+        let own_member = context.own_member;
+        for member in (0..context.get_member_count()).filter(|member| Some(*member) != own_member) {
+            let is_silent = peers.get_silence_ms(now_ms, member) > context.timing.timeout_ms;
+            let abbreviate_slot = |slot: &Option<(usize, u64)>| {
+                let (lane, sequence) = (*slot)?;
+                (is_silent || peers.get_progress(member)?.held_sequences[lane] >= sequence)
+                    .then_some(sequence as u8)
+            };
+            let abbreviation = Some(Box::new(Abbreviation {
+                block_hash,
+                sequences: slots.iter().map(abbreviate_slot).collect(),
+            }));
+            let proposal = Self {
+                abbreviation,
+                ..self.clone()
+            };
+            context.send_message(member, Body::Proposal(proposal));
+        }
+        context.send_to_followers(Body::Proposal(self.clone()));
+    }
+}
+
+impl Abbreviation {
+    /// Returns `block` with the omitted digests taken from `lanes`, if that gives `block_hash`.
+    pub(crate) fn restore_block(
+        &self,
+        context: &Context,
+        lanes: &Lanes,
+        mut block: Arc<Block>,
+    ) -> Option<Arc<Block>> {
+        let references = Arc::make_mut(&mut block).batches.iter_mut();
+        for (reference, low_byte) in references.zip(&self.sequences) {
+            if let Some(low_byte) = low_byte {
+                let lane = &lanes.lanes[context.committee.find_index(reference.lane)?];
+                let distance = low_byte.wrapping_sub(lane.committed_sequence as u8);
+                let slot = lane.get_slot(lane.committed_sequence + u64::from(distance))?;
+                reference.digest = slot.batch.get_digest();
+            }
+        }
+        (block.compute_hash(&context.local.registry_id) == self.block_hash).then_some(block)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum BatchName {
+    Digest(BatchDigest),
+    Sequence(u8),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EncodedProposal {
+    /// The block without its batches.
+    header: Block,
+    batches: Vec<(OperatorId, BatchName)>,
+    block_hash: Option<BlockHash>,
+    opening: Option<Box<Opening>>,
+    batch_delay_ms: u16,
+    needs_report: bool,
+}
+
+impl BorshSerialize for Proposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let (mut header, abbreviation) = (Block::clone(&self.block), self.abbreviation.as_ref());
+        let encode_reference = |(index, reference): (usize, BatchReference)| {
+            let sequence =
+                abbreviation.and_then(|abbreviation| *abbreviation.sequences.get(index)?);
+            let name = sequence.map_or(BatchName::Digest(reference.digest), BatchName::Sequence);
+            (reference.lane, name)
+        };
+        let references = std::mem::take(&mut header.batches).into_iter();
+        let encoded = EncodedProposal {
+            header,
+            batches: references.enumerate().map(encode_reference).collect(),
+            block_hash: abbreviation.map(|abbreviation| abbreviation.block_hash),
+            opening: self.opening.clone(),
+            batch_delay_ms: self.batch_delay_ms,
+            needs_report: self.needs_report,
+        };
+        encoded.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Proposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let encoded = EncodedProposal::deserialize_reader(reader)?;
+        let decode_reference = |(lane, name)| {
+            let (digest, sequence) = match name {
+                BatchName::Digest(digest) => (digest, None),
+                BatchName::Sequence(sequence) => (BatchDigest::default(), Some(sequence)),
+            };
+            (BatchReference { lane, digest }, sequence)
+        };
+        let (batches, sequences): (_, Vec<_>) =
+            encoded.batches.into_iter().map(decode_reference).unzip();
+        let lacks_hash = encoded.block_hash.is_none() && sequences.iter().any(Option::is_some);
+        if lacks_hash || !encoded.header.batches.is_empty() {
+            let message =
+                "expected a header without batches, and block_hash if a digest is omitted";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self {
+            block: Arc::new(Block {
+                batches,
+                ..encoded.header
+            }),
+            abbreviation: encoded.block_hash.map(|block_hash| {
+                Box::new(Abbreviation {
+                    block_hash,
+                    sequences,
+                })
+            }),
+            opening: encoded.opening,
+            batch_delay_ms: encoded.batch_delay_ms,
+            needs_report: encoded.needs_report,
+        })
+    }
+}
