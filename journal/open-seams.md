@@ -87,7 +87,9 @@ timeout adapts only to responses, which the duplicates delay. In the table, all 
 A window that halves at each timeout was rejected, because `f` silent members would keep it small. The
 first budget served the lowest item first, so an item that always times out starved the others
 (`retry_item_although_lower_items_time_out_for_ever`). Batches that a lane delivers after their commit
-are still dropped and fetched once more.
+are still dropped and fetched once more. The simulator's `degraded-compound` with 49 operators does not
+show the collapse: honest operators sent 56 Mbit/s without the budget and 54 with it, and the proof p99
+was 5.0 s in both. The fix has not been run on 100 machines.
 
 ## The rest
 

@@ -4,6 +4,7 @@ mod documents;
 mod files;
 mod history;
 mod messages;
+mod signed_block;
 mod state;
 
 type Check = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
@@ -38,6 +39,7 @@ pub const TARGETS: &[(&str, TargetBuilder)] = &[
     ("snapshots", files::build_snapshot_target),
     ("log", files::build_log_target),
     ("history", history::build_history_target),
+    ("signed", signed_block::build_signed_block_target),
     ("dealings", documents::build_dealing_target),
     ("proofs", documents::build_proof_target),
     ("acknowledgments", documents::build_acknowledgment_target),
