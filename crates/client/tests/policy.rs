@@ -305,6 +305,29 @@ fn avoid_frozen_third_after_all_others_fail_briefly() {
 }
 
 #[test]
+fn leave_refusing_operators_when_the_others_recover() {
+    for (operator_count, faulty_count) in [(4, 1), (10, 3), (100, 33)] {
+        let plans = Vec::from_iter((0..300).map(|index| build_plan(Traffic::Write, 100 * index)));
+        let report = run_exchanges(
+            Pool::new(operator_count, 12_800, 1),
+            &plans,
+            &|operator, now_ms, _| match now_ms {
+                _ if operator < faulty_count => {
+                    answer_after(operator, 90, CallResult::RetryAfter(0))
+                }
+                ..20_000 => vec![(90, Event::Finish(operator, CallResult::Failed))],
+                _ => answer_after(operator, COMMIT_MS, CallResult::Accepted),
+            },
+        );
+        assert!(
+            report.durations_ms[299] <= 28_000,
+            "{operator_count}: {}",
+            report.durations_ms[299]
+        );
+    }
+}
+
+#[test]
 fn hedge_one_page_at_most_while_own_link_is_full() {
     let plans = [Plan {
         first_operator: Some(0),
@@ -398,6 +421,7 @@ fn record_breaker_scenario() -> Value {
     record_scenario(4, 400, &plans, &|operator, now_ms, _| {
         let result = match (operator, now_ms) {
             (0, 0 | 3_000 | 12_000) => CallResult::Failed,
+            (_, 13_000..14_500) => CallResult::Pending,
             (1.., 4_000..4_400) => CallResult::RetryAfter(1_000),
             _ => CallResult::Accepted,
         };

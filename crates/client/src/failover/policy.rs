@@ -160,6 +160,12 @@ impl Attempts {
         self.retry_at_ms = now_ms + mean_ms / 2 + pool.draw_number(mean_ms);
     }
 
+    /// After that many failed calls, the shared state misleads: operators that refuse every call
+    /// stay connected and trusted, while honest ones are still avoided after an outage.
+    fn ignores_health(&self) -> bool {
+        self.failure_count > IMMEDIATE_RETRY_COUNT
+    }
+
     fn is_available(&self, pool: &Pool, now_ms: u64, index: usize) -> bool {
         let entry = &pool.operators[index];
         entry.admissions[self.plan.traffic as usize].is_open(now_ms)
@@ -183,6 +189,7 @@ impl Attempts {
     fn list_operators(&self, pool: &Pool, now_ms: u64) -> Vec<usize> {
         let needs_trust = !self.plan.needs_agreement
             && self.unconfirmed.is_empty()
+            && !self.ignores_health()
             && pool.has_enough_trusted(now_ms);
         let is_candidate = |index: &usize| {
             (!needs_trust || pool.operators[*index].is_trusted(now_ms))
@@ -206,7 +213,11 @@ impl Attempts {
         }
         retain_if_any(&mut candidates, |index| !self.tried.contains(index));
         let preferred = self.plan.first_operator.filter(|_| self.tried.is_empty());
-        let operator = pool.select_operator(now_ms, candidates, preferred, is_hedge);
+        let operator = if self.ignores_health() && !is_hedge {
+            candidates[pool.draw_number(candidates.len() as u64) as usize]
+        } else {
+            pool.select_operator(now_ms, candidates, preferred, is_hedge)
+        };
         let started_at_ms = now_ms.max(self.plan.ready_at_ms);
         let timeout_ms = pool.get_timeout_ms((self.plan.traffic, Phase::Head));
         self.tried.insert(operator);

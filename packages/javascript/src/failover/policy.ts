@@ -146,6 +146,10 @@ export class Attempts {
     this.#retryAtMs = nowMs + meanMs / 2 + this.pool.drawNumber(meanMs);
   }
 
+  #ignoresHealth(): boolean {
+    return this.#failureCount > IMMEDIATE_RETRY_COUNT;
+  }
+
   #isAvailable(nowMs: number, operator: Operator): boolean {
     return (
       operator.admissions[this.plan.traffic].isOpen(nowMs) &&
@@ -167,6 +171,7 @@ export class Attempts {
     const needsTrust =
       !this.plan.needsAgreement &&
       this.#unconfirmed.size === 0 &&
+      !this.#ignoresHealth() &&
       this.pool.hasEnoughTrusted(nowMs);
     return this.pool.operators.filter(
       (operator) =>
@@ -181,7 +186,10 @@ export class Attempts {
     if (available.length === 0) return undefined;
     const candidates = filterIfAny(available, (operator) => !this.#tried.has(operator));
     const preferred = this.#tried.size === 0 ? plan.firstOperator : undefined;
-    const operator = pool.selectOperator(nowMs, candidates, preferred, isHedge);
+    const operator =
+      this.#ignoresHealth() && !isHedge
+        ? candidates[pool.drawNumber(candidates.length)]
+        : pool.selectOperator(nowMs, candidates, preferred, isHedge);
     if (!operator) return undefined;
     const startedAtMs = Math.max(nowMs, plan.readyAtMs);
     const timeoutMs = pool.getTimeoutMs(plan.traffic, "head");

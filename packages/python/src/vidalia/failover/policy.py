@@ -138,6 +138,9 @@ class Attempts:
         mean_ms = min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent)
         self._retry_at_ms = now_ms + mean_ms // 2 + self._pool.draw_number(mean_ms)
 
+    def _ignores_health(self) -> bool:
+        return self._failure_count > _IMMEDIATE_RETRY_COUNT
+
     def _is_available(self, now_ms: int, operator: Operator) -> bool:
         return (
             operator.admissions[self._plan.traffic].is_open(now_ms)
@@ -159,7 +162,11 @@ class Attempts:
 
     def _list_operators(self, now_ms: int) -> list[Operator]:
         needs_several = self._plan.needs_agreement or self._unconfirmed
-        needs_trust = not needs_several and self._pool.has_enough_trusted(now_ms)
+        needs_trust = (
+            not needs_several
+            and not self._ignores_health()
+            and self._pool.has_enough_trusted(now_ms)
+        )
         return [
             operator
             for operator in self._pool.operators
@@ -173,7 +180,10 @@ class Attempts:
             return None
         candidates = filter_if_any(available, lambda operator: operator not in self._tried)
         preferred = None if self._tried else plan.first_operator
-        operator = pool.select_operator(now_ms, candidates, preferred, is_hedge)
+        if self._ignores_health() and not is_hedge:
+            operator = candidates[pool.draw_number(len(candidates))]
+        else:
+            operator = pool.select_operator(now_ms, candidates, preferred, is_hedge)
         started_at_ms = max(now_ms, plan.ready_at_ms)
         timeout_ms = pool.get_timeout_ms(plan.traffic, "head")
         self._calls[operator.index] = _OpenCall(
