@@ -7,7 +7,9 @@ use crate::timing::Timing;
 /// Consecutive views that may time out before the timeout grows. Up to this many are likelier to
 /// have faulty leaders than to mean a slow network.
 const FREE_FAILURES: u32 = 6;
+/// The timeout grows to 16 times the configured one, and to 128 times while round trips are long.
 const MAX_FAILURES: u32 = FREE_FAILURES + 8;
+pub(crate) const MAX_SLOW_NETWORK_FAILURES: u32 = FREE_FAILURES + 14;
 /// Commits within the configured timeout's half that restore the configured timeout.
 const FAST_COMMITS_TO_RESET: u32 = 10;
 
@@ -20,6 +22,7 @@ pub(crate) struct Backoff {
     returned_members: BTreeSet<usize>,
     /// Set from such a return until it restores the timeout.
     is_reset_pending: bool,
+    is_network_slow: bool,
 }
 
 impl Backoff {
@@ -28,9 +31,17 @@ impl Backoff {
         timing.timeout_ms << self.failure_count.saturating_sub(FREE_FAILURES).div_ceil(2)
     }
 
+    fn get_max_failures(&self) -> u32 {
+        if self.is_network_slow {
+            MAX_SLOW_NETWORK_FAILURES
+        } else {
+            MAX_FAILURES
+        }
+    }
+
     /// Records the end of a view whose leader was responsive but late.
     pub fn record_failure(&mut self, timing: &Timing, now_ms: u64) {
-        self.failure_count = MAX_FAILURES.min(self.failure_count + 1);
+        self.failure_count = self.get_max_failures().min(self.failure_count + 1);
         self.fast_commit_count = 0;
         self.next_decay_ms = now_ms + timing.backoff_decay_ms.max(4 * self.get_timeout_ms(timing));
     }
@@ -61,7 +72,9 @@ impl Backoff {
     /// Performs a pending reset if the configured timeout suffices for `round_trip_ms` to a quorum.
     /// Faulty members cannot prevent that once all honest ones are reachable.
     pub fn record_round_trip(&mut self, timing: &Timing, round_trip_ms: u64) {
-        if self.is_reset_pending && round_trip_ms <= timing.round_trip_ms.end {
+        self.is_network_slow = round_trip_ms > timing.round_trip_ms.end;
+        self.failure_count = self.failure_count.min(self.get_max_failures());
+        if self.is_reset_pending && !self.is_network_slow {
             (self.failure_count, self.is_reset_pending) = (0, false);
         }
     }

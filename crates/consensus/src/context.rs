@@ -7,8 +7,8 @@ use rand_chacha::ChaCha12Rng;
 use vidalia_crypto::{BlsSecretKey, ShareSet, SignatureScheme, Signers, SigningKey};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
-    BlsSignature, Committee, Job, MemberCount, Multisignature, OperatorId, Parameters, Recipient,
-    RegistryId, SafetyState,
+    BlsSignature, Committee, Job, MemberCount, Multisignature, OperatorId, Parameters, ParsedBatch,
+    Recipient, RegistryId, SafetyState,
 };
 
 use crate::{
@@ -45,6 +45,13 @@ pub enum Action {
         voted: Option<VotedBlock>,
         message: Option<(OperatorId, Message)>,
     },
+    /// Appends `batches` to the log, as `Record::Batches`. They need no sync.
+    AppendBatches {
+        batches: Vec<Arc<ParsedBatch>>,
+        is_own: bool,
+    },
+    /// Makes a new own batch durable, and then passes it to `handle_durable_batch`.
+    PersistBatch(Arc<ParsedBatch>),
     Run(Job<VerifiedBatches>),
     /// Stops reading the lane traffic of `peer` for `duration_ms`.
     Throttle {

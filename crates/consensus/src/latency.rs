@@ -78,8 +78,8 @@ impl Latency {
         link.last_progress = Some((progress.sent_ms, now_ms));
         let echo_ms = (context.own_member).and_then(|own| *progress.echoes_ms.get(own)?);
         let sample_ms = echo_ms.map(|echo_ms| u64::from((now_ms as u16).wrapping_sub(echo_ms)));
-        // A longer time shows an outage, or an echo of this operator's previous process.
-        if let Some(sample_ms) = sample_ms.filter(|ms| *ms < context.timing.min_absence_ms) {
+        // A longer time may also show an outage, or an echo of this operator's previous process.
+        if let Some(sample_ms) = sample_ms.map(|ms| ms.min(context.timing.min_absence_ms)) {
             link.round_trips.record_sample(sample_ms);
             link.min_round_trip_ms =
                 Some(sample_ms.min(link.min_round_trip_ms.map_or(sample_ms, |ms| ms + 1)));

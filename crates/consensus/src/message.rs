@@ -5,10 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Batch, BatchDigest, BatchHeader, Block, BlockHash, BlsSignature, ComplaintCertificate, Epoch,
-    Height, OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData, encode,
+    OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData, encode,
 };
 
 use crate::Proposal;
+
+use crate::Progress;
 
 /// Hash-to-curve domain separation tag of every `Statement`.
 pub const CONSENSUS_DST: &[u8] = b"VIDALIA_CONSENSUS_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -28,20 +30,6 @@ impl Statement {
     pub fn build_message(&self, registry_id: &RegistryId, epoch: Epoch) -> Vec<u8> {
         encode(&(registry_id, epoch, self))
     }
-}
-
-/// An operator's progress, sent to all peers about five times a second.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Progress {
-    pub view: View,
-    pub committed_height: Height,
-    pub is_voting: bool,
-    /// For each lane in committee order, the sequence up to which the sender holds every batch.
-    pub held_sequences: Vec<u64>,
-    /// The low bits of the sender's monotonic clock.
-    pub sent_ms: u16,
-    /// For each member in committee order, its latest `sent_ms` plus the time since that arrived.
-    pub echoes_ms: Vec<Option<u16>>,
 }
 
 /// A requested batch: the one with `digest` if that is set, otherwise any.

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use vidalia_types::{BatchReference, ChainPosition, Round, limits::MAX_BLOCK_BATCHES};
+use vidalia_types::{
+    BatchReference, ChainPosition, Period, Round,
+    limits::{MAX_BLOCK_BATCHES, PERIOD_MS},
+};
 
 use crate::{
     context::Context,
@@ -46,7 +49,8 @@ pub(crate) struct Selector {
     /// The same for all lanes, and the duration that the last slow round caused.
     pessimistic_until_ms: u64,
     pessimistic_ms: u64,
-    next_forked_batch_ms: u64,
+    /// The period of the last batch of a throttled lane.
+    forked_batch_period: Option<Period>,
     /// Bytes by which the last batches of earlier blocks exceeded their allowances.
     excess_bytes: usize,
     /// Bitmap of the members that formed the last quorum, and will probably form the next.
@@ -61,7 +65,7 @@ impl Selector {
             demoted_until_ms: vec![0; context.get_member_count()],
             pessimistic_until_ms: now_ms + pessimistic_ms,
             pessimistic_ms,
-            next_forked_batch_ms: 0,
+            forked_batch_period: None,
             excess_bytes: 0,
             last_quorum: 0,
         }
@@ -122,6 +126,14 @@ impl Selector {
             })
     }
 
+    /// Returns whether the block after `parent` may have a batch of a throttled lane.
+    fn try_take_forked_batch(&mut self, context: &Context, parent: &ChainPosition) -> bool {
+        let period = Period::from_timestamp(parent.timestamp_ms);
+        let offset_ms = parent.timestamp_ms % PERIOD_MS + context.timing.round_ms;
+        context.timing.forked_batch_ms.contains(&offset_ms)
+            && self.forked_batch_period.replace(period) != Some(period)
+    }
+
     /// Chooses the batches of a block with `allowance` on top of `parent`.
     pub fn select_batches(
         &mut self,
@@ -139,7 +151,7 @@ impl Selector {
             candidates.extend(batches.map(|(_, due_ms, slot)| (due_ms, lane, slot)));
         }
         candidates.sort_by_key(|(due_ms, _, _)| *due_ms);
-        let (mut references, mut byte_count) = (Vec::new(), 0);
+        let (mut references, mut byte_count, mut has_forked_lane) = (Vec::new(), 0, false);
         for (due_ms, lane, slot) in candidates {
             // The excess of a large batch must not delay the lanes that stay within their shares.
             let exceeds_share = due_ms > now_ms;
@@ -147,11 +159,15 @@ impl Selector {
             if charged_bytes >= allowance || references.len() == MAX_BLOCK_BATCHES {
                 break;
             }
-            if lanes.lanes[lane].is_forked(now_ms) {
-                if now_ms < self.next_forked_batch_ms {
+            // Even after its penalty, all the batches of a lane may be forks.
+            let state = &lanes.lanes[lane];
+            if state.was_forked_recently(now_ms) {
+                if has_forked_lane
+                    || (state.is_forked(now_ms) && !self.try_take_forked_batch(context, parent))
+                {
                     continue;
                 }
-                self.next_forked_batch_ms = now_ms + context.timing.forked_batch_interval_ms;
+                has_forked_lane = true;
             }
             references.push(BatchReference {
                 lane: context.get_operator(lane),

@@ -92,11 +92,14 @@ pub(crate) struct Timing {
     pub demotion_ms: u64,
     /// While the window is closed, a lane gets one batch this long after its last commit.
     pub starvation_ms: u64,
-    /// How long a lane is throttled after evidence of a fork. An honest owner forks after a restart
-    /// if it has forgotten unordered batches, so the penalty starts at the lower bound and doubles.
+    /// Time after its sequence commits from which evidence of a fork counts as a replay.
+    pub fork_report_ms: u64,
+    /// How long a lane is throttled after evidence of a fork. An honest owner can fork only if it has
+    /// lost its log. The penalty grows fourfold with each repetition.
     pub fork_penalty_ms: Range<u64>,
-    /// Least time between two batches of forked lanes, each of which voters may have to fetch.
-    pub forked_batch_interval_ms: u64,
+    /// The part of each period in which one batch of a throttled lane is ordered. Voters may have to
+    /// fetch it, and a slow round then delays no checkpoint.
+    pub forked_batch_ms: Range<u64>,
     /// Longest pause of a peer's lane traffic for one batch.
     pub max_throttle_ms: u64,
     /// How long an owner defers a request that a verified batch contains. It exceeds a loaded commit.
@@ -150,8 +153,9 @@ impl Timing {
             pessimistic_ms: PERIOD_MS / 2..8 * PERIOD_MS,
             demotion_ms: 15 * PERIOD_MS,
             starvation_ms: PERIOD_MS,
-            fork_penalty_ms: PERIOD_MS / 2..8 * PERIOD_MS,
-            forked_batch_interval_ms: PERIOD_MS / 2,
+            fork_report_ms: PERIOD_MS / 2,
+            fork_penalty_ms: 8 * PERIOD_MS..128 * PERIOD_MS,
+            forked_batch_ms: PERIOD_MS / 4..PERIOD_MS / 2 + round_ms,
             max_throttle_ms: PERIOD_MS,
             copy_deferral_ms: PERIOD_MS,
             execution_ms: PERIOD_MS / 5,

@@ -131,6 +131,11 @@ impl LedgerReader {
         Some(block.digest.record.height)
     }
 
+    /// Returns whether request `id` has succeeded in a block of the result window.
+    pub fn has_committed(&self, id: &RequestId) -> bool {
+        self.shared.window.read().has_committed(id)
+    }
+
     /// Returns the acknowledgment of request `id`, given the `signature` of its block.
     pub fn build_acknowledgment(
         &self,

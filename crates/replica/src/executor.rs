@@ -5,9 +5,11 @@ use std::{collections::VecDeque, sync::Arc};
 use vidalia_ledger::{Ledger, LedgerResult};
 use vidalia_storage::{LogReader, ignore_corruption};
 use vidalia_types::{
-    Block, BlockHash, ExecutionRecord, Height, Job, ParsedBatch, Period, Queue, QuorumCertificate,
-    RegistryId, SealedPeriods,
+    Block, BlockHash, ExecutionRecord, Height, Job, OperatorId, ParsedBatch, Period, Queue,
+    QuorumCertificate, RegistryId, SealedPeriods,
 };
+
+use crate::admission::Admission;
 
 /// Most blocks in one job, so that results reach the signer promptly.
 const MAX_BLOCKS_PER_JOB: usize = 4;
@@ -50,17 +52,25 @@ pub(crate) struct Executor {
     /// Set until the replay has ended.
     replay: Option<(LogReader, RegistryId)>,
     queue: VecDeque<CompleteBlock>,
+    /// Learns the outcomes of the requests in the own lane.
+    admission: (Arc<Admission>, OperatorId),
     /// The period of the last block for which earlier periods have been sealed.
     open_period: Period,
     is_creating_view: bool,
 }
 
 impl Executor {
-    pub fn new(ledger: Box<Ledger>, log: LogReader, registry_id: RegistryId) -> Self {
+    pub fn new(
+        ledger: Box<Ledger>,
+        log: LogReader,
+        registry_id: RegistryId,
+        admission: (Arc<Admission>, OperatorId),
+    ) -> Self {
         Self {
             ledger: Some(ledger),
             replay: Some((log, registry_id)),
             queue: VecDeque::new(),
+            admission,
             open_period: Period(0),
             is_creating_view: false,
         }
@@ -118,11 +128,20 @@ impl Executor {
             .take_while(|next| next.block.timestamp_ms < period.get_end_ms())
             .count();
         let blocks: Vec<_> = self.queue.drain(..count).collect();
+        let (admission, own_lane) = self.admission.clone();
         Some(Job::new(Queue::Execute, "execute_blocks", move || {
-            let events = blocks
+            let events: Vec<_> = blocks
                 .iter()
                 .map(|block| execute_block(&mut ledger, block))
                 .collect::<Result<_, _>>()?;
+            let reader = ledger.get_reader();
+            for (block, event) in blocks.iter().zip(&events) {
+                if let Event::Executed(record) = event {
+                    admission.record_outcomes(own_lane, &block.batches, &record.outcomes, |id| {
+                        reader.has_committed(id)
+                    });
+                }
+            }
             Ok(Execution { ledger, events })
         }))
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use vidalia_governance::Governance;
-use vidalia_storage::{BlockLog, FileSystem, Record, StorageResult};
-use vidalia_types::{Job, OperatorId, Queue, RegistryId, SafetyState, SealedPeriods};
+use vidalia_storage::{BlockLog, FileSystem, MAX_OWN_BATCHES, Record, Recovered, StorageResult};
+use vidalia_types::{Job, OperatorId, ParsedBatch, Queue, RegistryId, SafetyState, SealedPeriods};
 
 /// Creates the vote log of an operator that has never voted. An operator whose log is missing
 /// assumes that it has forgotten votes, so this must run only together with creating its keys.
@@ -20,6 +20,7 @@ pub(crate) enum Effect {
         message: Box<vidalia_consensus::Message>,
         queued_ms: u64,
     },
+    SendBatch(Arc<ParsedBatch>),
     SignPeriods(SealedPeriods),
     /// The ceremony may erase the secrets of epochs before this state's.
     ApplyGovernance(Arc<Governance>),
@@ -34,18 +35,21 @@ pub(crate) struct LogWriter {
     running_effects: Vec<Effect>,
     /// The last appended safety state.
     pub safety: SafetyState,
+    /// The latest appended batches of the own lane, which outlast a rebuild of the state.
+    pub own_batches: Vec<Arc<ParsedBatch>>,
 }
 
 impl LogWriter {
-    /// `safety` is the recovered state; its absence means that the log was lost.
-    pub fn new(log: BlockLog, safety: Option<SafetyState>) -> Self {
+    /// A missing safety state in `recovered` means that the log was lost.
+    pub fn new(log: BlockLog, recovered: &Recovered) -> Self {
         Self {
             log: Some(Box::new(log)),
             records: Vec::new(),
             should_sync: false,
             waiting_effects: Vec::new(),
             running_effects: Vec::new(),
-            safety: safety.unwrap_or(SafetyState {
+            own_batches: recovered.own_batches.clone(),
+            safety: recovered.safety.unwrap_or(SafetyState {
                 is_vote_log_incomplete: true,
                 ..SafetyState::default()
             }),
@@ -55,6 +59,14 @@ impl LogWriter {
     pub fn append_record(&mut self, record: Record) {
         if let Record::Safety(safety) = &record {
             (self.safety, self.should_sync) = (*safety, true);
+        } else if let Record::Batches {
+            batches,
+            is_own: true,
+        } = &record
+        {
+            self.own_batches.extend_from_slice(batches);
+            self.own_batches
+                .drain(..self.own_batches.len().saturating_sub(MAX_OWN_BATCHES));
         }
         self.records.push(record);
     }

@@ -341,7 +341,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
             vote_key,
         }),
         frontend: Frontend::new(registry_id, log.get_reader(), entropy.draw_seed()),
-        log: LogWriter::new(log, recovered.safety),
+        log: LogWriter::new(log, &recovered),
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         actions: Vec::new(),
         peers: PeerDirectory::default(),

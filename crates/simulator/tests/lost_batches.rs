@@ -1,4 +1,4 @@
-//! Honest owners that restart together reuse the sequences of their unordered batches.
+//! Honest owners that restart together remember their unordered batches.
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,9 +26,9 @@ fn submit_requests(cluster: &mut Cluster) -> Result<bool, Violation> {
     Ok(are_admitted)
 }
 
-/// Returns for how much of 60 s an honest lane refuses requests, while `FAULTY` replays as fork
-/// evidence the batches that were lost in `stalled_step_count` steps without a commit.
-fn measure_refusal_ms(stalled_step_count: usize) -> Result<u64, Violation> {
+/// Returns the number of forks that `FAULTY` sees, if the others restart after
+/// `stalled_step_count` steps without a commit, and for how long they then refuse requests.
+fn measure_forks(stalled_step_count: usize) -> Result<(usize, u64), Violation> {
     let mut scenario = Scenario::new(0, Setup::new(4));
     scenario.load_ms = 0;
     let (forks, is_stalled) = (&RefCell::new(BTreeMap::new()), &Cell::new(false));
@@ -67,25 +67,21 @@ fn measure_refusal_ms(stalled_step_count: usize) -> Result<u64, Violation> {
         cluster.start_operator(id)?;
     }
     cluster.run_for(10_000)?;
-    for _ in 0..stalled_step_count + 2 {
-        submit_requests(&mut cluster)?;
-    }
-    let forks = forks.take();
-    assert!(forks.len() > HONEST.len(), "only {} forks", forks.len());
     let mut refusal_ms = 0;
-    for step in 0..60_000 / STEP_MS {
-        for evidence in forks.values().filter(|_| step % 5 == 0) {
+    for _ in 0..20_000 / STEP_MS {
+        let known_forks = forks.borrow().clone();
+        for evidence in known_forks.values() {
             let body = Body::ForkEvidence(Box::new(*evidence));
             let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
             cluster.inject_message(FAULTY, Recipient::All, &message)?;
         }
         refusal_ms += STEP_MS * u64::from(!submit_requests(&mut cluster)?);
     }
-    Ok(refusal_ms)
+    Ok((forks.take().len(), refusal_ms))
 }
 
 #[test]
-fn double_no_penalty_when_evidence_of_committed_forks_is_replayed() {
-    let times_ms = [3, 16].map(|step_count| measure_refusal_ms(step_count).unwrap());
-    assert!(times_ms.iter().all(|ms| *ms < 2_000), "{times_ms:?}");
+fn fork_no_honest_lane_after_a_joint_restart() {
+    let results = [3, 16].map(|step_count| measure_forks(step_count).unwrap());
+    assert_eq!(results, [(0, 0); 2]);
 }

@@ -5,7 +5,7 @@ use vidalia_replica::Message;
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
 use vidalia_types::{OperatorId, Recipient};
 
-fn sign_with_delay(operator_count: u16, delay_ms: u64) -> Result<(), Violation> {
+fn sign_with_delay(operator_count: u16, delay_ms: u64, timeout_ms: u64) -> Result<(), Violation> {
     let mut scenario = Scenario::new(0, Setup::new(operator_count));
     scenario.load_ms = 0;
     let mut cluster = Cluster::open(&scenario)?;
@@ -13,7 +13,7 @@ fn sign_with_delay(operator_count: u16, delay_ms: u64) -> Result<(), Violation> 
     (quorum..operator_count).for_each(|id| cluster.stop_operator(OperatorId(id)));
     cluster.set_filter(move |_| Delivery::Delay { delay_ms });
     let running = OperatorSet::from_iter((0..quorum).map(OperatorId));
-    cluster.run_until_checkpoint(&running, 120_000)
+    cluster.run_until_checkpoint(&running, timeout_ms)
 }
 
 #[test]
@@ -23,14 +23,25 @@ fn sign_with_exactly_a_quorum_at_every_constant_delay() {
         delays_ms.map(move |delay_ms| (operator_count, delay_ms))
     });
     let failed_cases = Vec::from_iter(
-        cases.filter(|&(count, delay_ms)| sign_with_delay(count, delay_ms).is_err()),
+        cases.filter(|&(count, delay_ms)| sign_with_delay(count, delay_ms, 120_000).is_err()),
     );
     assert_eq!(failed_cases, []);
 }
 
+#[test]
+fn sign_with_one_way_delays_of_several_seconds() {
+    let cases = [(4, 1_700), (7, 1_700), (4, 2_300), (7, 2_300), (4, 4_000)];
+    let is_failure =
+        |(count, delay_ms): &(u16, u64)| sign_with_delay(*count, *delay_ms, 400_000).is_err();
+    assert_eq!(Vec::from_iter(cases.into_iter().filter(is_failure)), []);
+}
+
 /// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain, and
 /// every 5 s another pair of a faulty and an honest member has 2.2 s of silence.
-fn measure_signing_gap_ms(operator_count: u16, delay_ms: u64) -> Result<u64, Violation> {
+fn measure_signing_gap_ms(
+    operator_count: u16,
+    compute_delay_ms: fn(&Message) -> u64,
+) -> Result<u64, Violation> {
     let mut scenario = Scenario::new(0, Setup::new(operator_count));
     scenario.load_ms = 0;
     let mut cluster = Cluster::open(&scenario)?;
@@ -38,7 +49,9 @@ fn measure_signing_gap_ms(operator_count: u16, delay_ms: u64) -> Result<u64, Vio
     (quorum..operator_count).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
     cluster.set_filter(move |envelope| {
         if envelope.from.0 < quorum {
-            Delivery::Delay { delay_ms }
+            Delivery::Delay {
+                delay_ms: compute_delay_ms(envelope.message),
+            }
         } else {
             Delivery::Drop
         }
@@ -75,6 +88,20 @@ fn measure_signing_gap_ms(operator_count: u16, delay_ms: u64) -> Result<u64, Vio
 
 #[test]
 fn keep_signing_on_a_slow_network_while_faulty_members_leave_and_return() {
-    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, 400).unwrap());
+    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, |_| 400).unwrap());
+    assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
+}
+
+#[test]
+fn keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return() {
+    let compute_delay_ms = |message: &Message| match message {
+        Message::Consensus(message)
+            if matches!(message.body, Body::Vote { .. } | Body::NewView { .. }) =>
+        {
+            800
+        }
+        _ => 0,
+    };
+    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, compute_delay_ms).unwrap());
     assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
 }

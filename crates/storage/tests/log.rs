@@ -26,6 +26,7 @@ fn recover_state_and_history_on_disk() {
     let expected = Recovered {
         safety: Some(build_safety(302)),
         voted: vec![build_block(301), build_block(302)],
+        own_batches: Vec::new(),
         last_height: Height(300),
         sealed: (45..=300).map(build_sealed).collect(),
         checkpoints: (45..=300).map(build_checkpoint).collect(),
@@ -217,4 +218,54 @@ fn prune_small_blocks_by_count() {
     append_rounds(&mut log, 1..=40);
     log.prune_below(Height(25)).unwrap();
     assert_eq!(log.get_reader().get_first_height(), Height(21));
+}
+
+#[test]
+fn recover_own_batches_until_they_commit_across_segments_and_power_losses() {
+    let (disks, own) = (
+        Disks::default(),
+        [1, 2].map(|sequence| build_batch(9, sequence, 200)),
+    );
+    let (mut log, _) = disks.open_log().unwrap();
+    let records = [(own.to_vec(), true), (vec![build_batch(8, 1, 200)], false)]
+        .map(|(batches, is_own)| Record::Batches { batches, is_own });
+    log.append(&records, true).unwrap();
+    append_rounds(&mut log, 1..=40);
+    assert!(list_segments(&disks, "sealed").len() > 1);
+    disks.lose_power(0);
+    let (mut log, recovered) = disks.open_log().unwrap();
+    assert_eq!(recovered.own_batches, own);
+
+    let commit = Record::Committed {
+        block: build_block_of(39, 1, &own[..1]),
+        batches: own[..1].to_vec(),
+        certificate: None,
+    };
+    log.append(&[commit], true).unwrap();
+    disks.lose_power(1);
+    assert_eq!(disks.open_log().unwrap().1.own_batches, own[1..]);
+}
+
+#[test]
+fn write_no_payload_with_a_vote_for_logged_batches() {
+    let disks = Disks::default();
+    let (mut log, _) = disks.open_log().unwrap();
+    log.set_segment_bytes(DEFAULT_SEGMENT_BYTES);
+    let batches = vec![build_batch(0, 1, 100_000)];
+    let voted = (build_block_of(1, 0, &batches), batches.clone());
+    log.append(
+        &[Record::Batches {
+            batches,
+            is_own: false,
+        }],
+        false,
+    )
+    .unwrap();
+    let get_length = || list_segments(&disks, "active")[0].1;
+    let (previous_length, (block, batches)) = (get_length(), voted.clone());
+    log.append(&[Record::Voted { block, batches }], true)
+        .unwrap();
+    assert!(get_length() < previous_length + 1_000);
+    disks.lose_power(0);
+    assert_eq!(disks.open_log().unwrap().1.voted, [voted]);
 }

@@ -111,9 +111,41 @@ impl Consensus {
             .start_jobs(&mut self.context, now_ms, &self.lanes, demand);
     }
 
+    /// Sends the `batch` of an `Action::PersistBatch`, and in the same packet a report that is due.
+    pub fn handle_durable_batch(&mut self, now: Now, batch: Arc<ParsedBatch>) {
+        let now_ms = now.monotonic_ms;
+        if self
+            .own_lane
+            .try_send_batch(&mut self.context, now_ms, &mut self.lanes, batch)
+            && now_ms >= self.last_progress_sent_ms + self.context.timing.progress_ms.start
+        {
+            self.broadcast_progress(now_ms);
+        }
+    }
+
+    /// Writes the new ones among the `verified` batches, so that no vote waits for their payloads.
+    fn append_batches(&mut self, verified: &[(usize, Arc<ParsedBatch>)]) {
+        for is_own in [false, true] {
+            let batches = verified.iter().filter(|(lane, batch)| {
+                self.context
+                    .own_member
+                    .is_some_and(|own| (own == *lane) == is_own)
+                    && self.lanes.lanes[*lane].is_vacant(batch.get_batch().header.sequence)
+            });
+            let batches = Vec::from_iter(batches.map(|(_, batch)| batch.clone()));
+            if !batches.is_empty() {
+                self.context
+                    .actions
+                    .push(Action::AppendBatches { batches, is_own });
+            }
+        }
+    }
+
     pub fn handle_verified_batches(&mut self, now: Now, result: VerifiedBatches) {
         let now_ms = now.monotonic_ms;
-        for (lane, batch) in self.scheduler.finish_job(&self.context, now_ms, result) {
+        let verified = self.scheduler.finish_job(&self.context, now_ms, result);
+        self.append_batches(&verified);
+        for (lane, batch) in verified {
             if let Some(evidence) = self.lanes.insert_batch(now_ms, lane, batch) {
                 self.handle_fork_evidence(now_ms, &evidence, true);
             }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
     Block, BlockHash, BlsSignature, ChainPosition, Committee, Height, LeaderSchedule, Now,
-    OperatorId, Round, SafetyState, View, split_payload,
+    OperatorId, ParsedBatch, Round, SafetyState, View, split_payload,
 };
 
 use crate::{
@@ -40,6 +40,8 @@ pub struct EpochStart {
     pub safety: SafetyState,
     /// Uncommitted blocks for which the log holds a vote.
     pub voted: Vec<VotedBlock>,
+    /// The logged batches of the own lane, which may include committed ones.
+    pub own_batches: Vec<Arc<ParsedBatch>>,
     /// True if this process voted in the previous epoch, so that no earlier process can have voted
     /// in this one.
     pub is_continuation: bool,
@@ -175,6 +177,9 @@ impl Consensus {
         };
         consensus.restore_votes(now, start.voted);
         consensus
+            .own_lane
+            .restore_batches(&consensus.context, start.own_batches);
+        consensus
     }
 
     fn restore_votes(&mut self, now: Now, voted: Vec<VotedBlock>) {
@@ -244,6 +249,12 @@ impl Consensus {
         })
     }
 
+    /// Returns the part of `compute_admission_budget` that waits unbatched.
+    pub fn get_backlog_limit(&self) -> usize {
+        (self.own_lane.pacer.compute_backlog_limit(&self.context))
+            .min(self.context.limits.quota_bytes)
+    }
+
     /// Returns one lane's equal share of the ordering rate.
     pub fn get_lane_bytes_per_second(&self) -> u64 {
         self.context.limits.share_bytes_per_second
@@ -256,7 +267,7 @@ impl Consensus {
             .into_iter()
             .flat_map(|lane| lane.iterate_slots())
             .flat_map(|slot| split_payload(&slot.batch.get_batch().payload).flatten());
-        for request in sent.chain(self.own_lane.backlog.iterate_requests()) {
+        for request in sent.chain(self.own_lane.iterate_requests()) {
             next.submit_request(request);
         }
     }
@@ -356,10 +367,17 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         self.last_poll = now;
         self.lanes.is_window_closed = self.is_execution_behind();
-        let mut is_cut_due = false;
         if !self.has_ended() {
             let own = self.context.own_member.filter(|_| self.probe.is_none());
-            is_cut_due = self.own_lane.cut_batches(
+            if let Some(own) = self.context.own_member {
+                self.own_lane.insert_restored_batches(
+                    now_ms,
+                    &mut self.lanes,
+                    own,
+                    self.voter.has_voted,
+                );
+            }
+            self.own_lane.cut_batches(
                 &mut self.context,
                 (&mut self.lanes, &self.scheduler),
                 now,
@@ -378,12 +396,7 @@ impl Consensus {
                 self.run_timers(now);
             }
         }
-        let interval_ms = if is_cut_due {
-            self.context.timing.progress_ms.start
-        } else {
-            self.context.timing.progress_ms.end
-        };
-        if now_ms >= self.last_progress_sent_ms + interval_ms {
+        if now_ms >= self.last_progress_sent_ms + self.context.timing.progress_ms.end {
             self.broadcast_progress(now_ms);
         }
         std::mem::take(&mut self.context.actions)

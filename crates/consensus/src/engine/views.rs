@@ -4,7 +4,8 @@ use vidalia_types::{ComplaintCertificate, Now, Round, View};
 
 use super::Consensus;
 use crate::{
-    Body, Statement, leader::Leader, leader_monitor::Observations, omission::OmissionMonitor,
+    Body, Statement, backoff::MAX_SLOW_NETWORK_FAILURES, leader::Leader,
+    leader_monitor::Observations, omission::OmissionMonitor,
 };
 
 impl Consensus {
@@ -117,6 +118,13 @@ impl Consensus {
             .peers
             .get_progress(leader)
             .is_none_or(|progress| progress.is_voting);
+        // Faulty members can reset the backoff of one honest operator after another. Once an undisturbed
+        // backoff would have reached its limit, the shortest timeout therefore ends no view.
+        let view_count = self
+            .get_view()
+            .0
+            .saturating_sub(self.chain.committed.round.view.0);
+        let may_join = view_count <= MAX_SLOW_NETWORK_FAILURES.into();
         Observations {
             now_ms,
             leader,
@@ -132,7 +140,7 @@ impl Consensus {
                 &self.lanes,
                 self.monitor.get_timeout_ms(),
             ),
-            has_honest_complaint: self.pacemaker.has_honest_complaint(context),
+            has_honest_complaint: self.pacemaker.has_honest_complaint(context) && may_join,
             round_excess_ms: self.latency.compute_round_excess_ms(context, now_ms),
         }
     }

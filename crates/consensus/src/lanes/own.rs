@@ -1,15 +1,22 @@
 //! This operator's lane: collects admitted requests into batches.
+//!
+//! A batch is durable before any peer can see it, so an owner with an intact log never signs two
+//! batches for one sequence.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId,
-    hash_parts, limits::MAX_BATCH_BYTES,
+    hash_parts, split_payload,
 };
 
-use super::{Lanes, Scheduler, backlog::Backlog, pacer::Pacer, recent::SharedRequests};
-use crate::{Body, context::Context, limits::MAX_LANE_BATCHES};
+use super::{Lane, Lanes, Scheduler, backlog::Backlog, pacer::Pacer, recent::SharedRequests};
+use crate::{
+    Action, Body,
+    context::Context,
+    limits::{MAX_LANE_BATCHES, compute_weight},
+};
 
 /// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
 /// costs a packet to every peer, so a loaded registry sends fewer and larger ones.
@@ -35,45 +42,117 @@ pub fn sign_batch(
     }
 }
 
-/// Returns the bytes that the owner of the lane `own` may send now: what receivers will verify.
-///
-/// Only half of its quota may be unreported, so the backlog of slow links and slow peers stays here.
-/// It fills only half of what receivers store, because they may learn of a commit later.
-fn compute_sendable_bytes(
-    context: &Context,
-    now_ms: u64,
-    (lanes, scheduler): (&Lanes, &Scheduler),
-    own: usize,
-) -> usize {
-    let (lane, limits) = (&lanes.lanes[own], &context.limits);
-    if lane.held_sequence - lane.committed_sequence >= MAX_LANE_BATCHES / 2 {
-        return 0;
-    }
-    let ready_bytes = lane.byte_count - lane.unready_bytes;
-    let quota_bytes = limits.quota_bytes.min(ready_bytes + limits.quota_bytes / 2);
-    let room = scheduler.compute_room(context, now_ms, lanes, own, quota_bytes);
-    room.min((limits.lane_bytes / 2).saturating_sub(lane.byte_count))
+fn get_sequence(batch: &ParsedBatch) -> u64 {
+    batch.get_batch().header.sequence
 }
 
 pub(crate) struct OwnLane {
     pub backlog: Backlog,
     pub pacer: Pacer,
+    /// The new batches that are not durable yet, with their weights.
+    unsynced: VecDeque<(Arc<ParsedBatch>, usize)>,
+    /// The logged batches of an earlier instance that are not in the lane yet, by sequence.
+    restored: VecDeque<Arc<ParsedBatch>>,
     first_cut_ms: u64,
     next_cut_ms: u64,
     earliest_cut_ms: u64,
 }
 
 impl OwnLane {
-    /// `first_cut_ms` leaves a restarted operator time to learn the batches that it sent before,
-    /// which are not logged until a block names them.
+    /// `first_cut_ms` leaves an operator that has lost its log time to fetch its earlier batches.
     pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
             pacer: Pacer::default(),
+            unsynced: VecDeque::new(),
+            restored: VecDeque::new(),
             first_cut_ms,
             next_cut_ms: first_cut_ms,
             earliest_cut_ms: first_cut_ms,
         }
+    }
+
+    /// Returns the bytes that the lane `own` may send now: what receivers will verify.
+    ///
+    /// Only half of its quota may be unreported, so the backlog of slow links and slow peers stays here.
+    /// It fills only half of what receivers store, because they may learn of a commit later.
+    fn compute_sendable_bytes(
+        &self,
+        context: &Context,
+        now_ms: u64,
+        (lanes, scheduler): (&Lanes, &Scheduler),
+        own: usize,
+    ) -> usize {
+        let (lane, limits) = (&lanes.lanes[own], &context.limits);
+        if self.get_last_sequence(lane) - lane.committed_sequence >= MAX_LANE_BATCHES / 2
+            || !self.restored.is_empty()
+        {
+            return 0;
+        }
+        let ready_bytes = lane.byte_count - lane.unready_bytes;
+        let quota_bytes = limits.quota_bytes.min(ready_bytes + limits.quota_bytes / 2);
+        let weights = self.unsynced.iter().map(|(_, weight)| weight);
+        (scheduler.compute_room(context, now_ms, lanes, own, quota_bytes))
+            .min((limits.lane_bytes / 2).saturating_sub(lane.byte_count))
+            .saturating_sub(weights.sum())
+    }
+
+    fn get_last_sequence(&self, lane: &Lane) -> u64 {
+        let unsynced = self.unsynced.back().map(|(batch, _)| get_sequence(batch));
+        lane.held_sequence.max(unsynced.unwrap_or(0))
+    }
+
+    /// Iterates over the admitted requests that are in no durable batch.
+    pub fn iterate_requests(&self) -> impl Iterator<Item = &[u8]> {
+        (self.unsynced.iter())
+            .flat_map(|(batch, _)| split_payload(&batch.get_batch().payload).flatten())
+            .chain(self.backlog.iterate_requests())
+    }
+
+    /// Takes over the logged own `batches`, of any epoch.
+    pub fn restore_batches(&mut self, context: &Context, mut batches: Vec<Arc<ParsedBatch>>) {
+        batches.retain(|batch| {
+            let header = batch.get_batch().header;
+            (header.epoch, header.lane) == (context.committee.epoch, context.local.id)
+        });
+        batches.sort_by_key(|batch| get_sequence(batch));
+        self.restored = batches.into();
+    }
+
+    /// Moves the restored batches that continue the lane `own` into it; peers then fetch them. Others
+    /// wait for catch-up, unless this operator `has_voted`: their gap is then a damaged record.
+    pub fn insert_restored_batches(
+        &mut self,
+        now_ms: u64,
+        lanes: &mut Lanes,
+        own: usize,
+        has_voted: bool,
+    ) {
+        while let Some(batch) = (self.restored)
+            .pop_front_if(|batch| get_sequence(batch) <= lanes.lanes[own].held_sequence + 1)
+        {
+            lanes.insert_batch(now_ms, own, batch);
+        }
+        self.restored.retain(|_| !has_voted);
+    }
+
+    /// Broadcasts the durable `batch`, and returns true, unless another instance has cut it.
+    pub fn try_send_batch(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        lanes: &mut Lanes,
+        batch: Arc<ParsedBatch>,
+    ) -> bool {
+        let unsynced = self
+            .unsynced
+            .pop_front_if(|(first, _)| Arc::ptr_eq(first, &batch));
+        let Some(own) = unsynced.and(context.own_member) else {
+            return false;
+        };
+        context.broadcast_message(Body::Batch(batch.get_batch().clone()));
+        lanes.insert_batch(now_ms, own, batch);
+        true
     }
 
     /// Returns the bytes of requests that the lane `own` can admit: what it can send now, and
@@ -91,14 +170,10 @@ impl OwnLane {
         if is_stalled || lane.is_forked(now_ms) {
             return 0;
         }
-        let max_bytes =
-            compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) + limits.quota_bytes;
+        let max_bytes = self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own)
+            + limits.quota_bytes;
         let max_bytes = max_bytes.min(self.pacer.compute_backlog_limit(context));
-        let free_bytes = match max_bytes.saturating_sub(self.backlog.waiting_bytes) {
-            0 => 0,
-            // The largest request must fit.
-            free_bytes => free_bytes.max(MAX_BATCH_BYTES),
-        };
+        let free_bytes = max_bytes.saturating_sub(self.backlog.waiting_bytes);
         free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }
 
@@ -111,17 +186,16 @@ impl OwnLane {
         self.next_cut_ms
     }
 
-    /// Broadcasts the batches that are due or full, while receivers have room to verify them. Returns
-    /// whether the scheduled cut was due or a batch was sent.
+    /// Persists the batches that are due or full, while receivers have room to verify them.
     pub fn cut_batches(
         &mut self,
         context: &mut Context,
         (lanes, scheduler): (&mut Lanes, &Scheduler),
         now: Now,
         own: Option<usize>,
-    ) -> bool {
+    ) {
         let now_ms = now.monotonic_ms;
-        let (is_due, mut has_sent) = (now_ms >= self.next_cut_ms, false);
+        let is_due = now_ms >= self.next_cut_ms;
         let own = own.filter(|_| now_ms >= self.first_cut_ms);
         if is_due {
             let bounds_ms = &context.timing.batch_interval_ms;
@@ -138,31 +212,33 @@ impl OwnLane {
         while let Some(own) = own
             && self.backlog.waiting_bytes > retained_bytes
             && self.pacer.may_send(context, now_ms)
-            && compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) > 0
+            && self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) > 0
         {
             let payload = self.backlog.take_payload((context, lanes), now, max_bytes);
             if payload.is_empty() {
                 break;
             }
             self.pacer.record_batch(now_ms, payload.len());
-            let (local, sequence) = (&context.local, lanes.lanes[own].held_sequence + 1);
+            let (local, sequence) = (
+                &context.local,
+                self.get_last_sequence(&lanes.lanes[own]) + 1,
+            );
+            let weight = compute_weight(&payload);
             let batch = sign_batch(
                 &local.registry_id,
                 &local.identity_key,
                 (context.committee.epoch, local.id, sequence),
                 payload,
             );
-            let parsed = ParsedBatch::parse(&local.registry_id, batch.clone())
+            let parsed = ParsedBatch::parse(&local.registry_id, batch)
                 .expect("admitted requests are well-formed");
             let parsed = Arc::new(parsed);
             self.backlog
                 .recent
                 .lock()
                 .insert_valid_batch(now_ms, &parsed);
-            has_sent = true;
-            lanes.insert_batch(now_ms, own, parsed);
-            context.broadcast_message(Body::Batch(batch));
+            self.unsynced.push_back((parsed.clone(), weight));
+            context.actions.push(Action::PersistBatch(parsed));
         }
-        is_due || has_sent
     }
 }

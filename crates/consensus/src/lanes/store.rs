@@ -136,7 +136,7 @@ impl Lane {
         Some(self.find_commit(sequence)?.time_ms)
     }
 
-    /// Starts a penalty, unless the forked sequence committed more than the shortest penalty ago:
+    /// Starts a penalty, unless the forked sequence committed more than `fork_report_ms` ago:
     /// voters report a fork when they fetch the other version, so later evidence is a replay. It
     /// still excuses an omission, because the leader may have received it in time.
     fn accept_fork_evidence(&mut self, context: &Context, now_ms: u64, evidence: &ForkEvidence) {
@@ -145,16 +145,13 @@ impl Lane {
         self.forked_sequences
             .retain(|sequence| sequence + MAX_LANE_BATCHES > self.committed_sequence);
         self.forked_sequences.insert(sequence);
-        if now_ms > self.find_commit_ms(sequence).unwrap_or(now_ms) + penalty_ms.start {
+        if now_ms > self.find_commit_ms(sequence).unwrap_or(now_ms) + context.timing.fork_report_ms
+        {
             return;
         }
         let is_repeated = now_ms < self.forked_ms + 2 * penalty_ms.end;
-        let doubled_ms = if is_repeated {
-            2 * self.fork_penalty_ms
-        } else {
-            0
-        };
-        self.fork_penalty_ms = doubled_ms.clamp(penalty_ms.start, penalty_ms.end);
+        let increased_ms = u64::from(is_repeated) * 4 * self.fork_penalty_ms;
+        self.fork_penalty_ms = increased_ms.clamp(penalty_ms.start, penalty_ms.end);
         (self.forked_ms, self.fork_evidence) = (now_ms, Some(*evidence));
     }
 

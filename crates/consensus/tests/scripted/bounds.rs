@@ -20,10 +20,10 @@ fn accept_fork_evidence_below_earlier_evidence_once() {
     for earlier_sequence in [64, u64::MAX] {
         let mut harness = Harness::start_fresh(3);
         harness.deliver_message(0, build_fork_evidence(3, earlier_sequence));
-        harness.advance_time(1_100);
+        harness.advance_time(16_100);
         harness.deliver_message(0, build_fork_evidence(3, 1));
         assert!(is_own_lane_throttled(&harness), "{earlier_sequence}");
-        harness.advance_time(2_100);
+        harness.advance_time(64_100);
         for sequence in [earlier_sequence, 1] {
             harness.deliver_message(0, build_fork_evidence(3, sequence));
         }
@@ -111,9 +111,12 @@ fn count_forked_lane_as_omitted_only_after_longest_penalty() {
     for lane in 0..3 {
         harness.deliver_message(0, build_fork_evidence(lane, 1));
     }
-    let block = harness.extend_chain(None, 11, 100);
+    harness.advance_time(252_000);
+    let block = harness.extend_chain(None, 10, 100);
+    harness.has_complained();
+    let block = harness.extend_chain(Some(block), 30, 100);
     assert!(!harness.has_complained());
-    harness.extend_chain(Some(block), 170, 100);
+    harness.extend_chain(Some(block), 11, 100);
     assert!(harness.has_complained());
 }
 

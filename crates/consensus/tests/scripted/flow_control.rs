@@ -421,3 +421,32 @@ fn serve_a_peer_at_two_equal_shares() {
     let count: usize = counts.sum();
     assert!((46..=52).contains(&count), "{count} batches");
 }
+
+#[test]
+fn reveal_own_batch_only_once_it_is_durable() {
+    let mut harness = Harness::start_fresh(3);
+    harness.is_disk_stalled = true;
+    for nonce in 0..2 {
+        harness.consensus.submit_request(&build_request(nonce, 0));
+        assert_eq!(count_sent_batches(&mut harness, 200), 0);
+    }
+    let query = BatchQuery {
+        lane: OperatorId(3),
+        sequence: 1,
+        digest: None,
+    };
+    harness.deliver_message(0, Body::BatchRequest(vec![query]));
+    assert_eq!(count_sent_batches(&mut harness, 0), 0);
+    for batch in std::mem::take(&mut harness.logged_batches) {
+        harness.consensus.handle_durable_batch(harness.now, batch);
+    }
+    assert_eq!(count_sent_batches(&mut harness, 10), 2);
+    assert_eq!(harness.read_held_sequences(), [0, 0, 0, 2]);
+}
+
+#[test]
+fn log_verified_batches_before_a_block_names_them() {
+    let mut harness = start_flooded();
+    harness.advance_time(100);
+    assert_eq!(harness.logged_batches.len(), 5 + 3);
+}

@@ -110,6 +110,9 @@ pub struct Harness {
     /// Verification jobs never finish.
     pub is_verifier_stalled: bool,
     pub is_execution_stalled: bool,
+    /// Own batches stay in `logged_batches`.
+    pub is_disk_stalled: bool,
+    pub logged_batches: Vec<Arc<ParsedBatch>>,
     pub consensus: Consensus,
     pub now: Now,
     pub safety: SafetyState,
@@ -187,6 +190,7 @@ impl Harness {
             position: ChainPosition::default(),
             safety,
             voted: voted.clone(),
+            own_batches: Vec::new(),
             is_continuation,
             min_parent_round: Round::default(),
             secret_seed: [1; 32],
@@ -204,6 +208,8 @@ impl Harness {
             throttled_peers: Vec::new(),
             sent: Vec::new(),
             is_verifier_stalled: false,
+            is_disk_stalled: false,
+            logged_batches: Vec::new(),
             is_execution_stalled: false,
             id,
         };
@@ -250,6 +256,9 @@ impl Harness {
                         .extend(message.map(|(_, message)| (message.body, true))),
                 }
             }
+            Action::AppendBatches { batches, .. } => self.logged_batches.extend(batches),
+            Action::PersistBatch(batch) if self.is_disk_stalled => self.logged_batches.push(batch),
+            Action::PersistBatch(batch) => self.consensus.handle_durable_batch(self.now, batch),
             Action::Run(_) if self.is_verifier_stalled => {}
             Action::Run(job) => self.consensus.handle_verified_batches(self.now, job.run()),
             Action::Throttle { peer, .. } => self.throttled_peers.push(peer.0),

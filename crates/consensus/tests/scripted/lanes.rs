@@ -130,9 +130,9 @@ fn refuse_requests_while_own_batch_does_not_commit() {
 }
 
 #[test]
-fn reopen_forked_lane_soon_and_double_penalty_on_repetition() {
+fn reopen_forked_lane_and_increase_penalty_on_repetition() {
     let mut harness = Harness::start_fresh(3);
-    for (sequence, penalty_ms) in [(1, 1_000), (2, 2_000), (3, 4_000)] {
+    for (sequence, penalty_ms) in [(1, 16_000), (2, 64_000), (3, 256_000)] {
         let batches = [0, 1].map(|nonce| build_batch(3, sequence, &build_request(nonce, 0)));
         let evidence = ForkEvidence(batches.map(|batch| (batch.header, batch.signature)));
         harness.deliver_message(0, Body::ForkEvidence(Box::new(evidence)));

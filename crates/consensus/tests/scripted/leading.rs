@@ -321,3 +321,28 @@ fn order_last_lane_when_equal_shares_exceed_a_block() {
         (1..34, 64, &build_request(0, 0)),
     ));
 }
+
+#[test]
+fn order_one_batch_of_forked_lanes_in_the_middle_of_each_period() {
+    let mut harness = Harness::start_fresh(0);
+    for (lane, sequence) in (1..=5).flat_map(|sequence| [1, 3].map(|lane| (lane, sequence))) {
+        for nonce in [0, 1] {
+            harness.deliver_message(
+                lane,
+                Body::Batch(build_batch(lane, sequence, &build_request(nonce, 0))),
+            );
+        }
+    }
+    open_view(&mut harness);
+    let (mut block, mut offsets_ms) = (take_proposal(&mut harness).unwrap(), Vec::new());
+    while harness.now.monotonic_ms < 6_000 {
+        block = finish_round(&mut harness, &block);
+        offsets_ms.extend(
+            block
+                .batches
+                .iter()
+                .map(|_| block.timestamp_ms % limits::PERIOD_MS),
+        );
+    }
+    assert_eq!(offsets_ms, [500, 500]);
+}

@@ -9,19 +9,20 @@ use std::sync::{
     atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use vidalia_crypto::{SignatureBatch, verify_signature};
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{
-    DecodeError, Now, PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId,
-    RequestLengthError, Signer,
+    DecodeError, Now, OperatorId, Outcome, ParsedBatch, PublicKey, REQUEST_NAMESPACE, RawRequest,
+    RegistryId, RequestBody, RequestId, RequestLengthError, Signature, Signer,
     api::ErrorCode,
     decode, hash_value,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 
-use self::quotas::{Quotas, Sender};
+use self::quotas::{LaneCapacity, Quotas, Sender};
 use crate::{Capability, Restriction, ServingState};
 
 /// Why this operator does not pass a request on. A refusal is not an outcome.
@@ -53,8 +54,14 @@ pub enum Refusal {
         "the key is not a current key of the signer, and such requests exceed their rate limit"
     )]
     UnknownKeyRate,
-    #[error("the operator's lane is contended, and the signer exceeds its share")]
+    #[error(
+        "the operator's lane is nearly full, and the rest is for signers that have used it less"
+    )]
     SignerRate,
+    #[error(
+        "the signer has sent {byte_count} bytes of rejected requests through this operator, expected fewer than {max_bytes}"
+    )]
+    RejectedRequests { byte_count: u64, max_bytes: u64 },
     #[error(transparent)]
     NotReady(#[from] Restriction),
 }
@@ -70,7 +77,10 @@ impl Refusal {
             Self::Length(_) | Self::Malformed(_) | Self::Version(_) => ErrorCode::MalformedRequest,
             Self::InvalidSignature => ErrorCode::InvalidSignature,
             Self::InvalidExpiry { .. } | Self::Expired { .. } => ErrorCode::InvalidExpiry,
-            Self::Overloaded | Self::UnknownKeyRate | Self::SignerRate => ErrorCode::Overloaded,
+            Self::Overloaded
+            | Self::UnknownKeyRate
+            | Self::SignerRate
+            | Self::RejectedRequests { .. } => ErrorCode::Overloaded,
             Self::NotReady(_) => ErrorCode::NotReady,
         }
     }
@@ -98,7 +108,8 @@ pub(crate) struct Admission {
     /// Bytes that the lane can take, as of the core's last poll.
     budget_bytes: AtomicUsize,
     reserved_bytes: AtomicUsize,
-    /// The lane's equal share of the ordering rate.
+    /// See `LaneCapacity`.
+    backlog_bytes: AtomicUsize,
     lane_bytes_per_second: AtomicU64,
     quotas: Mutex<Quotas>,
 }
@@ -144,10 +155,13 @@ impl ExecutedState for PublishedState {
 struct Candidate<'a> {
     id: RequestId,
     request: RawRequest<'a>,
-    /// `None` if the request has a result, and so needs no room in the lane.
-    sender: Option<Sender>,
-    /// False if the lane has no room for the request, which is then refused unverified.
-    needs_verification: bool,
+    /// The sender and the bytes in the lane; `None` if the request has a result.
+    charge: Option<(Sender, usize)>,
+}
+
+/// Returns the bytes of `request` in a payload.
+fn compute_entry_bytes(request: &RawRequest) -> usize {
+    size_of::<u32>() + size_of::<PublicKey>() + size_of::<Signature>() + request.get_body().len()
 }
 
 fn has_valid_signature(id: &RequestId, request: &RawRequest) -> bool {
@@ -167,16 +181,67 @@ impl Admission {
             seed_counter: 0.into(),
             budget_bytes: 0.into(),
             reserved_bytes: 0.into(),
+            backlog_bytes: 0.into(),
             lane_bytes_per_second: 0.into(),
             quotas: Mutex::default(),
         }
     }
 
-    /// Sets the bytes that the lane can take, and the lane's equal share of the ordering rate, from
-    /// which each signer's rate follows.
-    pub fn set_lane_limits(&self, budget_bytes: usize, bytes_per_second: u64) {
+    /// Sets the bytes that the lane can take, the size of its backlog, and its equal share of the
+    /// ordering rate.
+    pub fn set_lane_limits(
+        &self,
+        budget_bytes: usize,
+        backlog_bytes: usize,
+        bytes_per_second: u64,
+    ) {
         self.budget_bytes.store(budget_bytes, Relaxed);
+        self.backlog_bytes.store(backlog_bytes, Relaxed);
         self.lane_bytes_per_second.store(bytes_per_second, Relaxed);
+    }
+
+    fn get_capacity(&self) -> LaneCapacity {
+        LaneCapacity {
+            backlog_bytes: self.backlog_bytes.load(Relaxed),
+            bytes_per_second: self.lane_bytes_per_second.load(Relaxed),
+        }
+    }
+
+    fn get_free_bytes(&self) -> usize {
+        (self.budget_bytes.load(Relaxed)).saturating_sub(self.reserved_bytes.load(Relaxed))
+    }
+
+    /// Updates the signers' debts with the requests of `own_lane` in a block's `batches`, which have
+    /// `outcomes`. A skipped request succeeds if `has_committed` finds that another copy did.
+    pub fn record_outcomes(
+        &self,
+        own_lane: OperatorId,
+        batches: &[Arc<ParsedBatch>],
+        mut outcomes: &[Option<Outcome>],
+        has_committed: impl Fn(&RequestId) -> bool,
+    ) {
+        let mut results = Vec::new();
+        for batch in batches {
+            let batch_outcomes = outcomes.split_off(..batch.get_request_count());
+            let batch_outcomes = batch_outcomes.expect("each request has an entry");
+            if batch.get_batch().header.lane != own_lane {
+                continue;
+            }
+            for ((id, request), outcome) in batch.iterate_requests().zip(batch_outcomes) {
+                let has_succeeded = outcome.map_or_else(
+                    || has_committed(id),
+                    |outcome| outcome == Outcome::Committed,
+                );
+                // These are the first fields of a `RequestBody`.
+                if let Ok((_, signer)) = <(u8, Signer)>::deserialize(&mut request.get_body()) {
+                    results.push((signer, compute_entry_bytes(&request), has_succeeded));
+                }
+            }
+        }
+        let mut quotas = self.quotas.lock();
+        for (signer, byte_count, has_succeeded) in results {
+            quotas.record_outcome(signer, byte_count, has_succeeded);
+        }
     }
 
     /// Checks `requests`. One that has a result in `state` is accepted whatever its expiry and
@@ -191,16 +256,14 @@ impl Admission {
             payload: Vec::new(),
             admission: self.clone(),
         };
-        let mut free_bytes =
-            (self.budget_bytes.load(Relaxed)).saturating_sub(self.reserved_bytes.load(Relaxed));
+        let (mut free_bytes, capacity) = (self.get_free_bytes(), self.get_capacity());
+        self.quotas.lock().advance_time(now.monotonic_ms, capacity);
         let candidates: Vec<_> = requests
             .iter()
             .map(|bytes| self.check_request(now, bytes, state, &mut free_bytes))
             .collect();
         let mut signatures = SignatureBatch::new();
-        let unverified =
-            (candidates.iter().flatten()).filter(|candidate| candidate.needs_verification);
-        for Candidate { id, request, .. } in unverified {
+        for Candidate { id, request, .. } in candidates.iter().flatten() {
             signatures.add(
                 &request.get_public_key(),
                 REQUEST_NAMESPACE,
@@ -215,32 +278,25 @@ impl Admission {
         let are_all_valid = signatures.len() > 1 && signatures.verify(seed.0);
         let check_signature = |candidate: Result<Candidate<'a>, Refusal>| {
             let candidate = candidate?;
-            let is_accepted = !candidate.needs_verification
-                || are_all_valid
-                || has_valid_signature(&candidate.id, &candidate.request);
+            let is_accepted =
+                are_all_valid || has_valid_signature(&candidate.id, &candidate.request);
             is_accepted
                 .then_some(candidate)
                 .ok_or(Refusal::InvalidSignature)
         };
         let candidates: Vec<_> = candidates.into_iter().map(check_signature).collect();
 
-        let lane_rate = self.lane_bytes_per_second.load(Relaxed);
+        // Only now are bytes reserved, so that invalid requests never displace concurrent ones.
         let mut quotas = self.quotas.lock();
         let results = candidates
             .into_iter()
             .zip(requests)
             .map(|(candidate, bytes)| {
-                let (candidate, byte_count) = (candidate?, size_of::<u32>() + bytes.len());
-                if let Some(sender) = candidate.sender {
-                    let try_reserve =
-                        || candidate.needs_verification && self.try_reserve_bytes(byte_count);
-                    quotas.try_charge(
-                        now.monotonic_ms,
-                        sender,
-                        byte_count,
-                        lane_rate,
-                        try_reserve,
-                    )?;
+                let candidate = candidate?;
+                if let Some(charge) = candidate.charge {
+                    quotas.check_sender(charge, self.get_free_bytes(), capacity)?;
+                    quotas.charge_sender(charge);
+                    self.reserved_bytes.fetch_add(charge.1, Relaxed);
                     vidalia_types::append_request(&mut submission.payload, bytes);
                 }
                 Ok(candidate.id)
@@ -251,17 +307,7 @@ impl Admission {
         )
     }
 
-    /// Runs after the signature check, so that invalid requests never displace concurrent ones.
-    fn try_reserve_bytes(&self, byte_count: usize) -> bool {
-        let add_bytes = |reserved: usize| {
-            Some(reserved + byte_count).filter(|total| *total <= self.budget_bytes.load(Relaxed))
-        };
-        let result = self
-            .reserved_bytes
-            .fetch_update(Relaxed, Relaxed, add_bytes);
-        result.is_ok()
-    }
-
+    /// Runs every check but that of the signature, so that a refusal costs little.
     fn check_request<'a>(
         &self,
         now: Now,
@@ -287,8 +333,7 @@ impl Admission {
             return Ok(Candidate {
                 id,
                 request,
-                sender: None,
-                needs_verification: true,
+                charge: None,
             });
         }
         state.check_capability(match signer {
@@ -308,13 +353,14 @@ impl Admission {
                 now_ms: now.unix_ms,
             });
         }
-        let remaining_bytes = free_bytes.checked_sub(size_of::<u32>() + bytes.len());
-        *free_bytes = remaining_bytes.unwrap_or(*free_bytes);
+        let sender = state.identify_sender(signer, &request.get_public_key());
+        let charge = (sender, compute_entry_bytes(&request));
+        (self.quotas.lock()).check_sender(charge, *free_bytes, self.get_capacity())?;
+        *free_bytes = free_bytes.saturating_sub(charge.1);
         Ok(Candidate {
             id,
             request,
-            sender: Some(state.identify_sender(signer, &request.get_public_key())),
-            needs_verification: remaining_bytes.is_some(),
+            charge: Some(charge),
         })
     }
 }

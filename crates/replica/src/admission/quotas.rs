@@ -1,94 +1,164 @@
-//! The rates at which senders may use the own lane.
+//! Which senders may use the own lane.
 //!
-//! Each rate is a leaky bucket, stored as the time at which it is empty. Keys of no signer share
-//! one small rate. A signer's rate applies only while the lane is contended.
+//! - Keys of no signer share one small rate.
+//! - The second half of the backlog is for light senders: the fuller it is, the less a sender may
+//!   have used the lane recently. Floods therefore never fill it, however many accounts they use.
+//! - A request that does not succeed adds to its signer's *debt*. The debt counts as recent use, and
+//!   its limit bounds what rejected requests add to the log.
 
 use std::collections::BTreeMap;
 
 use vidalia_ledger::KeyRole;
-use vidalia_types::{AccountId, OperatorId};
+use vidalia_types::{AccountId, OperatorId, Signer, TokenBucket};
 
 use super::Refusal;
 
 pub(super) const UNKNOWN_KEY_BYTES_PER_SECOND: u64 = 256;
 pub(super) const UNKNOWN_KEY_BURST_BYTES: u64 = 64 * 1024;
-/// A signer's rate is the lane's equal share of the ordering rate, divided by this.
-const SIGNER_RATE_DIVISOR: u64 = 4;
-const SECOND_US: u64 = 1_000_000;
-const SIGNER_BURST_US: u64 = SECOND_US;
-/// Limit of a signer's bucket, which bounds the wait for having used idle capacity.
-const MAX_SIGNER_DEBT_US: u64 = 5 * SECOND_US;
-/// Time for which a lane stays contended after the last refusal that shows contention.
-const CONTENTION_US: u64 = 10 * SECOND_US;
+/// Interval at which recent use halves and debts fall.
+const DECAY_INTERVAL_MS: u64 = 1_000;
+/// Recent use below this is forgotten, so one transfer counts for four intervals.
+const MIN_RECENT_BYTES: u64 = 8;
+/// The bits of the recent use that is allowed while the backlog is half full.
+const HALF_BACKLOG_BITS: usize = 32;
+/// A debt falls by the lane's equal share of the ordering rate, divided by this.
+const DEBT_RATE_DIVISOR: u64 = 100;
+/// The limit of a debt, in seconds of that share.
+const MAX_DEBT_SECONDS: u64 = 30;
+/// A successful request repays this multiple of its bytes.
+const REPAYMENT_FACTOR: u64 = 2;
+/// Recent use up to which a recovery key ignores its account's debt.
+const RECOVERY_KEY_BYTES: u64 = 512;
 
 /// The owner of a request's key, according to the last executed block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sender {
-    /// Each role has its own rate, so that a stolen signing key cannot delay its replacement.
+    /// Each role counts separately, so that a stolen signing key cannot delay its replacement.
     Account(AccountId, KeyRole),
     Operator(OperatorId),
     /// The key is not a current key of the signer that the request names.
     Unknown,
 }
 
-#[derive(Default)]
+/// The constant limits of the own lane in one epoch.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LaneCapacity {
+    pub backlog_bytes: usize,
+    /// The lane's equal share of the ordering rate.
+    pub bytes_per_second: u64,
+}
+
+impl LaneCapacity {
+    /// Anyone can name a signer with an unknown key, so both values exceed what those keys may send.
+    fn get_debt_rate_and_limit(self) -> (u64, u64) {
+        (
+            (self.bytes_per_second / DEBT_RATE_DIVISOR).max(2 * UNKNOWN_KEY_BYTES_PER_SECOND),
+            (self.bytes_per_second.saturating_mul(MAX_DEBT_SECONDS))
+                .max(8 * UNKNOWN_KEY_BURST_BYTES),
+        )
+    }
+}
+
+/// Only admitted requests add entries.
 pub(super) struct Quotas {
-    /// When the bucket of each recent sender is empty. Only admitted requests add entries.
-    empty_at_us: BTreeMap<Sender, u64>,
-    contended_until_us: u64,
-    next_cleanup_us: u64,
+    unknown_keys: TokenBucket,
+    recent_bytes: BTreeMap<Sender, u64>,
+    /// The debt of an account is stored under its signing key.
+    debt_bytes: BTreeMap<Sender, u64>,
+    now_ms: u64,
+    decayed_ms: u64,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            unknown_keys: TokenBucket::new(UNKNOWN_KEY_BYTES_PER_SECOND, UNKNOWN_KEY_BURST_BYTES),
+            recent_bytes: BTreeMap::new(),
+            debt_bytes: BTreeMap::new(),
+            now_ms: 0,
+            decayed_ms: 0,
+        }
+    }
 }
 
 impl Quotas {
-    fn is_within_rate(&self, now_us: u64, sender: Sender) -> bool {
-        let burst_us = match sender {
-            Sender::Unknown => UNKNOWN_KEY_BURST_BYTES * SECOND_US / UNKNOWN_KEY_BYTES_PER_SECOND,
-            _ => SIGNER_BURST_US,
-        };
-        (self.empty_at_us.get(&sender)).is_none_or(|empty_at_us| *empty_at_us < now_us + burst_us)
+    /// Concurrent callers may pass times that do not ascend.
+    pub fn advance_time(&mut self, now_ms: u64, capacity: LaneCapacity) {
+        self.now_ms = self.now_ms.max(now_ms);
+        let interval_count = (self.now_ms - self.decayed_ms) / DECAY_INTERVAL_MS;
+        if interval_count == 0 {
+            return;
+        }
+        self.decayed_ms += interval_count * DECAY_INTERVAL_MS;
+        self.recent_bytes.retain(|_, byte_count| {
+            *byte_count >>= interval_count.min(u64::from(u64::BITS) - 1);
+            *byte_count >= MIN_RECENT_BYTES
+        });
+        let repaid_bytes = interval_count.saturating_mul(capacity.get_debt_rate_and_limit().0);
+        self.debt_bytes.retain(|_, byte_count| {
+            *byte_count = byte_count.saturating_sub(repaid_bytes);
+            *byte_count > 0
+        });
     }
 
-    /// Charges `sender` for `byte_count` bytes if its rate allows them and `try_reserve` finds room
-    /// in the lane, whose equal share of the ordering rate is `lane_bytes_per_second`.
-    pub fn try_charge(
+    /// Checks whether `sender` may add `byte_count` bytes to a lane with `free_bytes`. The last
+    /// request may exceed those, so that the largest one fits.
+    pub fn check_sender(
         &mut self,
-        now_ms: u64,
-        sender: Sender,
-        byte_count: usize,
-        lane_bytes_per_second: u64,
-        try_reserve: impl FnOnce() -> bool,
+        (sender, byte_count): (Sender, usize),
+        free_bytes: usize,
+        capacity: LaneCapacity,
     ) -> Result<(), Refusal> {
-        let now_us = now_ms * 1_000;
-        if now_us >= self.next_cleanup_us {
-            self.next_cleanup_us = now_us + SECOND_US / 10;
-            self.empty_at_us
-                .retain(|_, empty_at_us| *empty_at_us > now_us);
-        }
-        let is_within_rate = self.is_within_rate(now_us, sender);
-        if !is_within_rate && sender == Sender::Unknown {
-            return Err(Refusal::UnknownKeyRate);
-        }
-        if !is_within_rate && now_us < self.contended_until_us {
-            self.contended_until_us = now_us + CONTENTION_US;
-            return Err(Refusal::SignerRate);
-        }
-        if !try_reserve() {
-            // A signer that fills the lane alone displaces nobody.
-            if is_within_rate && sender != Sender::Unknown {
-                self.contended_until_us = now_us + CONTENTION_US;
+        let recent_bytes = self.recent_bytes.get(&sender).copied().unwrap_or(0);
+        let signer = match sender {
+            Sender::Unknown if !self.unknown_keys.try_take(self.now_ms, 0) => {
+                return Err(Refusal::UnknownKeyRate);
             }
-            return Err(Refusal::Overloaded);
-        }
-        let (bytes_per_second, max_empty_at_us) = match sender {
-            Sender::Unknown => (UNKNOWN_KEY_BYTES_PER_SECOND, u64::MAX),
-            _ => (
-                lane_bytes_per_second / SIGNER_RATE_DIVISOR,
-                now_us + MAX_SIGNER_DEBT_US,
-            ),
+            Sender::Unknown => None,
+            Sender::Account(_, KeyRole::Recovery)
+                if recent_bytes + byte_count as u64 <= RECOVERY_KEY_BYTES =>
+            {
+                None
+            }
+            Sender::Account(id, _) => Some(Sender::Account(id, KeyRole::Signing)),
+            Sender::Operator(_) => Some(sender),
         };
-        let cost_us = byte_count as u64 * SECOND_US / bytes_per_second.max(1);
-        let empty_at_us = self.empty_at_us.entry(sender).or_default();
-        *empty_at_us = (now_us.max(*empty_at_us) + cost_us).min(max_empty_at_us);
-        Ok(())
+        let debt_bytes = signer
+            .and_then(|signer| self.debt_bytes.get(&signer).copied())
+            .unwrap_or(0);
+        let max_bytes = capacity.get_debt_rate_and_limit().1;
+        let used_bits = (recent_bytes + debt_bytes).checked_ilog2().unwrap_or(0) as usize;
+        if debt_bytes >= max_bytes {
+            Err(Refusal::RejectedRequests {
+                byte_count: debt_bytes,
+                max_bytes,
+            })
+        } else if free_bytes == 0 {
+            Err(Refusal::Overloaded)
+        } else if free_bytes <= used_bits * capacity.backlog_bytes / (2 * HALF_BACKLOG_BITS) {
+            Err(Refusal::SignerRate)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn charge_sender(&mut self, (sender, byte_count): (Sender, usize)) {
+        *self.recent_bytes.entry(sender).or_default() += byte_count as u64;
+        if sender == Sender::Unknown {
+            self.unknown_keys.charge(byte_count);
+        }
+    }
+
+    /// Records the execution of `byte_count` bytes of `signer` from the own lane.
+    pub fn record_outcome(&mut self, signer: Signer, byte_count: usize, has_succeeded: bool) {
+        let signer = match signer {
+            Signer::Account(id) => Sender::Account(id, KeyRole::Signing),
+            Signer::Operator(id) => Sender::Operator(id),
+        };
+        if !has_succeeded {
+            *self.debt_bytes.entry(signer).or_default() += byte_count as u64;
+        } else if let Some(debt_bytes) = self.debt_bytes.get_mut(&signer) {
+            *debt_bytes = debt_bytes.saturating_sub(REPAYMENT_FACTOR * byte_count as u64);
+        }
     }
 }

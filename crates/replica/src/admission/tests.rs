@@ -1,16 +1,15 @@
 use vidalia_crypto::{derive_test_account_key, sign_request};
 use vidalia_ledger::KeyRole;
-use vidalia_types::AccountId;
+use vidalia_types::{AccountId, Epoch};
 
 use super::{
     quotas::{UNKNOWN_KEY_BURST_BYTES, UNKNOWN_KEY_BYTES_PER_SECOND},
     *,
 };
 
-const ACCOUNT_COUNT: u32 = 2;
-/// Requests per second that one signer may send to a contended lane.
-const SIGNER_RATE: usize = 10;
-const LANE_CAPACITY: usize = 100;
+const ACCOUNT_COUNT: u32 = 100_000;
+/// The default backlog of a lane among 100, and its equal share of the ordering rate in a second.
+const LANE_CAPACITY: usize = 1_000;
 
 /// `ACCOUNT_COUNT` accounts and no results. The callback runs in each lookup of a result.
 struct TestState<F>(F);
@@ -63,8 +62,12 @@ fn create_admission(request_count: usize) -> Arc<Admission> {
 }
 
 fn set_lane_capacity(admission: &Admission, request_count: usize) {
-    let bytes_per_second = (4 * SIGNER_RATE * get_entry_bytes()) as u64;
-    admission.set_lane_limits(request_count * get_entry_bytes(), bytes_per_second);
+    let capacity_bytes = LANE_CAPACITY * get_entry_bytes();
+    admission.set_lane_limits(
+        request_count * get_entry_bytes(),
+        capacity_bytes,
+        capacity_bytes as u64,
+    );
 }
 
 /// Submits `copy_count` copies of `request`. Their room in the lane is released at once.
@@ -90,6 +93,7 @@ fn count_admitted(
 fn reserve_lane_bytes_only_for_valid_signatures() {
     let (valid, invalid) = (build_request(0), build_forged_request(0));
     let (admission, now) = (create_admission(1), Now::default());
+    admission.set_lane_limits(get_entry_bytes(), 0, 0);
     let admit_valid = || {
         admission
             .admit_requests(now, &[&valid], &TestState(|| ()))
@@ -109,13 +113,16 @@ fn reserve_lane_bytes_only_for_valid_signatures() {
 
 #[test]
 fn limit_all_unknown_keys_to_one_small_rate() {
-    let admission = create_admission(1_000);
+    let admission = create_admission(2 * LANE_CAPACITY);
     let burst_count = (UNKNOWN_KEY_BURST_BYTES as usize).div_ceil(get_entry_bytes());
     assert_eq!(
-        count_admitted(&admission, 0, &build_request(7), 1_000),
+        count_admitted(&admission, 0, &build_request(ACCOUNT_COUNT), 1_000),
         burst_count
     );
-    assert_eq!(count_admitted(&admission, 0, &build_request(8), 1), 0);
+    assert_eq!(
+        count_admitted(&admission, 0, &build_request(ACCOUNT_COUNT + 1), 1),
+        0
+    );
     assert_eq!(
         count_admitted(&admission, 0, &build_request(0), 1_000),
         1_000
@@ -123,47 +130,122 @@ fn limit_all_unknown_keys_to_one_small_rate() {
 
     let refill_ms = 5 * get_entry_bytes() as u64 * 1_000 / UNKNOWN_KEY_BYTES_PER_SECOND;
     assert_eq!(
-        count_admitted(&admission, refill_ms, &build_request(8), 100),
+        count_admitted(
+            &admission,
+            refill_ms,
+            &build_request(ACCOUNT_COUNT + 1),
+            100
+        ),
         5
     );
     assert!(Refusal::UnknownKeyRate.get_code().is_transient());
 }
 
 #[test]
-fn leave_whole_lane_to_its_only_signer() {
-    let (admission, request) = (create_admission(LANE_CAPACITY), build_request(0));
-    for now_ms in (0..15_000).step_by(1_000) {
-        assert_eq!(
-            count_admitted(&admission, now_ms, &request, 2 * LANE_CAPACITY),
-            LANE_CAPACITY
-        );
+fn leave_the_window_and_most_of_the_backlog_to_a_single_signer() {
+    let (admission, request) = (create_admission(2 * LANE_CAPACITY), build_request(0));
+    for now_ms in (0..5_000).step_by(1_000) {
+        let count = count_admitted(&admission, now_ms, &request, 2 * LANE_CAPACITY);
+        assert!((1_700..1_800).contains(&count), "{count} at {now_ms} ms");
     }
 }
 
 #[test]
-fn limit_signer_that_displaced_another_until_it_slows_down() {
-    let admission = create_admission(LANE_CAPACITY);
-    let (flood, other) = (build_request(0), build_request(1));
-    let submit_flood = |now_ms| count_admitted(&admission, now_ms, &flood, LANE_CAPACITY);
-    assert_eq!(submit_flood(0), LANE_CAPACITY);
-    set_lane_capacity(&admission, 0);
-    assert_eq!(count_admitted(&admission, 0, &other, 1), 0);
-    set_lane_capacity(&admission, LANE_CAPACITY);
+fn refuse_heavy_signer_before_verifying_and_charge_no_forged_request() {
+    let admission = create_admission(LANE_CAPACITY / 20);
+    assert_eq!(
+        count_admitted(&admission, 0, &build_forged_request(0), 10),
+        0
+    );
+    assert_eq!(count_admitted(&admission, 0, &build_request(0), 10), 1);
+    let (results, _) = admission.admit_requests(
+        Now::default(),
+        &[&build_forged_request(0)],
+        &TestState(|| ()),
+    );
+    assert!(matches!(results[..], [Err(Refusal::SignerRate)]));
+}
 
-    assert_eq!(submit_flood(1_000), 0);
-    for now_ms in (5_000..=30_000).step_by(1_000) {
-        assert_eq!(submit_flood(now_ms), SIGNER_RATE);
-        // Forged requests are not charged to the signer that they name.
-        count_admitted(
-            &admission,
-            now_ms,
-            &build_forged_request(1),
-            2 * SIGNER_RATE,
-        );
-        assert_eq!(
-            count_admitted(&admission, now_ms, &other, SIGNER_RATE),
-            SIGNER_RATE
+/// The lane sends 1,000 requests a second, of which the flood offers 3,000 and the others 300.
+#[test]
+fn admit_every_light_signer_beside_flooding_accounts() {
+    for flooding_count in [1, 4, 1_000] {
+        let (admission, mut free_count) = (create_admission(0), LANE_CAPACITY);
+        let flood = Vec::from_iter((0..flooding_count).map(build_request));
+        let (mut flood, mut light_accounts) = (flood.iter().cycle().cloned(), flooding_count..);
+        let mut flood_count = 0;
+        for monotonic_ms in (0..10_000).step_by(100) {
+            let mut submit_requests = |requests: Vec<Vec<u8>>| {
+                set_lane_capacity(&admission, free_count);
+                let requests = Vec::from_iter(requests.iter().map(Vec::as_slice));
+                let now = Now {
+                    monotonic_ms,
+                    unix_ms: 0,
+                };
+                let (results, _) = admission.admit_requests(now, &requests, &TestState(|| ()));
+                let admitted_count = results.iter().flatten().count();
+                free_count -= admitted_count;
+                admitted_count
+            };
+            flood_count += submit_requests(flood.by_ref().take(300).collect());
+            let light = light_accounts.by_ref().take(30).map(build_request);
+            assert_eq!(
+                submit_requests(light.collect()),
+                30,
+                "{flooding_count} accounts, {monotonic_ms} ms"
+            );
+            free_count = LANE_CAPACITY.min(free_count + 100);
+        }
+        assert!(
+            flood_count > 6_000,
+            "the lane is idle: {flood_count} requests of {flooding_count} accounts"
         );
     }
-    assert_eq!(submit_flood(40_000), LANE_CAPACITY);
+}
+
+/// Executes a batch of `lane`, the own one if 0, with one request of account 0 for each of `outcomes`.
+fn execute_requests(
+    admission: &Admission,
+    lane: u16,
+    outcomes: &[Option<Outcome>],
+    has_committed: bool,
+) {
+    let (mut payload, request) = (Vec::new(), build_request(0));
+    outcomes
+        .iter()
+        .for_each(|_| vidalia_types::append_request(&mut payload, &request));
+    let (registry_id, key) = (RegistryId::default(), derive_test_account_key(AccountId(0)));
+    let batch =
+        vidalia_consensus::sign_batch(&registry_id, &key, (Epoch(0), OperatorId(lane), 1), payload);
+    let batches = [Arc::new(ParsedBatch::parse(&registry_id, batch).unwrap())];
+    admission.record_outcomes(OperatorId(0), &batches, outcomes, |_| has_committed);
+}
+
+#[test]
+fn limit_rejected_requests_and_their_copies_to_a_hundredth_of_the_share_after_a_burst() {
+    for outcome in [Some(Outcome::VersionConflict), None] {
+        let admission = create_admission(2 * LANE_CAPACITY);
+        for _ in 0..30 {
+            assert_eq!(count_admitted(&admission, 0, &build_request(0), 1), 1);
+            execute_requests(&admission, 0, &[outcome; 1_001], false);
+        }
+        assert_eq!(count_admitted(&admission, 3_000, &build_request(0), 1), 0);
+        assert_eq!(count_admitted(&admission, 3_000, &build_request(1), 1), 1);
+        let recovery = (Sender::Account(AccountId(0), KeyRole::Recovery), 200);
+        let capacity = admission.get_capacity();
+        assert!((admission.quotas.lock().check_sender(recovery, 1, capacity)).is_ok());
+        assert_eq!(count_admitted(&admission, 4_000, &build_request(0), 1), 1);
+    }
+}
+
+#[test]
+fn refuse_no_trader_that_loses_half_of_its_races_or_whose_requests_others_repeat() {
+    let admission = create_admission(2 * LANE_CAPACITY);
+    for _ in 0..100 {
+        execute_requests(&admission, 0, &[Some(Outcome::VersionConflict); 500], false);
+        execute_requests(&admission, 0, &[Some(Outcome::Committed); 500], false);
+        execute_requests(&admission, 0, &[None; 1_000], true);
+        execute_requests(&admission, 1, &[None; 1_000], false);
+    }
+    assert_eq!(count_admitted(&admission, 0, &build_request(0), 1), 1);
 }

@@ -132,7 +132,12 @@ impl Running {
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
             known_epoch: None,
-            executor: Executor::new(ledger, host.frontend.get_log(), host.local.registry_id),
+            executor: Executor::new(
+                ledger,
+                host.frontend.get_log(),
+                host.local.registry_id,
+                (host.frontend.admission.clone(), host.local.id),
+            ),
             signer,
             signed_chain: signed_chain::SignedChain::new(
                 host.signed_block_file.get_block(),
@@ -271,6 +276,11 @@ impl Running {
                     host.send_message(Recipient::Operator(to), message)
                 }
             }
+            Effect::SendBatch(batch) => {
+                if let Some(consensus) = &mut self.consensus {
+                    consensus.handle_durable_batch(now, batch);
+                }
+            }
             Effect::SignPeriods(sealed) => self.signer.handle_sealed(now, sealed),
             Effect::ApplyGovernance(governance) => self.durable_governance = Some(governance),
         }
@@ -303,6 +313,7 @@ impl Running {
         let consensus = self.consensus.as_ref()?;
         host.frontend.admission.set_lane_limits(
             consensus.compute_admission_budget(now),
+            consensus.get_backlog_limit(),
             consensus.get_lane_bytes_per_second(),
         );
         Some(consensus.get_deadline_ms(now))
@@ -339,6 +350,16 @@ impl Running {
                         });
                     }
                 }
+                vidalia_consensus::Action::AppendBatches { batches, is_own } => {
+                    host.log.append_record(Record::Batches { batches, is_own })
+                }
+                vidalia_consensus::Action::PersistBatch(batch) => {
+                    host.log.append_record(Record::Batches {
+                        batches: vec![batch.clone()],
+                        is_own: true,
+                    });
+                    host.log.defer_effect(Effect::SendBatch(batch));
+                }
                 vidalia_consensus::Action::Throttle { peer, duration_ms } => host
                     .actions
                     .push(crate::Action::Throttle { peer, duration_ms }),
@@ -368,6 +389,7 @@ impl Running {
             position,
             safety: host.log.safety,
             voted: std::mem::take(&mut self.voted),
+            own_batches: host.log.own_batches.clone(),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
             min_parent_round: signed_block
                 .get_min_parent_round(self.governance.get_committee().epoch),

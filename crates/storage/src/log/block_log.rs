@@ -9,7 +9,7 @@ use super::{
     catalog::Catalog,
     frame::{Entry, FrameBuffer},
     index::{Index, Table, format_active_name},
-    record::{BlockWithBatches, Summary},
+    record::Summary,
     recovery::{ScannedSegment, open_active_file},
     sealed::Shared,
     segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
@@ -33,17 +33,19 @@ struct ActiveSegment {
 }
 
 impl ActiveSegment {
-    /// Durably creates segment `number` with `summary` and the uncommitted `blocks`.
+    /// Durably creates segment `number` with `summary` and what is uncommitted in `previous`.
     fn create(
         data: &dyn FileSystem,
         number: u64,
         summary: &Summary,
-        blocks: &[BlockWithBatches],
+        previous: &Uncommitted,
     ) -> StorageResult<Self> {
         let mut uncommitted = Uncommitted::default();
         let mut frames = FrameBuffer::new(FRAMES_OFFSET);
         frames.push_entry(&Entry::Summary(summary.clone()));
-        for (block, batches) in blocks {
+        let blocks = previous.get_blocks();
+        uncommitted.push_batches(&mut frames, &previous.own_batches, true);
+        for (block, batches) in &blocks {
             uncommitted.push_block(&mut frames, block, batches);
         }
         replace_file(data, &format_active_name(number), |file| {
@@ -121,6 +123,7 @@ impl BlockLog {
         let recovered = Recovered {
             safety: summary.safety,
             voted: active.uncommitted.get_blocks(),
+            own_batches: active.uncommitted.own_batches.clone(),
             last_height: summary.last_height,
             sealed: summary.sealed.clone(),
             checkpoints: summary.checkpoints.values().copied().collect(),
@@ -218,6 +221,9 @@ impl BlockLog {
                 summary.safety = Some(*safety);
                 frames.push_entry(&Entry::Safety(*safety));
             }
+            Record::Batches { batches, is_own } => {
+                uncommitted.push_batches(frames, batches, *is_own)
+            }
             Record::Voted { block, batches } if block.height > summary.last_height => {
                 uncommitted.push_block(frames, block, batches);
             }
@@ -273,8 +279,8 @@ impl BlockLog {
         let name = index.build_name(number);
         append_index(&*self.active.file, self.active.length, index)?;
         self.active.file.sync()?;
-        let blocks = self.active.uncommitted.get_blocks();
-        self.active = ActiveSegment::create(&*self.data, number + 1, &self.summary, &blocks)?;
+        let previous = &self.active.uncommitted;
+        self.active = ActiveSegment::create(&*self.data, number + 1, &self.summary, previous)?;
         self.data
             .rename_file(&format_active_name(number), &name.to_string())?;
         self.reader.replace_active(name, self.active.file.clone());
@@ -291,7 +297,8 @@ fn recover_active(
 ) -> StorageResult<(ActiveSegment, Index, Summary, bool)> {
     let sealed_number = catalog.get_last_sealed_number();
     let sealed_height = catalog.get_last_sealed_height(Table::Commits);
-    let (mut summary, mut blocks, mut has_last_vote) = (Summary::default(), Vec::new(), false);
+    let (mut summary, mut previous, mut has_last_vote) =
+        (Summary::default(), Uncommitted::default(), false);
     if let Some(number) = active_number {
         let mut scanned = ScannedSegment::read(data, number)?;
         let uncommitted = scanned.load_uncommitted(registry_id)?;
@@ -303,17 +310,15 @@ fn recover_active(
             let (active, index) = ActiveSegment::resume(scanned, uncommitted)?;
             return Ok((active, index, summary, false));
         }
-        (blocks, has_last_vote) = (
-            uncommitted.get_blocks(),
-            is_newest && !scanned.may_lack_vote,
-        );
+        (previous, has_last_vote) = (uncommitted, is_newest && !scanned.may_lack_vote);
     }
     let last_number = active_number.max(sealed_number);
     if let Some(number) = last_number {
         summary.last_height = summary.last_height.max(sealed_height);
         summary.last_executed_height =
             (summary.last_executed_height).max(catalog.get_last_sealed_height(Table::Executions));
-        blocks.retain(|(block, _)| block.height > summary.last_height);
+        previous.retain_blocks_above(summary.last_height);
+        let blocks = previous.get_blocks();
         has_last_vote &= summary.safety.is_some_and(|safety| {
             let height = safety.last_vote.height;
             height <= summary.last_height || blocks.iter().any(|(block, _)| block.height == height)
@@ -327,6 +332,6 @@ fn recover_active(
         let safety = summary.safety.get_or_insert_default();
         safety.is_vote_log_incomplete |= !has_last_vote;
     }
-    let active = ActiveSegment::create(data, last_number.unwrap_or(0) + 1, &summary, &blocks)?;
+    let active = ActiveSegment::create(data, last_number.unwrap_or(0) + 1, &summary, &previous)?;
     Ok((active, Index::default(), summary, last_number.is_some()))
 }

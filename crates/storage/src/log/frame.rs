@@ -29,6 +29,13 @@ pub(super) struct BlockEntry {
     pub(super) batch_spans: Vec<Span>,
 }
 
+/// Stored batches that no block names yet.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct BatchesEntry {
+    pub(super) batch_spans: Vec<Span>,
+    pub(super) is_own: bool,
+}
+
 /// The commit of an earlier `BlockEntry` of the same segment.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct CommitEntry {
@@ -79,6 +86,7 @@ define_entries! {
     Index(Index),
     Diverged(Range<Height>),
     Executed(ExecutionRecord),
+    Batches(BatchesEntry),
 }
 
 impl Entry {

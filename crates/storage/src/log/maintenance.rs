@@ -175,6 +175,7 @@ impl LogArchive {
                 Record::Executed(record) => _ = frames.push_entry(&Entry::Executed(record.clone())),
                 Record::Checkpoint(record) => _ = frames.push_entry(&Entry::Checkpoint(*record)),
                 Record::Safety(_)
+                | Record::Batches { .. }
                 | Record::Voted { .. }
                 | Record::Sealed(_)
                 | Record::Diverged(_) => {}

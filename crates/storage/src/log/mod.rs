@@ -22,5 +22,5 @@ pub use block_log::*;
 pub use maintenance::LogArchive;
 pub use manifest::MANIFEST_PREFIX;
 pub use reader::LogReader;
-pub use record::{Record, Recovered};
+pub use record::{MAX_OWN_BATCHES, Record, Recovered};
 pub use recovery::{LogInspection, inspect_log};

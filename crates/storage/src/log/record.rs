@@ -11,11 +11,20 @@ use vidalia_types::{
 /// Number of `Sealed` records, and of checkpoints, that recovery returns.
 const RECENT_RECORD_COUNT: usize = 256;
 
+/// Most uncommitted batches of the operator's own lane that the log keeps.
+pub const MAX_OWN_BATCHES: usize = 64;
+
 /// One record of the log. A crash keeps a prefix of the unsynced records.
 #[derive(Clone, Debug)]
 pub enum Record {
     /// Replaces the previous safety state. Append it after the block of its vote.
     Safety(SafetyState),
+    /// Batches that a later block will probably name, so that its vote has little left to write.
+    /// If `is_own`, the last `MAX_OWN_BATCHES` that have not committed are kept and recovered.
+    Batches {
+        batches: Vec<Arc<ParsedBatch>>,
+        is_own: bool,
+    },
     /// A block with the batches that it names. It is kept until its height is committed.
     Voted {
         block: Arc<Block>,
@@ -46,6 +55,8 @@ pub struct Recovered {
     pub safety: Option<SafetyState>,
     /// Blocks above `last_height`, in the order of their records.
     pub voted: Vec<BlockWithBatches>,
+    /// The own batches that no committed block names, in the order of their records.
+    pub own_batches: Vec<Arc<ParsedBatch>>,
     /// The last committed height, or 0.
     pub last_height: Height,
     /// The most recent records, oldest first.

@@ -65,6 +65,8 @@ pub(super) struct ScannedSegment {
     /// That of the last execution record.
     registry_id: Option<RegistryId>,
     uncommitted_blocks: Vec<(BlockEntry, Span)>,
+    /// The own batches that have not committed.
+    own_spans: Vec<Span>,
     /// The first `length` bytes, as far as they exist.
     bytes: Vec<u8>,
     synced_length: usize,
@@ -94,6 +96,7 @@ impl ScannedSegment {
             may_lack_vote: scan.may_lack_vote,
             registry_id: None,
             uncommitted_blocks: Vec::new(),
+            own_spans: Vec::new(),
             bytes,
             synced_length,
         };
@@ -112,6 +115,11 @@ impl ScannedSegment {
             Entry::Block(block) => self.uncommitted_blocks.push((block, span)),
             Entry::Commit(commit) => {
                 summary.last_height = commit.height;
+                let mut blocks = self.uncommitted_blocks.iter();
+                if let Some((block, _)) = blocks.find(|(_, span)| *span == commit.block_span) {
+                    self.own_spans
+                        .retain(|span| !block.batch_spans.contains(span));
+                }
                 (self.uncommitted_blocks).retain(|(entry, _)| entry.block.height > commit.height);
             }
             Entry::Executed(record) => {
@@ -123,11 +131,13 @@ impl ScannedSegment {
             Entry::Checkpoint(checkpoint) => _ = summary.add_checkpoint(checkpoint),
             Entry::Diverged(heights) => summary.diverged.push(heights),
             Entry::Summary(initial_summary) => *summary = initial_summary,
-            Entry::Batch(_) | Entry::Index(_) | Entry::ExecutedV1(_) => {}
+            Entry::Batches(batches) if batches.is_own => self.own_spans.extend(batches.batch_spans),
+            Entry::Batch(_) | Entry::Batches(_) | Entry::Index(_) | Entry::ExecutedV1(_) => {}
         }
     }
 
     /// Reads the batches of the uncommitted blocks, and drops each block with a damaged batch.
+    /// The own batches end before the first damaged one.
     pub(super) fn load_uncommitted(
         &mut self,
         registry_id: &RegistryId,
@@ -153,6 +163,13 @@ impl ScannedSegment {
             });
             let batches = batches.collect::<StorageResult<_>>()?;
             uncommitted.restore_block(entry, span, batches);
+        }
+        for span in self.own_spans.drain(..) {
+            let batch = ignore_corruption(read_entry(&*self.file, span))?;
+            let Some(Ok(batch)) = batch.map(|batch| ParsedBatch::parse(registry_id, batch)) else {
+                break;
+            };
+            uncommitted.restore_own_batch(Arc::new(batch), span);
         }
         Ok(uncommitted)
     }

@@ -9,7 +9,7 @@ use super::{
 };
 
 /// Longest frame that the search behind damage recognizes. It bounds the work for each byte, and
-/// exceeds every `Block` and `Safety` frame. Batches are found through the spans in their block.
+/// exceeds every `Block`, `Batches` and `Safety` frame. A batch is found through its span in those.
 const MAX_SEARCHED_FRAME_BYTES: usize = 32 * 1024;
 
 /// The valid frames of a segment.
@@ -63,8 +63,10 @@ pub(super) fn scan_frames(bytes: &[u8], synced_length: usize) -> FrameScan {
 impl FrameScan {
     fn is_within_batch(&self, offset: usize) -> bool {
         let is_within = |span: &Span| (span.offset as usize + 1..span.get_end()).contains(&offset);
-        self.entries.iter().any(|(entry, _)| {
-            matches!(entry, Entry::Block(block) if block.batch_spans.iter().any(is_within))
+        self.entries.iter().any(|(entry, _)| match entry {
+            Entry::Block(block) => block.batch_spans.iter().any(is_within),
+            Entry::Batches(batches) => batches.batch_spans.iter().any(is_within),
+            _ => false,
         })
     }
 }

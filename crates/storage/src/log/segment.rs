@@ -7,12 +7,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vidalia_types::{BatchDigest, Block, ParsedBatch, QuorumCertificate};
+use vidalia_types::{
+    BatchDigest, Block, Height, ParsedBatch, QuorumCertificate, limits::MAX_BLOCK_BATCHES,
+};
 
 use super::{
-    frame::{BlockEntry, CommitEntry, Entry, FrameBuffer, read_entry},
+    frame::{BatchesEntry, BlockEntry, CommitEntry, Entry, FrameBuffer, read_entry},
     index::{Index, SealedName, Span},
-    record::BlockWithBatches,
+    record::{BlockWithBatches, MAX_OWN_BATCHES},
 };
 use crate::{
     File, StorageError, StorageResult,
@@ -94,11 +96,16 @@ pub(super) fn read_index(file: &dyn File, name: SealedName) -> StorageResult<Ind
 pub(super) struct Uncommitted {
     blocks: Vec<(BlockWithBatches, Span)>,
     batch_spans: BTreeMap<BatchDigest, Span>,
+    pub(super) own_batches: Vec<Arc<ParsedBatch>>,
 }
 
 impl Uncommitted {
     pub(super) fn get_blocks(&self) -> Vec<BlockWithBatches> {
         self.blocks.iter().map(|(block, _)| block.clone()).collect()
+    }
+
+    pub(super) fn retain_blocks_above(&mut self, height: Height) {
+        self.blocks.retain(|((block, _), _)| block.height > height);
     }
 
     /// Registers `entry`, which is already stored at `span`, and its `batches`.
@@ -111,6 +118,49 @@ impl Uncommitted {
         let digests = batches.iter().map(|batch| batch.get_digest());
         self.batch_spans.extend(digests.zip(entry.batch_spans));
         self.blocks.push(((Arc::new(entry.block), batches), span));
+    }
+
+    /// Registers the own `batch`, which is already stored at `span`.
+    pub(super) fn restore_own_batch(&mut self, batch: Arc<ParsedBatch>, span: Span) {
+        let digest = batch.get_digest();
+        self.batch_spans.insert(digest, span);
+        self.own_batches.retain(|own| own.get_digest() != digest);
+        if self.own_batches.len() == MAX_OWN_BATCHES {
+            self.own_batches.remove(0);
+        }
+        self.own_batches.push(batch);
+    }
+
+    /// Adds whichever of `batches` the segment lacks to `frames`, and returns the spans of all.
+    fn push_missing<'a>(
+        &mut self,
+        frames: &mut FrameBuffer<'a>,
+        batches: &'a [Arc<ParsedBatch>],
+    ) -> Vec<Span> {
+        let spans = batches.iter().map(|batch| {
+            *(self.batch_spans.entry(batch.get_digest()))
+                .or_insert_with(|| frames.push_batch(batch.get_batch()))
+        });
+        spans.collect()
+    }
+
+    /// Adds the frames of `Record::Batches`.
+    pub(super) fn push_batches<'a>(
+        &mut self,
+        frames: &mut FrameBuffer<'a>,
+        batches: &'a [Arc<ParsedBatch>],
+        is_own: bool,
+    ) {
+        for batches in batches.chunks(MAX_BLOCK_BATCHES) {
+            let batch_spans = self.push_missing(frames, batches);
+            for (batch, span) in batches.iter().zip(&batch_spans).filter(|_| is_own) {
+                self.restore_own_batch(batch.clone(), *span);
+            }
+            frames.push_entry(&Entry::Batches(BatchesEntry {
+                batch_spans,
+                is_own,
+            }));
+        }
     }
 
     /// Adds whichever of `block` and `batches` the segment lacks to `frames`.
@@ -132,13 +182,9 @@ impl Uncommitted {
             "the batches of the block at height {} do not match its references",
             block.height
         );
-        let batch_spans = batches.iter().map(|batch| {
-            *(self.batch_spans.entry(batch.get_digest()))
-                .or_insert_with(|| frames.push_batch(batch.get_batch()))
-        });
         let entry = BlockEntry {
             block: Block::clone(block),
-            batch_spans: batch_spans.collect(),
+            batch_spans: self.push_missing(frames, batches),
         };
         let span = frames.push_entry(&Entry::Block(entry));
         self.blocks.push(((block.clone(), batches.to_vec()), span));
@@ -159,11 +205,14 @@ impl Uncommitted {
             certificate,
         };
         frames.push_entry(&Entry::Commit(commit));
-        self.blocks
-            .retain(|((stored, _), _)| stored.height > block.height);
+        self.retain_blocks_above(block.height);
         // A batch is ordered at most once, so no later block names these.
         for reference in &block.batches {
             self.batch_spans.remove(&reference.digest);
         }
+        self.own_batches.retain(|own| {
+            own.get_batch().header.epoch >= block.epoch
+                && self.batch_spans.contains_key(&own.get_digest())
+        });
     }
 }
