@@ -12,7 +12,7 @@ use serde::Serialize;
 use vidalia_node::files::{FileError, read_text};
 use vidalia_simulator::FaultPlan;
 
-use crate::{arguments::DriverArguments, recording::History};
+use crate::recording::History;
 
 /// Returns `parse` of the file at `path`, which may be too large to hold as text.
 pub fn read_input<T, E: Display>(
@@ -37,11 +37,11 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    pub fn create(arguments: &DriverArguments) -> Result<Self> {
+    pub fn create(report_file: &Path, history_file: Option<&Path>) -> Result<Self> {
         let create = |path: &Path| File::create(path).map_err(|error| FileError::new(path, error));
         Ok(Self {
-            report: create(&arguments.report)?,
-            history: arguments.history.as_deref().map(create).transpose()?,
+            report: create(report_file)?,
+            history: history_file.map(create).transpose()?,
         })
     }
 

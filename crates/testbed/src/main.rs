@@ -5,9 +5,11 @@ mod arguments;
 mod check;
 mod cluster;
 mod combine;
+mod driver_arguments;
 mod files;
 mod https;
 mod load;
+mod measure;
 mod operator;
 mod programs;
 mod read;
@@ -28,10 +30,7 @@ use vidalia_cli::{
 };
 use vidalia_node::{files::read_json, shutdown::listen_for_shutdown};
 
-use crate::{
-    arguments::{Arguments, Command, LoadArguments, RunArguments},
-    files::Outputs,
-};
+use crate::arguments::{Arguments, Command, LoadArguments, RunArguments};
 
 /// More threads only add wakeups on a machine that the driver shares with operators.
 const MAX_WORKER_THREADS: usize = 8;
@@ -58,6 +57,9 @@ fn run_command(command: Command, output: Output) -> Result<bool> {
         Command::Https(arguments) => run_until_shutdown(https::run_benchmark(arguments, output)),
         Command::ColdJobs(arguments) => {
             create_runtime()?.block_on(https::worker::run_worker(arguments))
+        }
+        Command::Measure(measurement) => {
+            run_until_shutdown(measure::run_measurement(measurement, output))
         }
         Command::Node(arguments) => operator::run_operator(&arguments, output).map(|()| true),
         Command::Scenario(arguments) => scenario::write_scenario(&arguments, output).map(|()| true),
@@ -91,7 +93,7 @@ fn run_until_shutdown(future: impl Future<Output = Result<bool>>) -> Result<bool
 async fn drive_cluster(arguments: &LoadArguments, output: Output) -> Result<bool> {
     let registry = read_json(&arguments.registry)?;
     let options = arguments.driver.build_options()?;
-    let outputs = Outputs::create(&arguments.driver)?;
+    let outputs = arguments.driver.create_outputs()?;
     let (report, history) = tokio::spawn(load::run_load(registry, options, |_| async {})).await??;
     outputs.write_results(&report, &history)?;
     output.print_result(&report, &report);
@@ -102,7 +104,7 @@ async fn run_cluster(arguments: &RunArguments, output: Output) -> Result<bool> {
     let options = arguments.driver.build_options()?;
     // The report may be inside the directory of the cluster.
     std::fs::create_dir_all(&arguments.cluster.directory)?;
-    let outputs = Outputs::create(&arguments.driver)?;
+    let outputs = arguments.driver.create_outputs()?;
     let fault_file = arguments.driver.faults.clone();
     let (report, history) = cluster::run::run_cluster(
         &arguments.cluster,

@@ -21,8 +21,16 @@ pub fn read_cpu_time(pid: u32) -> Option<Duration> {
 
 /// Returns the largest resident size that `pid` has had.
 pub fn read_peak_memory_bytes(pid: u32) -> Option<u64> {
+    read_status_bytes(pid, "VmHWM:")
+}
+
+pub fn read_memory_bytes(pid: u32) -> Option<u64> {
+    read_status_bytes(pid, "VmRSS:")
+}
+
+fn read_status_bytes(pid: u32, label: &str) -> Option<u64> {
     let text = read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let value = text.lines().find_map(|line| line.strip_prefix(label))?;
     Some(1_024 * value.trim_end_matches("kB").trim().parse::<u64>().ok()?)
 }
 

@@ -98,6 +98,42 @@ fn report_and_combine_cold_jobs_apart_from_batches() {
 }
 
 #[test]
+fn measure_restart_with_old_and_empty_disk() {
+    let fixture = Fixture::new();
+    let arguments = format!(
+        "measure recovery old-disk wipe --old-disk-seconds 1 --directory cluster --disk-directory disk \
+         --receipts 1000 --base-port {} --rate 10 --seconds 25 --report report.json",
+        fixture.ports.base_port
+    );
+    let report = fixture.run_testbed(&arguments, 0);
+    let [disk, old_disk, wipe] = [0, 1, 2].map(|index| &report["measurements"][index]);
+    assert!(disk["disk_bytes_per_second"].as_f64() > Some(0.0), "{disk}");
+    for measurement in [old_disk, wipe] {
+        assert!(
+            measurement["starts"][0]["duration_ms"].as_u64() > Some(0),
+            "{measurement}"
+        );
+    }
+    let has_own_terms = |operator: u16| {
+        let mut entries = fs::read_dir(
+            fixture
+                .directory
+                .path()
+                .join(format!("disk/data-{operator}")),
+        )
+        .unwrap();
+        entries.any(|entry| {
+            entry
+                .unwrap()
+                .file_name()
+                .to_string_lossy()
+                .starts_with("terms-")
+        })
+    };
+    assert_eq!([2, 3].map(has_own_terms), [false, true]);
+}
+
+#[test]
 fn run_workload_across_a_restart_and_check_both_histories() {
     let fixture = Fixture::new();
     fixture.write_file("workload.jsonl", include_str!("data/workload.jsonl"));

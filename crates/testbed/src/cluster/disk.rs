@@ -57,6 +57,26 @@ fn copy_files(source: &Path, target: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Copies the tree `source` to the new directory `target`, and links the files that an operator never
+/// changes. It skips a file that a running operator deletes meanwhile.
+pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
+    fs::create_dir(target)?;
+    fs::set_permissions(target, source.metadata()?.permissions())?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (path, copy) = (entry.path(), target.join(entry.file_name()));
+        let result = match path.extension().and_then(|extension| extension.to_str()) {
+            _ if path.is_dir() => copy_directory(&path, &copy),
+            Some("sealed" | "complete") => fs::hard_link(&path, copy),
+            _ => fs::copy(&path, copy).map(drop),
+        };
+        if path.exists() {
+            result?;
+        }
+    }
+    Ok(())
+}
+
 impl Disk {
     pub fn from_config(config: &Config) -> Self {
         let mut data_directories = vec![

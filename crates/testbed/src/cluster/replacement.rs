@@ -41,23 +41,22 @@ fn load_secrets(layout: &ClusterLayout, operator: OperatorId) -> Result<Operator
     Ok(OperatorSecrets::load(&directory)?)
 }
 
-/// Has a quorum of `members` approve the replacement of `removed` by `added`, and waits until the
-/// new committee has taken over.
-pub async fn replace_members(
-    client: Client,
-    layout: ClusterLayout,
-    members: Vec<OperatorId>,
-    added: Vec<OperatorIdentity>,
-    removed: Vec<OperatorId>,
+/// Has each of `approvers` approve a proposal of `change`.
+pub async fn approve_change(
+    client: &Client,
+    layout: &ClusterLayout,
+    approvers: &[OperatorId],
+    change: Change,
 ) -> Result<()> {
-    let new_member = added[0].id;
     let mut signatures = Vec::new();
-    for identity in &added {
-        signatures.push(load_secrets(&layout, identity.id)?.sign_identity());
+    if let Change::Membership { added, .. } = &change {
+        for identity in added {
+            signatures.push(load_secrets(layout, identity.id)?.sign_identity());
+        }
     }
     let get_roster_id = |summary: GovernanceSummary| summary.roster_id;
     let operation = GovernanceOperation::Propose(Proposal::new(
-        Change::Membership { added, removed },
+        change,
         get_unix_ms() + PROPOSAL_LIFETIME_MS,
         client
             .fetch_agreed_json("/v1/governance", get_roster_id)
@@ -66,8 +65,8 @@ pub async fn replace_members(
     ));
     let registry_id = client.get_registry_id().await?;
     let mut requests = Vec::new();
-    for member in &members[..get_quorum(members.len())] {
-        let key = load_secrets(&layout, *member)?.identity_key;
+    for member in approvers {
+        let key = load_secrets(layout, *member)?.identity_key;
         let body = operation.build_request_body(*member, get_unix_ms() + MAX_LIFETIME_MS);
         requests.push(SignedRequest::sign_body(&registry_id, &key, &body));
     }
@@ -79,6 +78,27 @@ pub async fn replace_members(
             "an approval ended as {outcome:?}"
         );
     }
+    Ok(())
+}
+
+/// Has a quorum of `members` approve the replacement of `removed` by `added`, and waits until the
+/// new committee has taken over.
+pub async fn replace_members(
+    client: Client,
+    layout: ClusterLayout,
+    members: Vec<OperatorId>,
+    added: Vec<OperatorIdentity>,
+    removed: Vec<OperatorId>,
+) -> Result<()> {
+    let new_member = added[0].id;
+    let approvers = &members[..get_quorum(members.len())];
+    approve_change(
+        &client,
+        &layout,
+        approvers,
+        Change::Membership { added, removed },
+    )
+    .await?;
     let has_switched =
         |summary: GovernanceSummary| summary.members.iter().any(|member| member.id == new_member);
     // One operator's answer is cheap; only a positive one needs agreement.

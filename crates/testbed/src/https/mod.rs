@@ -7,17 +7,18 @@ pub mod worker;
 use std::{
     fmt,
     path::{Path, PathBuf},
+    pin::Pin,
     process::Stdio,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use futures_util::{TryStreamExt, stream};
 use serde::Serialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     process::Command,
-    task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout},
 };
 use vidalia_cli::{
@@ -36,7 +37,7 @@ use vidalia_types::{
 };
 
 use self::{
-    network::start_relay,
+    network::Relays,
     nginx::{Nginx, create_certificate},
     worker::{JobOutcome, JobRequest, READY_LINE},
 };
@@ -61,6 +62,9 @@ pub struct HttpsArguments {
     /// Cold jobs per second.
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    /// Worker processes, which take the jobs in turn. A saturated one would delay its other clients.
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
+    workers: u8,
     /// Jobs for each client, healthy and again with a third frozen.
     #[arg(long, value_name = "N", default_value_t = 500, value_parser = value_parser!(u64).range(1..=MAX_READ_RECEIPTS as u64))]
     jobs: u64,
@@ -80,6 +84,8 @@ struct Measurement {
     client: String,
     frozen_count: usize,
     cold_job_ms: Distribution,
+    /// TLS connections of all jobs, without those to frozen addresses.
+    connection_count: usize,
     failed_count: usize,
     first_error: Option<String>,
     /// CPU time for one job, in all proxies.
@@ -92,12 +98,13 @@ impl fmt::Display for Measurement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{}, {} frozen: {}; CPU time of a job: proxies {} us, operators {} us; {} failed",
+            "{}, {} frozen: {}; CPU time of a job: proxies {} us, operators {} us; {} connections, {} failed",
             self.client,
             self.frozen_count,
             self.cold_job_ms,
             self.proxy_cpu_us,
             self.operator_cpu_us,
+            self.connection_count,
             self.failed_count
         )?;
         (self.first_error.iter()).try_for_each(|error| write!(formatter, " ({error})"))
@@ -184,13 +191,10 @@ impl Deployment {
         idle_time: Duration,
     ) -> Result<Measurement> {
         let round_trip = Duration::from_millis(arguments.round_trip_ms.into());
-        let (mut relays, mut operators) = (JoinSet::new(), Vec::new());
+        let (mut relays, mut operators) = (Relays::default(), Vec::new());
         for (index, proxy) in (0..arguments.addresses.into()).zip(self.proxies.iter().cycle()) {
             let server = (frozen_count <= index).then_some(proxy.address);
-            let api_url = format!(
-                "https://{}",
-                start_relay(&mut relays, server, round_trip).await?
-            );
+            let api_url = format!("https://{}", relays.add_relay(server, round_trip).await?);
             operators.push(RegistryOperator {
                 api_url,
                 ..RegistryOperator::default()
@@ -208,7 +212,7 @@ impl Deployment {
         let jobs = self.list_jobs(arguments.jobs).await?;
         let (started_at, [proxies_before, operators_before]) =
             (Instant::now(), self.read_cpu_times());
-        let (latencies_ms, errors) = run_jobs(command.arg(registry_file), &jobs, arguments.rate)
+        let (latencies_ms, errors) = run_jobs(command.arg(registry_file), &jobs, arguments)
             .await
             .with_context(|| format!("the worker {client:?} failed"))?;
         let [proxies, operators] = self.read_cpu_times();
@@ -217,13 +221,11 @@ impl Deployment {
         let operator_time = operators
             .sum_increase(&operators_before)
             .saturating_sub(idle_time);
-        if let Some(result) = relays.try_join_next() {
-            result?.context("a relay failed")?;
-        }
         Ok(Measurement {
             client: client.to_owned(),
             frozen_count,
             cold_job_ms: Distribution::from_samples(latencies_ms),
+            connection_count: relays.count_connections()?,
             failed_count: errors.len(),
             first_error: errors.into_iter().next(),
             proxy_cpu_us: proxies.sum_increase(&proxies_before).as_micros() / jobs.len() as u128,
@@ -257,30 +259,42 @@ fn build_worker_command(client: &str, issuer_file: &Path) -> Result<Command> {
 async fn run_jobs(
     command: &mut Command,
     jobs: &[JobRequest],
-    rate: u32,
+    arguments: &HttpsArguments,
 ) -> Result<(Vec<u64>, Vec<String>)> {
-    let mut worker = command
+    command
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
-        .kill_on_drop(true)
-        .spawn()?;
-    let (mut input, output) =
-        (worker.stdin.take().zip(worker.stdout.take())).expect("both are piped");
-    let mut lines = BufReader::new(output).lines();
+        .kill_on_drop(true);
+    let workers = (0..arguments.workers).map(|_| command.spawn());
+    let mut workers = workers.collect::<Result<Vec<_>, _>>()?;
+    let mut lines = stream::select_all(workers.iter_mut().map(|worker| {
+        let mut lines = BufReader::new(worker.stdout.take().expect("it is piped")).lines();
+        stream::poll_fn(move |context| Pin::new(&mut lines).poll_next_line(context).map(Some))
+    }));
     let mut read_line = async || {
-        timeout(WORKER_TIMEOUT, lines.next_line())
-            .await??
-            .context("its output ended")
+        let line = timeout(WORKER_TIMEOUT, lines.try_next()).await??;
+        line.flatten().context("its output ended")
     };
-    let line = read_line().await?;
-    ensure!(line == READY_LINE, "expected {READY_LINE:?}, got {line:?}");
+    for _ in &workers {
+        let line = read_line().await?;
+        ensure!(line == READY_LINE, "expected {READY_LINE:?}, got {line:?}");
+    }
     let start = Instant::now();
-    let get_due_time = |id: usize| start + Duration::from_secs(id as u64) / rate;
+    // A fixed interval would meet only a few phases of the period, and could miss the worst.
+    let get_due_time = |id: usize| {
+        let slot = id as f64 + (id as f64 * std::f64::consts::SQRT_2).fract();
+        start + Duration::from_secs_f64(slot) / arguments.rate
+    };
     let send_jobs = async {
         for job in jobs {
             sleep_until(get_due_time(job.id)).await;
+            let input = workers[job.id % usize::from(arguments.workers)]
+                .stdin
+                .as_mut();
+            let line = serde_json::to_string(job)? + "\n";
             input
-                .write_all((serde_json::to_string(job)? + "\n").as_bytes())
+                .expect("it is piped")
+                .write_all(line.as_bytes())
                 .await?;
         }
         anyhow::Ok(())

@@ -3,6 +3,10 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -22,25 +26,43 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 64;
 /// 127.1.0.0/16. Each connection has its own source address, as the clients of a proxy do.
 const FIRST_CLIENT_ADDRESS: u32 = 0x7f01_0000;
 
-/// Adds a task to `tasks` that relays connections to `server`, `round_trip` away. Without a server,
-/// it accepts them and sends nothing. Returns its address.
-pub async fn start_relay(
-    tasks: &mut JoinSet<io::Result<()>>,
-    server: Option<SocketAddr>,
-    round_trip: Duration,
-) -> io::Result<SocketAddr> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-    let address = listener.local_addr()?;
-    tasks.spawn(async move {
-        loop {
-            tokio::spawn(relay_connection(
-                listener.accept().await?.0,
-                server,
-                round_trip,
-            ));
+/// Dropping it closes the listeners.
+#[derive(Default)]
+pub struct Relays {
+    listeners: JoinSet<io::Result<()>>,
+    connection_count: Arc<AtomicUsize>,
+}
+
+impl Relays {
+    /// Returns a new address that relays connections to `server`, `round_trip` away. Without a
+    /// server, it accepts them and sends nothing.
+    pub async fn add_relay(
+        &mut self,
+        server: Option<SocketAddr>,
+        round_trip: Duration,
+    ) -> io::Result<SocketAddr> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let (address, connection_count) = (listener.local_addr()?, self.connection_count.clone());
+        self.listeners.spawn(async move {
+            loop {
+                tokio::spawn(relay_connection(
+                    listener.accept().await?.0,
+                    server,
+                    round_trip,
+                ));
+                connection_count.fetch_add(server.is_some().into(), Relaxed);
+            }
+        });
+        Ok(address)
+    }
+
+    /// Returns the number of connections to servers, unless a listener has failed.
+    pub fn count_connections(mut self) -> io::Result<usize> {
+        if let Some(result) = self.listeners.try_join_next() {
+            result??;
         }
-    });
-    Ok(address)
+        Ok(self.connection_count.load(Relaxed))
+    }
 }
 
 async fn relay_connection(

@@ -16,14 +16,16 @@ const CONFIGURATION: &str = include_str!("../../../../deploy/nginx.conf");
 /// The cores of a reference machine.
 const WORKER_COUNT: usize = 2;
 
-/// Writes an RSA key and a certificate for 127.0.0.1 to `directory`. Returns the file of its issuer.
+/// Writes a P-256 key and a certificate for 127.0.0.1 to `directory`. Returns the file of its issuer.
 pub fn create_certificate(directory: &Path) -> Result<PathBuf> {
     for options in [
         "-subj /CN=testbed -keyout issuer-key.pem -out issuer.pem -addext keyUsage=keyCertSign",
         "-subj /CN=operator -keyout key.pem -out fullchain.pem -CA issuer.pem -CAkey issuer-key.pem \
          -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1",
     ] {
-        let arguments = format!("req -x509 -newkey rsa:2048 -nodes -days 2 {options}");
+        let arguments = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 {options}"
+        );
         run_program(
             Command::new("openssl")
                 .current_dir(directory)
