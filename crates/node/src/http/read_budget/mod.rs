@@ -122,6 +122,9 @@ impl Call {
             route: (self.route.as_ref().map_or("", MatchedPath::as_str)).to_owned(),
             follows_write: follows_write.await,
         };
+        if class.follows_write && self.budget.state.lock().0.try_charge_writer(cost) {
+            return Ok(());
+        }
         let (start_signal, receiver) = oneshot::channel();
         let read = QueuedRead { cost, start_signal };
         (self.budget.state.lock().1).push_read(class, self.address.0, read);

@@ -8,9 +8,6 @@ use std::{
 
 use tokio::sync::oneshot;
 
-/// The share of a class with `follows_write`, relative to any other.
-const WRITER_WEIGHT: u64 = 8;
-
 #[derive(PartialEq, Eq, Hash)]
 pub struct ReadClass {
     /// The pattern of the route, or empty for an unknown path.
@@ -74,18 +71,13 @@ impl FairQueue {
     /// Returns the next read whose caller still waits.
     pub fn pop_read(&mut self) -> Option<QueuedRead> {
         loop {
-            let (class, queue) = (self.classes.iter_mut())
-                .filter(|(_, queue)| !queue.reads.is_empty())
-                .min_by_key(|(_, queue)| queue.virtual_time)?;
+            let queue = (self.classes.values_mut())
+                .filter(|queue| !queue.reads.is_empty())
+                .min_by_key(|queue| queue.virtual_time)?;
             let read = queue.pop_read()?;
             if !read.start_signal.is_closed() {
-                let factor = if class.follows_write {
-                    1
-                } else {
-                    WRITER_WEIGHT
-                };
                 self.virtual_time = queue.virtual_time;
-                queue.virtual_time += read.cost as u64 * factor;
+                queue.virtual_time += read.cost as u64;
                 return Some(read);
             }
         }

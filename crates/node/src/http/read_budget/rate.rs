@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
+use vidalia_types::limits::PERIOD_MS;
 
 /// The rate on a saturated machine, about a tenth of its CPU time. It is also the burst size.
 pub const MIN_RATE_PER_CORE: f64 = 1_500.0;
+/// Proofs of recent writes have a further bucket of `MIN_RATE_PER_CORE`. They all arrive with a
+/// checkpoint, so it holds the income of a period.
+const WRITER_BURST_PER_CORE: f64 = MIN_RATE_PER_CORE * (PERIOD_MS / 1_000) as f64;
 /// Keeps the cheapest calls from saturating the HTTP threads, which submissions also need.
 const MAX_RATE_PER_CORE: f64 = 20_000.0;
 /// The fraction of the CPU time that reads leave idle.
@@ -38,14 +42,17 @@ pub fn read_cpu_times() -> CpuTimes {
     }
 }
 
-/// A wait for the disk is not idle time, so reads that saturate the disk are also limited.
+/// Threads with low priority yield to writes, so their time counts as idle. A wait for the disk does
+/// not, so reads that saturate the disk are also limited.
 #[cfg(target_os = "linux")]
 fn read_idle_time() -> Option<Duration> {
     let cores = rustix::thread::sched_getaffinity(None).ok()?;
     let parse_idle_ticks = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ');
         let index: usize = fields.next()?.parse().ok()?;
-        let tick_count: u64 = fields.nth(3)?.parse().ok()?;
+        // The fields are user, nice, system and idle time.
+        let tick_count =
+            fields.nth(1)?.parse::<u64>().ok()? + fields.nth(1)?.parse::<u64>().ok()?;
         (index < rustix::thread::CpuSet::MAX_CPU && cores.is_set(index)).then_some(tick_count)
     };
     let text = std::fs::read_to_string("/proc/stat").ok()?;
@@ -65,6 +72,7 @@ pub struct ReadRate {
     rate: f64,
     /// Negative after a read that cost more than the balance.
     balance: f64,
+    writer_balance: f64,
     refilled_at: Instant,
     sample: (Instant, CpuTimes),
     cost_since_sample: f64,
@@ -77,6 +85,7 @@ impl ReadRate {
             cpu_count,
             rate: MIN_RATE_PER_CORE * cpu_count,
             balance: MIN_RATE_PER_CORE * cpu_count,
+            writer_balance: WRITER_BURST_PER_CORE * cpu_count,
             refilled_at: now,
             sample: (now, read_cpu_times()),
             cost_since_sample: 0.0,
@@ -86,8 +95,13 @@ impl ReadRate {
 
     pub fn refill_balance(&mut self) {
         let now = Instant::now();
-        let income = self.rate * (now - self.refilled_at).as_secs_f64();
-        self.balance = (self.balance + income).min(MIN_RATE_PER_CORE * self.cpu_count);
+        let (seconds, min_rate) = (
+            (now - self.refilled_at).as_secs_f64(),
+            MIN_RATE_PER_CORE * self.cpu_count,
+        );
+        self.balance = (self.balance + self.rate * seconds).min(min_rate);
+        self.writer_balance =
+            (self.writer_balance + min_rate * seconds).min(WRITER_BURST_PER_CORE * self.cpu_count);
         self.refilled_at = now;
         if now - self.sample.0 >= SAMPLE_INTERVAL {
             self.adjust_rate(now);
@@ -102,6 +116,14 @@ impl ReadRate {
     pub fn charge_cost(&mut self, cost: usize) {
         self.balance -= cost as f64;
         self.cost_since_sample += cost as f64;
+    }
+
+    pub fn try_charge_writer(&mut self, cost: usize) -> bool {
+        let has_balance = self.writer_balance > 0.0;
+        if has_balance {
+            self.writer_balance -= cost as f64;
+        }
+        has_balance
     }
 
     fn adjust_rate(&mut self, now: Instant) {

@@ -106,13 +106,12 @@ async fn raise_rate_until_only_the_reserved_cpu_time_is_idle() {
 #[tokio::test(start_paused = true)]
 async fn serve_writers_other_routes_and_other_addresses_during_flood() {
     let server = create_server(1.0);
-    for path in ["/proof", "/batch"] {
+    for path in ["/proof?wait_ms=30000", "/batch?wait_ms=30000"] {
         (0..3_000).for_each(|_| drop(start_call(&server, 1, path)));
     }
     sleep(Duration::from_secs(1)).await;
     for (host, path, max_latency_ms) in [
         (1, "/v1/requests", 0),
-        (1, "/proof?written", 200),
         (1, "/uncharged", 400),
         (2, "/proof", 500),
     ] {
@@ -124,6 +123,13 @@ async fn serve_writers_other_routes_and_other_addresses_during_flood() {
             );
         }
     }
+    let writers = run_calls(&server, "/proof?written", 700).await;
+    let immediate_count = writers
+        .iter()
+        .filter(|(_, latency)| latency.is_zero())
+        .count();
+    assert_eq!(immediate_count, 2 * MIN_RATE / (CALL_COST + 1));
+    assert!(writers.iter().all(|(status, _)| *status == 200));
     let (_, latency) = start_call(&server, 1, "/proof").await.unwrap();
     assert!(latency > Duration::from_secs(1), "{latency:?}");
 }

@@ -1,6 +1,6 @@
 //! Twice the registry's `max_requests_per_second`, with a separate probe of refusals.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use serde_json::json;
