@@ -100,3 +100,4 @@ was 5.0 s in both. The fix has not been run on 100 machines.
 | Faulty members complete an abandoned proposal. | Stays. The ledger cannot tell it from a slow one, and it has `f + 1` honest approvals. If the proposer could close it, a faulty member would submit each proposal first. |
 | While `f` members withhold reports, a change waits for each honest recipient's backfill. | Stays; see the third option of the first table. A quorum can remove those members, which the status names. |
 | A newcomer delays its switch by `switch_deadline_ms`. | Stays. A removal without newcomers does not wait for it. |
+| `signed-block.public` has no fixture and no fuzz target. | Added. The first target accepted only the original blocks and failed, because the fuzzer forges a CRC-32 within seconds. It now checks the encoding: 911,633 runs without a finding. |

@@ -4,28 +4,37 @@ use std::sync::Arc;
 
 use vidalia_replica::{SignedBlock, SignedBlockFile};
 use vidalia_storage::{FileSystem, MemoryFileSystem};
-use vidalia_types::{Height, RegistryId};
+use vidalia_types::RegistryId;
 
 use super::Target;
 
-/// The file yields one of its two original blocks, or none.
+const FILE_NAME: &str = "signed-block.public";
+const SECOND_SLOT_OFFSET: usize = 4_096;
+
+/// A block is read only from a slot that equals its encoding, checksum included.
 pub fn build_signed_block_target() -> Target {
     let original = include_bytes!("../../vidalia/tests/fixtures/signed-block.public");
-    let read_block = |content: &[u8]| {
+    Target::new([original.to_vec()], |input| {
         let files = Arc::new(MemoryFileSystem::new());
-        let file = files.create_file("signed-block.public").unwrap();
-        file.append(content).unwrap();
-        let file = SignedBlockFile::open(files, RegistryId([7; 32])).ok()?;
-        Some(file.get_block()).filter(|block| *block != SignedBlock::default())
-    };
-    let newest = read_block(original).unwrap();
-    let previous = SignedBlock {
-        height: Height(1),
-        ..newest
-    };
-    Target::new([original.to_vec()], move |input| {
-        read_block(input)
-            .inspect(|block| assert!([newest, previous].contains(block), "{block:?}"))
-            .is_some()
+        let open_file = || SignedBlockFile::open(files.clone(), RegistryId([7; 32]));
+        files.create_file(FILE_NAME).unwrap().append(input).unwrap();
+        let block = open_file().map(|file| file.get_block()).unwrap_or_default();
+        if block == SignedBlock::default() {
+            return false;
+        }
+        files.remove_file(FILE_NAME).unwrap();
+        open_file().unwrap().start_write(block).run().unwrap();
+        let written = files
+            .open_file(FILE_NAME)
+            .unwrap()
+            .unwrap()
+            .read_all()
+            .unwrap();
+        let mut slots = input.chunks(SECOND_SLOT_OFFSET).take(2);
+        assert!(
+            slots.any(|slot| slot.starts_with(&written[SECOND_SLOT_OFFSET..])),
+            "{block:?}"
+        );
+        true
     })
 }
