@@ -1,7 +1,7 @@
 /** Bulk work in pages, of which only as many run together as the link and the registry carry. */
 
-const INITIAL_WINDOW_PAGES = 8;
-const MAX_WINDOW_PAGES = 64;
+const INITIAL_WINDOW_PAGES = 4;
+const MAX_WINDOW_PAGES = 24;
 /** A faster page widens the window by one page, and a slower one narrows it. */
 const TARGET_PAGE_MS = 2_000;
 

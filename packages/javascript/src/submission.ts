@@ -15,8 +15,7 @@ import type { SignedRequest } from "./requests.js";
 import { OperatorError } from "./transport.js";
 import { type Verifier, verifyInSameBlock } from "./verifier.js";
 
-/** The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`. */
-export const MAX_PAGE_REQUESTS = 100;
+export const MAX_PAGE_REQUESTS = 400;
 /** Half a second at 2 Mbit/s. */
 const MAX_PAGE_CHARACTERS = 125_000;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];

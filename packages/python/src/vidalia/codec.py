@@ -135,15 +135,15 @@ class StructCodec:
         self._codecs = {name: derive_codec(annotation) for name, annotation in annotations.items()}
 
     def parse_value(self, value: object, path: str) -> object:
-        if not isinstance(value, Mapping) or value.keys() != self._codecs.keys():
+        if not isinstance(value, (dict, Mapping)) or value.keys() != self._codecs.keys():
             raise_malformed(path, f"an object with exactly the fields {', '.join(self._codecs)}")
         codecs = self._codecs.items()
-        fields = {name: codec.parse_value(value[name], f"{path}.{name}") for name, codec in codecs}
-        return self._struct_type(**fields)
+        fields = [codec.parse_value(value[name], f"{path}.{name}") for name, codec in codecs]
+        return self._struct_type(*fields)
 
     def encode_value(self, value: object) -> bytes:
         codecs = self._codecs.items()
-        return b"".join(codec.encode_value(getattr(value, name)) for name, codec in codecs)
+        return b"".join([codec.encode_value(getattr(value, name)) for name, codec in codecs])
 
 
 @functools.cache

@@ -97,13 +97,15 @@ Operation: TypeAlias = (
 
 
 def _build_json_value(value: object) -> object:
+    if isinstance(value, int):
+        return value
     if isinstance(value, bytes):
         return value.hex()
     if isinstance(value, list | tuple):
         return list(value)
     if not is_dataclass(value):
         return value
-    return {name: _build_json_value(field) for name, field in vars(value).items()}
+    return {name: _build_json_value(getattr(value, name)) for name in value.__dataclass_fields__}
 
 
 def encode_operation(operation: Operation) -> bytes:

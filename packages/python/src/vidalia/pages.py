@@ -8,8 +8,8 @@ from typing import TypeVar
 T = TypeVar("T")
 U = TypeVar("U")
 
-_INITIAL_WINDOW_PAGES = 8
-_MAX_WINDOW_PAGES = 64
+_INITIAL_WINDOW_PAGES = 4
+_MAX_WINDOW_PAGES = 24
 _TARGET_PAGE_S = 2
 """A faster page widens the window by one page, and a slower one narrows it."""
 

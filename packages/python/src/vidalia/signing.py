@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 from typing import Protocol, Self
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from nacl.signing import SigningKey
 
 from vidalia.codec import U8, U32, U64, Bytes32, JsonInput, encode_struct, parse_struct
 from vidalia.errors import VidaliaError, check_equal
@@ -88,8 +88,8 @@ class AccountKey:
 
     def __init__(self, account: int, seed: bytes) -> None:
         self.account = account
-        self._key = Ed25519PrivateKey.from_private_bytes(seed)
-        self.public_key = self._key.public_key().public_bytes_raw()
+        self._key = SigningKey(bytes(memoryview(seed)))
+        self.public_key = self._key.verify_key.encode()
 
     @classmethod
     def parse_file(cls, document: JsonInput) -> Self:
@@ -99,7 +99,7 @@ class AccountKey:
         return cls(stored.account, stored.seed)
 
     def sign_message(self, message: bytes) -> bytes:
-        return self._key.sign(message)
+        return self._key.sign(message).signature
 
     def sign_request(
         self, registry_id: bytes, operations: Sequence[Operation], *, expires_at_ms: int, nonce: int

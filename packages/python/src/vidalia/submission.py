@@ -19,8 +19,7 @@ from vidalia.signing import SignedRequest
 from vidalia.transport import OperatorError
 from vidalia.verifier import Verifier, verify_in_same_block
 
-MAX_PAGE_REQUESTS = 100
-"""The acknowledgments of this many requests fit in `MAX_DOCUMENT_BYTES`."""
+MAX_PAGE_REQUESTS = 400
 _MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
