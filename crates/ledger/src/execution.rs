@@ -82,6 +82,7 @@ impl Execution<'_> {
         if body.format_version != FORMAT_VERSION || !(1..=MAX_EXPIRY_MS).contains(&remaining_ms) {
             return None;
         }
+        self.window.prefetch_request(id, body.expires_at_ms);
         if let Signer::Account(signer) = body.signer {
             self.tables.accounts.prefetch_record(signer.0 as usize);
         }

@@ -171,6 +171,12 @@ impl ResultWindow {
             .min(MAX_RESULTS);
     }
 
+    /// Starts to load what `admit_request` reads into the cache.
+    #[inline]
+    pub(crate) fn prefetch_request(&self, id: &RequestId, expires_at_ms: u64) {
+        self.seen_ids.prefetch_slot(id, expires_at_ms);
+    }
+
     /// Returns whether `id` is new and the window has room. If so, `push_result` must follow.
     #[inline]
     pub(crate) fn admit_request(&mut self, id: &RequestId, expires_at_ms: u64) -> bool {
