@@ -176,7 +176,9 @@ impl Ledger {
         let parameters = &self.system.governance.state.get_rules().parameters;
         let is_snapshot_due = sealed.is_snapshot_due(parameters.snapshot_interval_periods);
         let view = self.create_view();
-        self.shared.views.lock().push(view, is_snapshot_due);
+        let (tables, mut views) = (self.shared.tables.read(), self.shared.views.lock());
+        views.push(view, is_snapshot_due);
+        views.evict_excess_views(&tables.receipts, parameters);
         Some(sealed)
     }
 

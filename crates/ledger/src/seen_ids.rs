@@ -157,9 +157,7 @@ mod tests {
         for offset in [0, 15, 30] {
             let [first, second] = [(); 2].map(|()| {
                 let seen_ids = SeenIds::default();
-                Vec::from_iter(
-                    build_similar_ids(offset).map(|id| seen_ids.compute_tag(&id) >> 20),
-                )
+                Vec::from_iter(build_similar_ids(offset).map(|id| seen_ids.compute_tag(&id) >> 20))
             });
             // Uniform tags fill 2,589 buckets on average, with a standard deviation of 20.
             assert!(BTreeSet::from_iter(&first).len() > 2_000);

@@ -2,20 +2,23 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use vidalia_merkle::{LogView, TreeView};
+use vidalia_merkle::{LogView, RecordTree, TreeView};
 use vidalia_types::{
-    Checkpoint, CountsCommitment, Hash, StateRoot, StateSummary, limits::PROOF_PERIOD_COUNT,
+    Checkpoint, CountsCommitment, Hash, Parameters, StateRoot, StateSummary,
+    limits::{PERIOD_MS, PROOF_PERIOD_COUNT},
 };
 
 use crate::{
-    LedgerError, LedgerResult, counts::CountsView, sites::SiteList, state::SystemState,
-    window::RecentBlocks,
+    LedgerError, LedgerResult, counts::CountsView, records::ReceiptRecord, sites::SiteList,
+    state::SystemState, window::RecentBlocks,
 };
 
 /// Number of newest views that may still lack a checkpoint. They are kept in addition to
 /// `PROOF_PERIOD_COUNT`, and any of them can be written as a snapshot.
 const NEWEST_VIEW_COUNT: usize = 3;
 const MAX_VIEWS: usize = PROOF_PERIOD_COUNT as usize + NEWEST_VIEW_COUNT;
+/// All views are kept while requests at the ordering rate change at most this many receipts each.
+const MAX_CHANGES_PER_REQUEST: u64 = 4;
 
 /// What proofs need of a past state.
 pub(crate) struct StateView {
@@ -68,6 +71,21 @@ impl ViewList {
         });
         let older = self.entries.iter_mut().rev().skip(NEWEST_VIEW_COUNT);
         (older.filter(|entry| !entry.is_snapshot_due)).for_each(|entry| entry.snapshot = None);
+    }
+
+    /// Evicts the oldest views while they keep too many previous `receipts` in memory.
+    pub(crate) fn evict_excess_views(
+        &mut self,
+        receipts: &RecordTree<ReceiptRecord>,
+        parameters: &Parameters,
+    ) {
+        let max_change_count = (parameters.max_requests_per_second)
+            .saturating_mul(MAX_CHANGES_PER_REQUEST * MAX_VIEWS as u64 * PERIOD_MS / 1_000);
+        while self.entries.len() > NEWEST_VIEW_COUNT
+            && receipts.count_changes(&self.entries[0].state.receipts) as u64 > max_change_count
+        {
+            self.entries.pop_front();
+        }
     }
 
     pub(crate) fn find_state(&self, checkpoint: &Checkpoint) -> LedgerResult<Arc<StateView>> {

@@ -238,6 +238,11 @@ impl<R: Record> RecordTree<R> {
         self.undo_log.visit_changes(view, range, visit);
     }
 
+    /// Returns the number of previous records that `view` keeps in memory.
+    pub fn count_changes(&self, view: &TreeView) -> usize {
+        self.undo_log.count_changes(view)
+    }
+
     /// Returns what the proof of record `index` in `view` needs, or `None` if it has no such record.
     pub fn copy_page<'a>(&self, view: &'a TreeView, index: usize) -> Option<Page<'a, R>> {
         let Range {

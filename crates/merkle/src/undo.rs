@@ -94,6 +94,16 @@ impl<R: Copy> UndoLog<R> {
         })
     }
 
+    /// Returns the number of previous values that `view` needs.
+    pub(crate) fn count_changes(&self, view: &TreeView) -> usize {
+        let is_older = |generation: &&Generation<R>| !std::ptr::eq(generation.view.as_ptr(), view);
+        let generations = self.generations.iter().skip_while(is_older);
+        generations
+            .flat_map(|generation| &generation.runs)
+            .map(Vec::len)
+            .sum()
+    }
+
     /// Calls `restore` for each change in `range` since `view`, newest first. The last call for an
     /// index has its value in `view`.
     pub(crate) fn visit_changes(

@@ -151,3 +151,24 @@ fn verify_site_and_account_proofs_only_for_their_id_content_and_period() {
         assert!(verify_site_proof(&key, &proof, SiteId(0), current).is_err());
     }
 }
+
+/// At 1,000 requests a second, views keep 280,000 previous receipts: those of 27 such periods.
+#[test]
+fn evict_oldest_views_when_requests_change_many_receipts() {
+    let mut genesis = crate::blocks::build_test_genesis(10_200, 1, 0);
+    genesis.parameters.max_requests_per_second = 1_000;
+    let mut harness = Harness::from_genesis(genesis);
+    let mut checkpoints = Vec::new();
+    for version in 0..30 {
+        let transfers = Vec::from_iter((0..10_200).map(|id| build_transfer(id, version, 0)));
+        let requests = transfers
+            .chunks(255)
+            .map(|chunk| harness.build_request(0, chunk.to_vec()));
+        let requests = Vec::from_iter(requests);
+        harness.execute_block(&requests);
+        checkpoints.push(harness.end_period());
+    }
+    assert_eq!(harness.prove_receipt(&checkpoints[2], 0).receipt.version, 3);
+    let evicted = harness.reader.prove_receipt(&checkpoints[1], ReceiptId(0));
+    assert!(matches!(evicted, Err(LedgerError::ViewUnavailable(_))));
+}
