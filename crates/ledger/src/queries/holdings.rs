@@ -111,8 +111,6 @@ fn scan_receipts(tables: &RwLock<Tables>, mut visit: impl FnMut(AccountId, u32))
 /// Builds the index of `tables`. The scan may or may not see a queued change; applying all of them
 /// in order gives the same sets either way.
 pub(super) fn build_index(tables: &RwLock<Tables>) {
-    // At 80 million receipts this frees 0.64 GB, which is about the size of the index.
-    tables.write().receipts.halve_level_limit();
     tables.write().holdings = Holdings::Building(Vec::new());
     let mut shards = Vec::new();
     scan_receipts(tables, |account, id| {

@@ -184,6 +184,10 @@ impl SnapshotFile {
         self.sync().map(|()| self.file.evict_cached_pages())
     }
 
+    pub(super) fn evict_cached_pages(&self) {
+        self.file.evict_cached_pages();
+    }
+
     fn find_payload(&self, id: &ChunkId) -> StorageResult<&Payload> {
         self.chunks.get(id).ok_or_else(|| {
             let reason = format_args!("chunk {} of section {:?} is missing", id.index, id.section);

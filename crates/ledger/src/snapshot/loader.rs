@@ -27,6 +27,10 @@ use crate::{
     window::{MIN_PARALLEL_RESULTS, ResultTree, ResultWindow, is_in_window},
 };
 
+/// Chunks of 1 MiB after which the file's cached pages are freed. The next reads reuse them, which
+/// on a virtual machine is much cheaper than touching new memory (`journal/restart.md`).
+const EVICTION_INTERVAL_CHUNKS: usize = 128;
+
 /// Loads the newest snapshot that verifies, and discards corrupt ones.
 pub(crate) fn load_newest_snapshot(
     context: &LedgerContext,
@@ -102,6 +106,8 @@ impl<'a> Loader<'a> {
             tracing::debug!(height = %parts.system.position.height, "applied the log");
         }
         parts.tables.accounts.commit();
+        // At 80 million receipts this saves 0.64 GB, more than the holdings index takes.
+        parts.tables.receipts.halve_level_limit();
         parts.tables.receipts.commit();
         let root = redo.map_or_else(|| summary.compute_root(), |redo| redo.checkpoint.root);
         check_snapshot_part("the content", parts.build_summary().compute_root() == root)?;
@@ -202,6 +208,9 @@ impl<'a> Loader<'a> {
             capacity,
             section.get_chunk_level(),
             |index, records: &mut [R]| {
+                if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
+                    self.file.evict_cached_pages();
+                }
                 Ok(self
                     .file
                     .read_chunk_into(&chunks[index], records.as_mut_bytes())?)
