@@ -21,6 +21,7 @@ use vidalia_cli::{
     probe::Probe,
 };
 use vidalia_client::get_unix_ms;
+use vidalia_crypto::BatchBackend;
 use vidalia_governance::{GovernanceSummary, validate_genesis};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
@@ -36,6 +37,7 @@ use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse};
 
 use super::{
+    capacity::CpuCosts,
     node::ConfigArguments,
     status::{build_local_url, describe_duplicate, join_items},
 };
@@ -122,6 +124,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ),
         ("signing", check_signing(diagnostics.as_ref())),
         ("tcp", check_congestion_control()),
+        ("cpu", check_cpu(&config, &genesis, diagnostics.as_ref())),
     ];
     let checks = results.map(|(name, result)| {
         let (level, description) =
@@ -270,6 +273,36 @@ fn check_congestion_control() -> Result<Finding> {
             ),
         ),
     }
+}
+
+/// Warns if this machine cannot carry the rate at which the registry orders requests.
+fn check_cpu(
+    config: &Config,
+    genesis: &Genesis,
+    diagnostics: Option<&Diagnostics>,
+) -> Result<Finding> {
+    let protocol = diagnostics.and_then(|running| running.status.protocol.as_ref());
+    let parameters = protocol.map_or(genesis.parameters, |protocol| protocol.parameters);
+    let (costs, limit) = (
+        CpuCosts::measure_locally(),
+        parameters.max_requests_per_second,
+    );
+    let cpu_count = (config.get_cpu_count()).min(std::thread::available_parallelism()?.get());
+    let rate = costs.estimate_rate(cpu_count);
+    let remark = match (rate < limit, BatchBackend::select_for_cpu()) {
+        (false, _) => "",
+        (true, BatchBackend::Commonware) => {
+            "; add cores, or this operator falls behind at that rate"
+        }
+        (true, BatchBackend::Zebra) => "; add cores, or use a processor with AVX-512 IFMA",
+    };
+    let description = format!(
+        "about {rate} transfers/s with cpu_count {cpu_count} ({:.1} us a signature, {:.0} ns a tree \
+         node), and max_requests_per_second is {limit}{remark}",
+        costs.signature_us,
+        costs.node_us * 1e3,
+    );
+    warn_if(rate < limit, description)
 }
 
 fn check_genesis(genesis: &Genesis) -> Result<Finding> {

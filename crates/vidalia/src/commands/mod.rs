@@ -1,6 +1,7 @@
 //! The command line (`docs/cli.md`): one module for each group of commands.
 
 mod bundle;
+mod capacity;
 mod clerk;
 mod demo;
 mod devnet;

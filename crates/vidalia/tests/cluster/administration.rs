@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use reqwest::Method;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
+use vidalia_devnet::ClusterPlan;
 use vidalia_node::files::write_json;
 use vidalia_types::{AccountId, OperatorId, ReceiptId, api::RegistryFile};
 
@@ -161,4 +162,21 @@ async fn serve_only_verified_answers_from_mirror() {
     ))
     .await;
     assert_eq!(cached.json, json!(proof));
+}
+
+/// One core carries the lowest valid rate on any processor, and 100,000 transfers a second on none.
+#[tokio::test]
+async fn compare_cpu_capacity_with_ordering_rate() {
+    for (rate, expected_level) in [(1_000, "ok"), (100_000, "warning")] {
+        let plan = ClusterPlan {
+            parameters: vec![format!("max_requests_per_second={rate}").parse().unwrap()],
+            ..ClusterPlan::default()
+        };
+        let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+        cluster.edit_config(OperatorId(0), |config| {
+            config.cpu_count = std::num::NonZero::new(1)
+        });
+        let expected_text = format!("max_requests_per_second is {rate}");
+        (cluster.workspace).check_doctor(OperatorId(0), "cpu", expected_level, &expected_text);
+    }
 }
