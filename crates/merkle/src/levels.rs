@@ -7,13 +7,16 @@ use vidalia_types::{Hash, hash_parts};
 
 use crate::{
     hash_groups,
-    hashing::{BATCH_LENGTH, MessageBatch},
+    hashing::{BATCH_LENGTH, build_node_message, hash_messages},
     large_array::LargeArray,
     try_map_tasks,
 };
 
 /// Number of parents that one task computes when a level is built.
 const TASK_NODES: usize = 1 << 14;
+
+/// Number of parents that an update hashes while it prefetches as many more.
+const PARENT_BATCH_LENGTH: usize = 32;
 
 pub(crate) type Level = LargeArray<[u8; 32]>;
 
@@ -157,17 +160,16 @@ fn update_parents(children: &[[u8; 32]], parents: &mut Level, mut indexes: &[usi
     if let Some(paired_indexes) = indexes.strip_suffix(&[pairs.len()]) {
         (parents[pairs.len()], indexes) = (unpaired[0], paired_indexes);
     }
-    let mut messages = MessageBatch::new();
-    for (batch_index, batch) in indexes.chunks(BATCH_LENGTH).enumerate() {
-        let following = &indexes[batch_index * BATCH_LENGTH + batch.len()..];
-        for (position, index) in batch.iter().enumerate() {
-            let [left, right] = &pairs[*index];
-            messages.push_node(left, right);
+    let mut messages = [build_node_message(&[0; 32], &[0; 32]); PARENT_BATCH_LENGTH];
+    for (batch_index, batch) in indexes.chunks(PARENT_BATCH_LENGTH).enumerate() {
+        let following = &indexes[batch_index * PARENT_BATCH_LENGTH + batch.len()..];
+        for (position, (index, message)) in batch.iter().zip(&mut messages).enumerate() {
+            message[1..].copy_from_slice(pairs[*index].as_flattened());
             let next_index = *following.get(position).unwrap_or(index);
             prefetch_index(pairs, next_index);
             prefetch_index(&*parents, next_index);
         }
-        for (index, hash) in batch.iter().zip(messages.take_hashes()) {
+        for (index, hash) in batch.iter().zip(hash_messages(&messages[..batch.len()])) {
             parents[*index] = hash.0;
         }
     }

@@ -6,7 +6,7 @@ use vidalia_types::TreeHead;
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::{
-    Levels, Page, Record, TreeView, hash_records, hashing::MessageBatch, undo::UndoLog,
+    Levels, Page, Record, TreeView, hash_records, hashing::hash_messages, undo::UndoLog,
     view::REUSE_LEVEL,
 };
 
@@ -65,12 +65,15 @@ impl<L: Record, V: FromBytes + IntoBytes + Immutable + Unaligned + Copy> PackedT
         let overwritten = changed.take_while(|index| *index < previous_count);
         let mut indexes = Vec::from_iter(overwritten.chain(previous_count..leaf_count));
         indexes.dedup();
-        let mut messages = MessageBatch::new();
+        let mut messages = Vec::new();
         self.levels.update(indexes, |batch, _, output| {
-            messages.hash_records(
-                batch.iter().map(|index| (*index, &self.leaves[*index])),
-                output,
+            messages.clear();
+            messages.extend(
+                batch
+                    .iter()
+                    .map(|index| self.leaves[*index].build_leaf_message(*index)),
             );
+            output.extend(hash_messages(&messages));
         });
         run.shrink_to_fit();
         self.undo_log.add_run(run);

@@ -7,7 +7,7 @@ use vidalia_types::{Hash, TreeHead};
 
 use crate::{
     Levels, Page, Record, TreeView, hash_groups, hash_records,
-    hashing::MessageBatch,
+    hashing::hash_messages,
     large_array::LargeArray,
     levels::store_hashes,
     try_map_tasks,
@@ -204,21 +204,17 @@ impl<R: Record> RecordTree<R> {
         let get_range =
             |group: &usize| group << base_level..records.len().min((group + 1) << base_level);
         let records_per_line = (CACHE_LINE_BYTES / size_of::<R>()).max(1);
-        let mut messages = MessageBatch::new();
+        let mut messages = Vec::new();
         self.levels.update(groups, |batch, following, output| {
-            let mut following = following.iter().map(get_range);
-            // A burst of prefetches would stall, so each group starts those of one later group.
-            let indexes = batch.iter().flat_map(|group| {
-                let later = following
-                    .next()
-                    .unwrap_or_default()
-                    .step_by(records_per_line);
-                later.for_each(|index| prefetch_index(records, index));
-                get_range(group)
-            });
-            messages.hash_records(indexes.map(|index| (index, &records[index])), output);
+            for range in following.iter().map(get_range) {
+                (range.step_by(records_per_line)).for_each(|index| prefetch_index(records, index));
+            }
+            messages.clear();
+            for range in batch.iter().map(get_range) {
+                messages.extend(range.map(|index| records[index].build_leaf_message(index)));
+            }
             // Only the last group can be incomplete, so pairs never span two groups.
-            (0..base_level).for_each(|_| messages.hash_parents(output));
+            *output = hash_groups(hash_messages(&messages).collect(), base_level);
         });
     }
 
