@@ -85,7 +85,7 @@ impl Chain {
                         let expected = self.model.execute_request(&block, *id, body);
                         let actual = outcome.map(|outcome| outcome == Outcome::Committed);
                         Property::Promise1.require_equal(expected, actual, || {
-                            format!("the success of request {id} at height {height}")
+                            format!("the success of {body:?} at height {height}, with outcome {outcome:?},")
                         })?;
                     }
                 }

@@ -123,7 +123,10 @@ impl Cluster<'_> {
                 ids.push(self.inject_operation(&frontend.get_log(), *signer, operation)?);
             }
             self.run_until(CEREMONY_STEP_TIMEOUT_MS, |_| {
-                ids.iter().all(|id| ledger.find_result_height(id).is_some())
+                // The switch need not wait for the last reports.
+                (frontend.get_governance())
+                    .is_some_and(|governance| governance.get_sharing().is_some())
+                    || ids.iter().all(|id| ledger.find_result_height(id).is_some())
             })?;
         }
         Ok(())

@@ -200,7 +200,10 @@ impl<'a> Cluster<'a> {
 
     /// Runs clients and administrators for one tick.
     fn advance_users(&mut self) -> Result<(), Violation> {
-        self.advance_clients(self.get_elapsed_ms() < Some(self.load_ms))?;
+        self.advance_clients(
+            self.get_elapsed_ms()
+                .is_some_and(|elapsed_ms| elapsed_ms < self.load_ms),
+        )?;
         self.advance_membership()
     }
 

@@ -1,0 +1,172 @@
+//! Bounds on simulated time under open-loop load. `scripts/check-mutations` shows that each test
+//! fails without the mechanism that it covers.
+
+use vidalia_simulator::{Hardware, LoadReport, LoadTest, run_load_test};
+use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
+
+const OPERATOR_COUNT: u16 = 16;
+const ONSET_MS: u64 = 3_000;
+const LOAD_MS: u64 = 10_000;
+/// The limit of the submit-to-proof p99 under compound faults, and the same on degraded hardware.
+const MAX_PROOF_MS: u64 = 4_000;
+const MAX_DEGRADED_PROOF_MS: u64 = 5_000;
+
+/// The runs of one case with three seeds.
+struct Runs([LoadReport; 3]);
+
+impl Runs {
+    fn run_case(name: &str, adjust_test: impl Fn(&mut LoadTest)) -> Self {
+        Self([0, 1, 2].map(|seed| {
+            let mut test = LoadTest::find_case(name, OPERATOR_COUNT).unwrap();
+            (test.seed, test.load_ms) = (seed, LOAD_MS);
+            adjust_test(&mut test);
+            let report = run_load_test(&test).unwrap_or_else(|error| panic!("{error}"));
+            println!("{name}, seed {seed}: {report}");
+            report
+        }))
+    }
+
+    fn measure_runs(&self, measure: impl Fn(&LoadReport) -> u64) -> [u64; 3] {
+        let mut values = self.0.each_ref().map(measure);
+        values.sort_unstable();
+        println!("{values:?}");
+        values
+    }
+
+    /// One seed may have several faulty leaders in a row, so latencies are judged by the median.
+    fn compute_median(&self, measure: impl Fn(&LoadReport) -> u64) -> u64 {
+        self.measure_runs(measure)[1]
+    }
+
+    fn compute_max(&self, measure: impl Fn(&LoadReport) -> u64) -> u64 {
+        self.measure_runs(measure)[2]
+    }
+
+    /// Asserts that every period is on time, and that every request has an outcome.
+    fn assert_proof_latency(&self, max_proof_ms: u64) {
+        assert!(self.compute_median(|report| report.compute_proof_ms(.., 99)) <= max_proof_ms);
+        assert!(self.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
+        assert!(
+            self.0
+                .iter()
+                .all(|report| report.count_unknown_outcomes() == 0)
+        );
+    }
+
+    fn count_replaced_honest_leaders(&self) -> usize {
+        self.0
+            .iter()
+            .map(LoadReport::count_replaced_honest_leaders)
+            .sum()
+    }
+}
+
+#[test]
+fn repeat_the_report_of_a_seed() {
+    let format_report = |seed| {
+        let test = LoadTest::find_case("degraded", 4).unwrap();
+        format!(
+            "{:?}",
+            run_load_test(&LoadTest {
+                seed,
+                load_ms: 5_000,
+                ..test
+            })
+            .unwrap()
+        )
+    };
+    let reports = [0, 0, 1].map(format_report);
+    assert!(reports[0] == reports[1] && reports[0] != reports[2]);
+}
+
+#[test]
+fn acknowledge_within_600_ms_without_faults() {
+    let runs = Runs::run_case("healthy", |test| test.load_ms = 6_000);
+    assert!(runs.compute_max(|report| report.compute_acknowledgment_ms(1_000.., 99)) <= 600);
+    assert_eq!(runs.compute_max(LoadReport::count_view_changes), 0);
+    runs.assert_proof_latency(2_530);
+}
+
+#[test]
+fn keep_rounds_short_under_packet_loss() {
+    // A round has a sixth of the messages of 100 operators, so each must be lost more often.
+    let runs = Runs::run_case("degraded", |test| test.hardware.loss_basis_points = 400);
+    runs.assert_proof_latency(MAX_PROOF_MS);
+    assert!(
+        runs.compute_median(|report| report.compute_acknowledgment_ms(ONSET_MS.., 50)) <= 1_250
+    );
+}
+
+#[test]
+fn keep_votes_ahead_of_batches_on_the_links_of_hot_operators() {
+    let runs = Runs::run_case("degraded-hot", |test| {
+        test.hardware.megabits_per_second = 120
+    });
+    runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+}
+
+#[test]
+fn keep_honest_successors_without_headroom() {
+    let runs = Runs::run_case("saturated", |test| test.hardware.cpu_millicores = 700);
+    assert_eq!(runs.count_replaced_honest_leaders(), 0);
+    runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+}
+
+#[test]
+fn spend_little_on_copies_of_requests() {
+    let runs = Runs::run_case("copies", |test| test.hardware.cpu_millicores = 1_000);
+    runs.assert_proof_latency(MAX_PROOF_MS);
+    assert!(runs.compute_median(|report| report.compute_acknowledgment_ms(.., 50)) <= 1_000);
+}
+
+#[test]
+fn replace_slow_leader_and_spend_little_on_slow_operators() {
+    let runs = Runs::run_case("slow", |_| ());
+    runs.assert_proof_latency(MAX_PROOF_MS);
+    // The requests themselves take 33 Mbit/s.
+    assert!(runs.compute_max(|report| report.sent_megabits_per_second) <= 50);
+}
+
+#[test]
+fn sign_on_time_and_keep_the_rate_under_overload() {
+    // A transfer takes 20 microseconds.
+    let capacity = Hardware::SATURATED.cpu_millicores * 50;
+    let runs = Runs::run_case("overload-frozen", |test| {
+        test.requests_per_second = 2 * capacity
+    });
+    assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
+    let rate = runs.compute_median(|report| report.compute_committed_rate(5_000, 15_000));
+    assert!(rate >= capacity * 85 / 100);
+}
+
+#[test]
+fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
+    let healed_ms = ONSET_MS + 12_000;
+    let runs = Runs::run_case("partition", |test| test.load_ms = healed_ms + 13_000);
+    assert!(
+        runs.compute_max(|report| report.compute_max_lag_ms(healed_ms..)) <= MAX_CHECKPOINT_LAG_MS
+    );
+    let rate = runs.compute_median(|report| {
+        report.compute_committed_rate(healed_ms + 2_000, healed_ms + 8_000)
+    });
+    assert!(rate >= 60_000);
+    assert!(
+        runs.compute_median(|report| report.compute_proof_ms(healed_ms + 11_000.., 99))
+            <= MAX_PROOF_MS
+    );
+}
+
+#[test]
+fn prove_on_time_when_banned_operators_lead_and_inform_a_subset() {
+    let runs = Runs::run_case("subset-after-ban", |test| {
+        test.load_ms = test.onset_ms + 7_000
+    });
+    assert!(
+        runs.compute_max(|report| report.compute_proof_ms(report.onset_ms.., 99)) <= MAX_PROOF_MS
+    );
+    assert!(
+        runs.0
+            .iter()
+            .all(|report| report.views.values().any(|view| view.is_leader_faulty))
+    );
+}
