@@ -90,13 +90,33 @@ impl Latency {
     /// Returns the round trip to the slowest member of the nearest quorum, this operator included.
     /// Faulty members cannot raise it above that to an honest one while all of those are reachable.
     pub fn find_quorum_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
+        self.find_quorum_percentile_ms(context, now_ms, 50)
+    }
+
+    /// Returns the duration of a round in which every link is as slow as it recently was once. A
+    /// round waits for its slowest link, so under loss or load that is typical. It is at most a third
+    /// of the timeout, because a faulty successor can use all the time that an honest one gets.
+    pub fn estimate_slow_round_ms(&self, context: &Context, now_ms: u64) -> u64 {
+        let round_trip_ms = self
+            .find_quorum_percentile_ms(context, now_ms, 99)
+            .unwrap_or(0);
+        let write_ms = self.writes.find_percentile_ms(90).unwrap_or(0);
+        (round_trip_ms + write_ms).min(context.timing.timeout_ms / 3)
+    }
+
+    fn find_quorum_percentile_ms(
+        &self,
+        context: &Context,
+        now_ms: u64,
+        percent: usize,
+    ) -> Option<u64> {
         let find_round_trip_ms = |(member, link): (usize, &Link)| {
             if Some(member) == context.own_member {
                 return Some(0);
             }
             let is_reachable = now_ms <= link.last_progress?.1 + context.timing.max_report_age_ms;
             link.round_trips
-                .find_percentile_ms(50)
+                .find_percentile_ms(percent)
                 .filter(|_| is_reachable)
         };
         let mut times_ms =

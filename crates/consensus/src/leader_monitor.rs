@@ -46,6 +46,17 @@ impl Obligation {
         Self::OrderBatches,
     ];
 
+    /// Returns the rounds from the start of a view until a voter sees an honest leader meet this
+    /// obligation. A late period leaves no spare round.
+    fn count_takeover_rounds(self) -> u64 {
+        match self {
+            Self::Respond => 0,
+            Self::OpenView => 2,
+            Self::ClosePeriod => ROUNDS_UNTIL_COMMIT,
+            _ => ROUNDS_UNTIL_COMMIT + 1,
+        }
+    }
+
     /// Returns whether an honest leader misses this obligation on a network slower than the timeout.
     fn depends_on_network(self) -> bool {
         matches!(
@@ -77,6 +88,8 @@ pub(crate) struct LeaderMonitor {
     timing: Timing,
     backoff: Backoff,
     view_start_ms: u64,
+    /// The result of `Latency::estimate_slow_round_ms` at the last view change.
+    slow_round_ms: u64,
     /// The start of the view, then the times of the latest fresh commits.
     progress_ms: VecDeque<u64>,
     /// The `highest_ms` of the latest fresh commit of this view, or 0.
@@ -98,6 +111,7 @@ impl LeaderMonitor {
             timing,
             backoff: Backoff::default(),
             view_start_ms: now_ms,
+            slow_round_ms: 0,
             progress_ms: VecDeque::from([now_ms]),
             progress_timestamp_ms: 0,
             commit_intervals: Durations::default(),
@@ -189,7 +203,12 @@ impl LeaderMonitor {
     pub fn find_next_obligation(&self, observed: &Observations) -> (Obligation, u64) {
         (Obligation::ALL.into_iter())
             .filter_map(|obligation| {
-                Some((obligation, self.find_deadline_ms(obligation, observed)?))
+                let takeover_ms = obligation.count_takeover_rounds() * self.slow_round_ms;
+                let deadline_ms = self.find_deadline_ms(obligation, observed)?;
+                Some((
+                    obligation,
+                    deadline_ms.max(self.view_start_ms + takeover_ms),
+                ))
             })
             .min_by_key(|(_, deadline_ms)| observed.now_ms.max(*deadline_ms))
             .expect("a leader must always commit")
@@ -242,7 +261,7 @@ impl LeaderMonitor {
 
     /// Ends the view of which `observed` describes the last moment, and starts the next. A view
     /// has not failed if it ended early, or if it committed within an increased timeout.
-    pub fn change_view(&mut self, mut observed: Observations) {
+    pub fn change_view(&mut self, mut observed: Observations, slow_round_ms: u64) {
         observed.has_honest_complaint = false;
         let (obligation, deadline_ms) = self.find_next_obligation(&observed);
         let has_term_ended = obligation == Obligation::ClosePeriod && self.has_used_backoff();
@@ -260,7 +279,7 @@ impl LeaderMonitor {
             self.silent_leaders.insert(observed.leader);
         }
         self.restart_deadlines(observed.now_ms);
-        self.is_proposal_awaited = true;
+        (self.is_proposal_awaited, self.slow_round_ms) = (true, slow_round_ms);
     }
 
     fn has_used_backoff(&self) -> bool {

@@ -13,8 +13,8 @@ use vidalia_types::{Block, BlockHash, Now, Period, limits::MAX_BLOCK_BATCHES};
 use super::Consensus;
 use crate::Body;
 
-/// Random peers to which a block is relayed, besides the leader. If 34 of 100 operators relay it,
-/// a peer misses it with probability 0.25%.
+/// Random peers to which a block is relayed. If 34 of 100 operators relay it, a peer misses it with
+/// probability 0.25%. A copy from every voter would delay the `NewView` messages at the new leader.
 const RELAY_PEER_COUNT: usize = 16;
 /// Most blocks relayed in one view change.
 const MAX_RELAYED_BLOCKS: usize = 3;
@@ -43,8 +43,8 @@ impl Consensus {
         self.monitor.is_closing_urgent(lag_ms, is_last_round)
     }
 
-    /// Sends the last voted block and its uncommitted ancestors to the new leader and some peers,
-    /// from whom the previous leader may have withheld them.
+    /// Sends the last voted block and its uncommitted ancestors to some peers, from whom
+    /// the previous leader may have withheld them.
     pub(super) fn relay_voted_blocks(&mut self) {
         let find_block = |hash| self.chain.get_block(&hash).cloned();
         let blocks: Vec<_> =
@@ -53,11 +53,9 @@ impl Consensus {
             })
             .take(MAX_RELAYED_BLOCKS)
             .collect();
-        let (leader, own_member) = (self.get_leader_member(), self.context.own_member);
-        let mut members = (0..self.context.get_member_count())
-            .filter(|member| *member != leader && Some(*member) != own_member)
+        let members = (0..self.context.get_member_count())
+            .filter(|member| Some(*member) != self.context.own_member)
             .sample(&mut self.context.rng, RELAY_PEER_COUNT);
-        members.extend(Some(leader).filter(|leader| Some(*leader) != own_member));
         for member in members {
             for block in &blocks {
                 self.context

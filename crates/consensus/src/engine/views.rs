@@ -75,7 +75,9 @@ impl Consensus {
 
     fn enter_view(&mut self, now: Now, certificate: ComplaintCertificate) {
         let now_ms = now.monotonic_ms;
-        self.monitor.change_view(self.observe_leader(now));
+        let slow_round_ms = self.latency.estimate_slow_round_ms(&self.context, now_ms);
+        self.monitor
+            .change_view(self.observe_leader(now), slow_round_ms);
         let has_voted = self.safety.last_vote.round.view == self.get_view();
         // Faulty operators may have informed only some, and all must start their deadlines together.
         self.context

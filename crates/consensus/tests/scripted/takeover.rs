@@ -65,6 +65,34 @@ fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
 }
 
 #[test]
+fn give_successor_three_of_the_slowest_recent_rounds_of_a_quorum() {
+    for (round_trips_ms, expected_timeout_ms) in
+        [([10, 180, 180], 540), ([10, 10, 900], 330), ([900; 3], 600)]
+    {
+        let mut harness = Harness::start_fresh(3);
+        let parent = harness.extend_chain(None, 3, 10);
+        advance_to(&mut harness, 2_700);
+        for samples_ms in [[10; 3], round_trips_ms, [10; 3]] {
+            for (operator, round_trip_ms) in (0..).zip(samples_ms) {
+                let progress = Progress {
+                    is_voting: true,
+                    echoes_ms: vec![Some(2_700 - round_trip_ms); 4],
+                    ..Progress::default()
+                };
+                harness.deliver_message(operator, Body::Progress(progress));
+            }
+        }
+        let opening = harness.build_block(Some(&parent), 1, 1);
+        harness.deliver_block(&opening, Some(build_opening(1)));
+        assert_eq!(harness.take_votes().last(), Some(&build_vote(&opening)));
+        advance_to(&mut harness, 2_700 + expected_timeout_ms - 10);
+        assert!(!harness.has_complained(), "{round_trips_ms:?}");
+        advance_to(&mut harness, 2_700 + expected_timeout_ms);
+        assert!(harness.has_complained(), "{round_trips_ms:?}");
+    }
+}
+
+#[test]
 fn relay_commit_that_closes_overdue_period_and_keep_its_leader() {
     let (mut harness, opening) = vote_for_opening(2_700);
     let child = harness.build_block(Some(&opening), 1, 2);
