@@ -3,7 +3,7 @@
 //! Usage: `year_benchmark DIRECTORY DAY_COUNT (archived | local) [fill]`
 //!
 //! It writes only the catalog of that many days at 30,000 transfers a second: manifest files, or
-//! empty files with the names of segments. With `fill`, it measures nothing and gives the segments
+//! segments that have only an index. With `fill`, it measures nothing and gives the segments
 //! past periods but no heights, so that DIRECTORY can be that of a stopped test operator.
 
 #[path = "../tests/common/mod.rs"]
@@ -96,16 +96,39 @@ fn write_catalog(
             write_manifest(directory, index, &segments);
             continue;
         }
-        for (number, heights, periods) in segments {
-            let [heights, periods] =
-                [heights, periods].map(|range| format!("{}_{}", range.start, range.end));
-            directory
-                .create_file(&format!(
-                    "log-{number:08}-{heights}-{heights}-{periods}.sealed"
-                ))
-                .unwrap();
-        }
+        segments
+            .iter()
+            .for_each(|segment| write_segment(directory, segment));
     }
+}
+
+fn write_segment(directory: &dyn FileSystem, (number, heights, periods): &Segment) {
+    const INDEX_OFFSET: u32 = 24;
+    const INDEX_TAG: u8 = 8;
+    let list_spans =
+        |keys: &Range<u64>, step| Vec::from_iter(keys.clone().step_by(step).map(|key| (key, 0u64)));
+    let bounds = list_spans(heights, SEGMENT_BLOCKS as usize - 1);
+    let body = encode(&(INDEX_TAG, &bounds, &bounds, list_spans(periods, 1)));
+    let checksum = crc32fast::hash(&[&INDEX_OFFSET.to_le_bytes()[..], &body].concat());
+    let header = FileFormat {
+        magic: *b"VDLBKLOG",
+        version: 2,
+    }
+    .encode_header();
+    let [heights, periods] =
+        [heights, periods].map(|range| format!("{}_{}", range.start, range.end));
+    let file = directory
+        .create_file(&format!(
+            "log-{number:08}-{heights}-{heights}-{periods}.sealed"
+        ))
+        .unwrap();
+    file.append_parts(&[
+        &header,
+        &encode(&(0u64, body.len() as u32, checksum)),
+        &body,
+        &INDEX_OFFSET.to_le_bytes(),
+    ])
+    .unwrap();
 }
 
 fn time_calls(name: &str, run_call: impl Fn(u64)) {
