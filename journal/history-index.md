@@ -64,3 +64,20 @@ Only absence rests on the index, and the checksums did not protect absence. Each
 | The range, the last state root and the page index under each page's checksum, and a last page that is always short | Chosen. No additional bytes except an empty last page, and one page read for each run at open. |
 
 The index was also rebuilt only when a backfill reached height 1, so never in a registry whose oldest blocks are gone. It now also is after 600 blocks without progress of the backfill. A gap among the indexed heights no longer removes runs: a lookup reads only the blocks that match, and fails if one of those is missing.
+
+## A year of runs
+
+Runs stopped merging at 512 MiB, and a lookup bisected each of them: about 40,000 runs and 700,000 reads after a peak year. The default limit of 16 GiB hid that, by forgetting all but six peak hours. Title proofs need all of it.
+
+| Option, by arithmetic | Reads after a year | Cost |
+|---|---|---|
+| A Bloom filter for each run | Few | 3 TB of filters, or one read for each run |
+| Shards by key, one set for each day | 365 times the depth | Thousands of files, and it still grows by the day |
+| Merges without a level limit, bisected | 90 runs times up to 28 | Entries are written six times, 4 MB/s at the peak |
+| **The same, with each run a static B-tree** | At most 450, of which the upper layers stay in the page cache | 0.2% more bytes |
+
+The 24 bits of a height offset end the merging at 19 days, so the count still grows by 20 to 35 runs a year. A merge knows its number of entries in advance, so every layer has a known offset and the writer needs no memory. The largest merge, 1.4 TB, takes a day at its pace, so merges became state machines that advance after each flush. A restart loses their progress. A merge also takes its size in free space, and would have ended the operator with a full disk; it now starts only if it leaves half.
+
+One bad page, a gap after a state sync or a backfill each used to discard the whole index. With a year in an archive that is 136 TB of reads. Runs now stay, and the indexed range grows downward until it meets them. That also replaced the guess that a backfill had ended after 600 blocks without progress. Opening the index used to read the last block of each run and to delete the run if that failed, which an unavailable archive would have turned into the loss of the index.
+
+The benchmark above, at 36 million transfers, on tmpfs at a load average of 65: 0.90 us each, 5 runs, a longest step of 0.41 s instead of 5.1 s, a request in 0.56 ms and a receipt in 0.64 ms. No index above 0.6 GB was built; the figures for a year come from running the merge policy on names. My guess of fewer than 90 runs was one too low.

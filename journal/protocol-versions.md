@@ -103,3 +103,22 @@ sites.
 
 The first test took the median of five block intervals and failed on correct code: four of the nine
 intervals of each period are short. It now takes the upper quartile of eleven.
+
+## Peer versions
+
+| Option | Verdict |
+|---|---|
+| Change peer messages only at the activation of a protocol version | Rejected: an operator that is behind the activation must still talk to its peers to catch up. |
+| Encode each message for each connection's version | Rejected: a broadcast is encoded once for 99 peers, and every codec would take a version. |
+| Ignore unknown messages | Rejected: undecodable bytes would no longer be a violation, and the older peer would silently miss a message. |
+| **Each message names the versions that have it, and a changed one is sent in both forms** | Chosen. The transport filters by the negotiated version, and the core stays unaware of it. |
+
+Frames wait in a queue across reconnections, so a peer that rolls back would get frames of the newer version. A
+link therefore drops its queue when its version changes.
+
+The test patches a copy of the source, so the product has no switch for it. In one run with four operators at 300
+transfers a second, seven restarts with a rollback and the activation lost none of 22,500 writes, and the longest
+checkpoint lag was 121 ms. The builds were unoptimized and the machine was shared.
+
+The hello also gained a process id. A process cannot see its own duplicate, because the two never connect. A peer
+sees an id return after another one, and tells both; they believe more than `f` peers.
