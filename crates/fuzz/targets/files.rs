@@ -58,7 +58,7 @@ pub fn build_log_target() -> Target {
         join_disks(MemoryFileSystem::new()),
         Arc::new(MemoryArchive::default()),
     );
-    let segments = original.write_rounds(LAST_HEIGHT).get_archive();
+    let segments = original.write_rounds(LAST_HEIGHT).get_maintenance();
     segments.set_archive_store(store.clone());
     segments.move_below(Height(LAST_HEIGHT)).unwrap();
     segments.archive_oldest_segment().unwrap().unwrap();
@@ -68,7 +68,7 @@ pub fn build_log_target() -> Target {
         let Ok((log, recovered)) = disks.open_log() else {
             return false;
         };
-        log.get_archive().set_archive_store(store.clone());
+        log.get_maintenance().set_archive_store(store.clone());
         let (reader, mut block_count) = (log.get_reader(), 0);
         for height in 1..=LAST_HEIGHT {
             let (expected_block, expected_batches) = build_block(height);

@@ -555,7 +555,12 @@ fn index_backfill_that_ends_above_height_1() {
         },
         Record::Executed(reader.read_execution(peer.height).unwrap().unwrap()),
     ];
-    harness.log.log.get_archive().add_history(&records).unwrap();
+    harness
+        .log
+        .log
+        .get_maintenance()
+        .add_history(&records)
+        .unwrap();
     catch_up(&index);
     assert_eq!(harness.check_index(&index), Height(99));
 }
@@ -565,7 +570,7 @@ fn build_archived_history(settings: IndexSettings) -> (Harness, Arc<MemoryArchiv
     let (mut harness, store) = (Harness::new(7), Arc::new(MemoryArchive::default()));
     harness.log.log.set_segment_blocks(20);
     harness.append_and_index(&harness.open_index(settings), 800);
-    let segments = harness.log.log.get_archive();
+    let segments = harness.log.log.get_maintenance();
     segments.set_archive_store(store.clone());
     segments.move_below(Height(790)).unwrap();
     while segments.archive_oldest_segment().unwrap().is_some() {}

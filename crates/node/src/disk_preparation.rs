@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::{LedgerContext, LedgerResult, read_manifests};
 use vidalia_storage::{
-    LogArchive, MANIFEST_PREFIX, StorageResult, TERMS_PREFIX, move_file, replace_file,
+    LogMaintenance, MANIFEST_PREFIX, StorageResult, TERMS_PREFIX, move_file, replace_file,
 };
 
 use crate::{archive::ObjectArchive, config::Config, disk_usage::MIN_FREE_BYTES};
@@ -75,7 +75,7 @@ fn free_disk_space(
     };
     tracing::warn!("less than {MIN_FREE_BYTES} bytes of disk space are free");
     let height = oldest_snapshot.summary.height;
-    let segments = LogArchive::open(context.data.clone(), context.bulk.clone(), height)?;
+    let segments = LogMaintenance::open(context.data.clone(), context.bulk.clone(), height)?;
     if let Some(store) = archive {
         segments.set_archive_store(store.clone());
         context.bulk.remove_file(RESERVE_FILE)?;

@@ -313,7 +313,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     if let Some(store) = &settings.archive {
-        log.get_archive().set_archive_store(store.clone());
+        log.get_maintenance().set_archive_store(store.clone());
     }
     if settings.should_prune_history || settings.archive.is_some() {
         log.set_segment_blocks(genesis.parameters.get_snapshot_interval_blocks());

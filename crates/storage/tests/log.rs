@@ -19,7 +19,7 @@ fn recover_state_and_history_on_disk() {
     assert_eq!(recovered, Recovered::default());
     log.set_segment_bytes(6_000);
     append_rounds(&mut log, 1..=302);
-    log.get_archive().move_below(Height(200)).unwrap();
+    log.get_maintenance().move_below(Height(200)).unwrap();
     check_history(&log, 1..=300);
 
     let (log, recovered) = open_log();
@@ -131,7 +131,7 @@ fn bound_disk_usage_by_pruning() {
 fn move_old_segments_to_bulk_directory() {
     let disks = Disks::default();
     let log = disks.write_rounds(60);
-    log.get_archive().move_below(Height(50)).unwrap();
+    log.get_maintenance().move_below(Height(50)).unwrap();
     assert!(disks.data.list_files().unwrap().len() < disks.bulk.list_files().unwrap().len());
     check_history(&log, 1..=58);
     let (mut log, _) = disks.open_log().unwrap();
@@ -151,7 +151,7 @@ fn fill_gap_after_jump() {
 
     for (heights, expected_first_height) in [(25..40, 25), (11..25, 1)] {
         let records: Vec<_> = heights.flat_map(|height| build_round(height + 2)).collect();
-        log.get_archive().add_history(&records).unwrap();
+        log.get_maintenance().add_history(&records).unwrap();
         assert_eq!(reader.get_first_height(), Height(expected_first_height));
     }
     disks.lose_power(0);
@@ -164,10 +164,10 @@ fn fill_gap_after_jump() {
 fn read_during_appends_and_moves() {
     let disks = Disks::default();
     let mut log = disks.write_rounds(3);
-    let (reader, archive) = (log.get_reader(), log.get_archive());
+    let (reader, maintenance) = (log.get_reader(), log.get_maintenance());
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| append_rounds(&mut log, 4..=600));
-        scope.spawn(|| (1..600).for_each(|height| archive.move_below(Height(height)).unwrap()));
+        scope.spawn(|| (1..600).for_each(|height| maintenance.move_below(Height(height)).unwrap()));
         while !writer.is_finished() {
             let last_height = reader.get_last_height();
             for height in [last_height, Height(last_height.0.div_ceil(2))] {
@@ -205,7 +205,7 @@ fn hide_diverged_execution_records_until_backfilled() {
     }
     let (log, _) = disks.open_log().unwrap();
     let records: Vec<_> = (17..23).flat_map(build_round).collect();
-    log.get_archive().add_history(&records).unwrap();
+    log.get_maintenance().add_history(&records).unwrap();
     assert_eq!(log.get_reader().find_last_gap(), None);
     check_history(&log, 1..38);
 }

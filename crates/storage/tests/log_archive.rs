@@ -13,13 +13,13 @@ const LAST_HEIGHT: u64 = 38;
 fn open_log(disks: &Disks, store: &Arc<MemoryArchive>) -> BlockLog {
     let (log, recovered) = disks.open_log().unwrap();
     assert!(!recovered.is_damaged);
-    log.get_archive().set_archive_store(store.clone());
+    log.get_maintenance().set_archive_store(store.clone());
     log
 }
 
 fn archive_segments(log: &BlockLog) -> StorageResult<()> {
-    log.get_archive().move_below(Height(LAST_HEIGHT))?;
-    while log.get_archive().archive_oldest_segment()?.is_some() {}
+    log.get_maintenance().move_below(Height(LAST_HEIGHT))?;
+    while log.get_maintenance().archive_oldest_segment()?.is_some() {}
     Ok(())
 }
 
@@ -59,7 +59,7 @@ fn repair_history(log: &BlockLog) -> usize {
             Record::Executed(build_execution(height)),
             Record::Checkpoint(build_checkpoint(height)),
         ];
-        log.get_archive().add_history(&records).unwrap();
+        log.get_maintenance().add_history(&records).unwrap();
     }
     check_history(log, 1..=LAST_HEIGHT);
     assert_eq!(reader.list_gaps(), []);
@@ -71,7 +71,7 @@ fn list_gaps_and_signed_periods_without_reading_archive() {
     let (disks, store) = write_archived_log();
     let log = open_log(&disks, &store);
     let sparse = [50, 51, 54].map(|period| Record::Checkpoint(build_checkpoint(period)));
-    log.get_archive().add_history(&sparse).unwrap();
+    log.get_maintenance().add_history(&sparse).unwrap();
     archive_segments(&log).unwrap();
     store.lock_state().read_count = 0;
 
@@ -144,8 +144,8 @@ fn report_no_gap_while_archive_is_unavailable() {
         Err(StorageError::Unavailable { .. })
     ));
     append_rounds(&mut log, LAST_HEIGHT + 3..=60);
-    log.get_archive().move_below(Height(58)).unwrap();
-    assert!(log.get_archive().archive_oldest_segment().is_err());
+    log.get_maintenance().move_below(Height(58)).unwrap();
+    assert!(log.get_maintenance().archive_oldest_segment().is_err());
     check_history(&log, LAST_HEIGHT + 1..=58);
     assert_eq!(log.get_reader().list_gaps(), []);
     store.lock_state().is_unavailable = false;
@@ -227,8 +227,8 @@ fn read_and_verify_only_needed_chunks_of_large_segment() {
         )
         .unwrap();
     }
-    log.get_archive().move_below(Height(120)).unwrap();
-    assert!(log.get_archive().archive_oldest_segment().unwrap() > Some(6_000_000));
+    log.get_maintenance().move_below(Height(120)).unwrap();
+    assert!(log.get_maintenance().archive_oldest_segment().unwrap() > Some(6_000_000));
     store.lock_state().read_count = 0;
     store.lock_state().objects.values_mut().next().unwrap()[3_000_000] ^= 1;
 

@@ -20,7 +20,7 @@ fn run_rounds(disks: &Disks, synced_round: &mut u64) -> StorageResult<()> {
         log.append(unsynced, false)?;
         log.append(synced, true)?;
         *synced_round = round;
-        log.get_archive().move_below(Height(round / 2))?;
+        log.get_maintenance().move_below(Height(round / 2))?;
     }
     Ok(())
 }
@@ -229,7 +229,7 @@ fn report_data_directory_older_than_bulk_directory() {
     let mut log = disks.write_rounds(10);
     let data = disks.data.copy_files();
     append_rounds(&mut log, 11..=40);
-    log.get_archive().move_below(Height(30)).unwrap();
+    log.get_maintenance().move_below(Height(30)).unwrap();
     check_damage_report(&Disks { data, ..disks });
 }
 
@@ -277,7 +277,7 @@ fn shadow_corrupt_segment_with_backfilled_history() {
     let gap = log.get_reader().find_last_gap().unwrap();
     let heights = gap.start.0 - 1..gap.end.0;
     let records: Vec<_> = heights.flat_map(|height| build_round(height + 2)).collect();
-    log.get_archive().add_history(&records).unwrap();
+    log.get_maintenance().add_history(&records).unwrap();
     check_history(&log, 1..=28);
     assert_eq!(log.get_reader().find_last_gap(), None);
 }

@@ -30,7 +30,7 @@ fn repair_history(log: &BlockLog, heights: RangeInclusive<u64>) -> u64 {
     let mut height_count = 0;
     while let Some(gap) = reader.find_last_gap() {
         let records = (gap.start.0..gap.end.0).flat_map(|height| build_round(height + 2));
-        (log.get_archive().add_history(&Vec::from_iter(records))).unwrap();
+        (log.get_maintenance().add_history(&Vec::from_iter(records))).unwrap();
         assert_ne!(reader.find_last_gap(), Some(gap.clone()));
         height_count += gap.end.0 - gap.start.0;
     }
@@ -38,7 +38,9 @@ fn repair_history(log: &BlockLog, heights: RangeInclusive<u64>) -> u64 {
         .clone()
         .map(build_checkpoint)
         .map(Record::Checkpoint);
-    (log.get_archive().add_history(&Vec::from_iter(checkpoints))).unwrap();
+    (log.get_maintenance()
+        .add_history(&Vec::from_iter(checkpoints)))
+    .unwrap();
     check_history(log, heights);
     height_count
 }
@@ -113,7 +115,7 @@ fn check_votes_and_repair(disks: &Disks, offset: u64) {
         assert_eq!(recovered.voted, [build_block(9), build_block(10)]);
         assert_eq!(recovered.last_height, Height(8));
         assert!(repair_history(&log, 1..=8) <= 3, "offset {offset}");
-        log.get_archive().move_below(Height(9)).unwrap();
+        log.get_maintenance().move_below(Height(9)).unwrap();
         disks.lose_power(seed);
     }
 }
@@ -148,7 +150,7 @@ fn repair_and_move_sealed_segment_with_unreadable_sector() {
         disks.data.make_sector_unreadable(&name, offset);
         let (log, _) = disks.open_log().unwrap();
         repair_history(&log, 1..=28);
-        log.get_archive().move_below(Height(28)).unwrap();
+        log.get_maintenance().move_below(Height(28)).unwrap();
         check_history(&log, 1..=28);
     }
 }
@@ -179,7 +181,7 @@ fn list_signed_periods_across_segments() {
     let mut log = disks.write_rounds(12);
     append_rounds(&mut log, 42..=60);
     let record = Record::Checkpoint(build_checkpoint(20));
-    log.get_archive().add_history(&[record]).unwrap();
+    log.get_maintenance().add_history(&[record]).unwrap();
     let list_periods = |start, end, max_count| {
         let periods = (log.get_reader()).list_signed_periods(Period(start)..Period(end), max_count);
         Vec::from_iter(periods.unwrap().iter().map(|period| period.0))

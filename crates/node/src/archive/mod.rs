@@ -98,7 +98,7 @@ impl Archiver {
 
     /// Archives at most one segment, and returns the time from its start to the next one.
     fn upload_segment(&self) -> Duration {
-        let result = self.log.get_archive().archive_oldest_segment();
+        let result = self.log.get_maintenance().archive_oldest_segment();
         let mut status = self.status.lock();
         status.error = result.as_ref().err().map(ToString::to_string);
         match result {

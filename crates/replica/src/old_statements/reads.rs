@@ -135,9 +135,9 @@ mod tests {
             &Vec::from_iter((1..=100).map(Height).flat_map(build_records)),
             true,
         )?;
-        log.get_archive().set_archive_store(store.clone());
-        log.get_archive().move_below(Height(85))?;
-        while log.get_archive().archive_oldest_segment()?.is_some() {}
+        log.get_maintenance().set_archive_store(store.clone());
+        log.get_maintenance().move_below(Height(85))?;
+        while log.get_maintenance().archive_oldest_segment()?.is_some() {}
         store.lock_state().is_unavailable = true;
         let find_block =
             |period| find_last_block(&log.get_reader(), Period(period)..Period(period + 1));

@@ -72,7 +72,7 @@ impl Running {
     }
 
     fn run_snapshot_step(&mut self, host: &mut Host, mut writer: Box<SnapshotWriter>) {
-        let archive = host.frontend.get_log().get_archive();
+        let maintenance = host.frontend.get_log().get_maintenance();
         let staged_terms = StagedTerms::new(host.context.bulk.clone());
         let should_prune = host.settings.should_prune_history;
         let scanned_height = self.backlog.get_scanned_height();
@@ -80,9 +80,9 @@ impl Running {
             match writer.write_step()? {
                 None => return Ok(Some(writer)),
                 Some(older_height) if should_prune => {
-                    archive.prune_below(older_height.min(scanned_height))?
+                    maintenance.prune_below(older_height.min(scanned_height))?
                 }
-                Some(older_height) => archive.move_below(older_height)?,
+                Some(older_height) => maintenance.move_below(older_height)?,
             }
             staged_terms.remove_segments()?;
             Ok(None)

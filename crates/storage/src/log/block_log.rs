@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vidalia_types::{Height, RegistryId};
 
 use super::{
-    LogArchive, LogReader, Record, Recovered,
+    LogMaintenance, LogReader, Record, Recovered,
     catalog::Catalog,
     frame::{Entry, FrameBuffer},
     index::{Index, Table, format_active_name},
@@ -162,13 +162,13 @@ impl BlockLog {
     }
 
     /// Returns a handle for slow maintenance, which runs beside `append`.
-    pub fn get_archive(&self) -> LogArchive {
-        self.reader.get_archive()
+    pub fn get_maintenance(&self) -> LogMaintenance {
+        self.reader.get_maintenance()
     }
 
-    /// See [`LogArchive::prune_below`], which does not delay appends.
+    /// See [`LogMaintenance::prune_below`], which does not delay appends.
     pub fn prune_below(&mut self, height: Height) -> StorageResult<()> {
-        self.get_archive().prune_below(height)
+        self.get_maintenance().prune_below(height)
     }
 
     /// Appends `records` with one write, unless a segment fills. With `should_sync`, they and all

@@ -21,11 +21,11 @@ use crate::{
 
 /// Changes sealed segments. Its methods are slow, but never block appends or reads.
 #[derive(Clone)]
-pub struct LogArchive {
+pub struct LogMaintenance {
     pub(super) shared: Arc<Shared>,
 }
 
-impl LogArchive {
+impl LogMaintenance {
     /// Opens only the sealed segments of a log that is not open, which needs no free disk space.
     pub fn open(
         data: Arc<dyn FileSystem>,

@@ -19,7 +19,7 @@ mod sealed;
 mod segment;
 
 pub use block_log::*;
-pub use maintenance::LogArchive;
+pub use maintenance::LogMaintenance;
 pub use manifest::MANIFEST_PREFIX;
 pub use reader::LogReader;
 pub use record::{MAX_OWN_BATCHES, Record, Recovered};

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use vidalia_types::{Batch, Block, Checkpoint, ExecutionRecord, Height, Period, QuorumCertificate};
 
 use super::{
-    LogArchive,
+    LogMaintenance,
     catalog::{Catalog, SegmentCopy},
     coverage::merge_ranges,
     frame::{BlockEntry, CommitEntry, Entry, read_entry, read_indexed_entry},
@@ -49,8 +49,8 @@ impl LogReader {
     }
 
     /// Returns a handle for slow maintenance, which runs beside appends.
-    pub fn get_archive(&self) -> LogArchive {
-        LogArchive {
+    pub fn get_maintenance(&self) -> LogMaintenance {
+        LogMaintenance {
             shared: self.shared.clone(),
         }
     }

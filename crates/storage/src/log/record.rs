@@ -41,7 +41,7 @@ pub enum Record {
     Sealed(SealedPeriods),
     Checkpoint(Checkpoint),
     /// The execution records of these heights came from a diverged state. They read as absent
-    /// and count as a gap until `LogArchive::add_history` supplies them, or `Executed` records
+    /// and count as a gap until `LogMaintenance::add_history` supplies them, or `Executed` records
     /// replace them in ascending order.
     Diverged(Range<Height>),
 }

@@ -31,7 +31,7 @@ const MAX_LOADED_MANIFESTS: usize = 8;
 pub(super) type OpenSegment = (Arc<dyn File>, Arc<Index>);
 type ManifestCache = SegmentCache<u64, Arc<Vec<ManifestEntry>>>;
 
-/// The state of `LogArchive`.
+/// The state of `LogMaintenance`.
 #[derive(Default)]
 pub(super) struct MaintenanceState {
     /// A restart replays no block below this height.

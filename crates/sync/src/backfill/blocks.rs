@@ -158,12 +158,16 @@ impl BlockBackfill {
         } else if self.records.is_empty() {
             self.select_gap(context);
         } else {
-            let (archive, mut records) =
-                (self.log.get_archive(), std::mem::take(&mut self.records));
+            let (maintenance, mut records) = (
+                self.log.get_maintenance(),
+                std::mem::take(&mut self.records),
+            );
             self.should_add_frontiers = !self.is_pruning;
             self.run_job(context, "write_history", move || {
                 records.reverse();
-                archive.add_history(&records).map(|()| BlockEvent::Written)
+                maintenance
+                    .add_history(&records)
+                    .map(|()| BlockEvent::Written)
             });
         }
     }

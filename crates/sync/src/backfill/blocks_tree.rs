@@ -92,7 +92,7 @@ pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
         height = height.get_next();
     }
     if !records.is_empty() {
-        log.get_archive().add_history(&records)?;
+        log.get_maintenance().add_history(&records)?;
     }
     Ok(!records.is_empty())
 }

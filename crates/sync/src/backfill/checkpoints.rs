@@ -223,10 +223,13 @@ impl CheckpointBackfill {
             1
         };
         if self.records.len() >= min_record_count {
-            let (archive, records) = (self.log.get_archive(), std::mem::take(&mut self.records));
+            let (maintenance, records) = (
+                self.log.get_maintenance(),
+                std::mem::take(&mut self.records),
+            );
             (self.step, self.has_required_records) = (Step::Working, false);
             run_job(context, "write_checkpoints", move || {
-                archive
+                maintenance
                     .add_history(&records)
                     .map(|()| CheckpointEvent::Written)
             });

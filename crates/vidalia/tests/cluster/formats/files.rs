@@ -215,7 +215,7 @@ fn write_expected_manifest_and_archive_object() {
     let (LedgerContext { data, .. }, mut log) = open_data(&workspace);
     log.append(&[Record::Diverged(Height(2)..Height(3))], true)
         .unwrap();
-    let (segments, store) = (log.get_archive(), Arc::new(MemoryArchive::default()));
+    let (segments, store) = (log.get_maintenance(), Arc::new(MemoryArchive::default()));
     segments.set_archive_store(store.clone());
     segments.move_below(Height(u64::MAX)).unwrap();
     segments.archive_oldest_segment().unwrap().unwrap();
