@@ -197,9 +197,15 @@ impl HistoryIndex {
         let searched = state.get_first_height().max(find_lowest_height(&self.log))..state.end;
         let first = first.max(searched.start);
         let mut heights = Vec::new();
-        for key in keys {
-            let offsets = (state.pending.iter()).filter_map(|entry| key.match_entry(*entry));
-            heights.extend(offsets.map(|offset| Height(state.pending_first.0 + offset)));
+        let mut sorted_keys = keys.to_vec();
+        sorted_keys.sort_unstable_by_key(|key| key.to_entry(0));
+        // One pass serves all keys, because it holds the lock.
+        for entry in &state.pending {
+            let count = sorted_keys.partition_point(|key| key.to_entry(0) <= *entry);
+            let offset = sorted_keys[..count]
+                .last()
+                .and_then(|key| key.match_entry(*entry));
+            heights.extend(offset.map(|offset| Height(state.pending_first.0 + offset)));
         }
         let runs = state.runs.clone();
         drop(state);

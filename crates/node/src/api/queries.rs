@@ -277,6 +277,8 @@ async fn list_changes(
     Query(filter): Query<ChangeFilter>,
     query: ChangesQuery,
 ) -> ApiResult<Response> {
+    // Each pledgee is one more lookup in the index.
+    crate::http::charge_read(filter.released_by.len()).await?;
     let index = filter.account.and_then(|_| api.history.get_index().ok());
     let log = api.core.frontend.get_log();
     read_change_page(&api, query, move |query, last_height| match index {
