@@ -1,4 +1,4 @@
-/** Usage: build-page --output FILE [--registry FILE] */
+/** Usage: build-page --output FILE [--registry FILE [--name TEXT]] */
 
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
@@ -7,12 +7,14 @@ import { parseArgs } from "node:util";
 import { buildPage } from "./page.js";
 
 try {
-  const { registry, output } = parseArgs({
-    options: { registry: { type: "string" }, output: { type: "string" } },
+  const { registry, name, output } = parseArgs({
+    options: { registry: { type: "string" }, name: { type: "string" }, output: { type: "string" } },
   }).values;
-  if (output === undefined) throw new Error("usage: build-page --output FILE [--registry FILE]");
+  if (output === undefined)
+    throw new Error("usage: build-page --output FILE [--registry FILE [--name TEXT]]");
   await mkdir(dirname(output), { recursive: true });
-  await writeFile(output, await buildPage(registry && (await readFile(registry))));
+  const text = registry && new TextDecoder().decode(await readFile(registry));
+  await writeFile(output, await buildPage(text, name));
   console.log(`wrote ${output}${registry === undefined ? ", which asks for a registry file" : ""}`);
 } catch (error) {
   console.error((error as Error).message);

@@ -5,7 +5,9 @@ import { readFile } from "node:fs/promises";
 import { fileURLToPath } from "node:url";
 
 import { build } from "esbuild";
-import { Client, type JsonInput } from "vidalia-client";
+import { Client } from "vidalia-client";
+
+import { getRegistryName } from "../src/registry-name.js";
 
 const SOURCE_DIRECTORY = new URL("../src/", import.meta.url);
 
@@ -25,10 +27,13 @@ function formatHashSource(content: string): string {
   return `'sha256-${createHash("sha256").update(content).digest("base64")}'`;
 }
 
-/** Returns the page, with the group key and the operators of `registry` if it is given. */
-export async function buildPage(registry?: JsonInput): Promise<string> {
+/** Returns the page, with the group key and the operators of the registry file `registry` if it is given. */
+export async function buildPage(registry?: string, name?: string): Promise<string> {
   const pinned = registry === undefined ? null : new Client(registry).registry;
-  const script = await bundleFile("main.ts", { PINNED_REGISTRY: JSON.stringify(pinned) });
+  const script = await bundleFile("main.ts", {
+    PINNED_REGISTRY: JSON.stringify(pinned),
+    PINNED_NAME: JSON.stringify(name ?? (registry ? getRegistryName(registry) : "")),
+  });
   const style = await bundleFile("style.css");
   const policy = [
     "default-src 'none'",

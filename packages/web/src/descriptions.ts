@@ -2,9 +2,9 @@
 
 import {
   PERIOD_MS,
-  type ReceiptProof,
+  type Holding,
+  type Receipt,
   RefusedError,
-  type SiteProof,
   type Terms,
   UnavailableError,
   VerifyError,
@@ -23,6 +23,18 @@ export interface Verdict {
 
 export type Row = readonly [label: string, value: string];
 
+/** `site` is absent if no proof of it arrived. */
+export type ProvedReceipt = Omit<Holding, "site"> & Partial<Holding>;
+
+/** By commodity, as in `docs/protocol/conventions.md`. */
+const POUNDS_PER_BUSHEL: Partial<Record<number, number>> = {
+  ...Object.fromEntries([56, 60, 60, 48, 32, 56, 56, 45, 50, 56].entries()),
+  4100: 60,
+  4101: 60,
+  4102: 60,
+  4103: 60,
+  4104: 60,
+};
 const ALTERED_PROOF =
   "The proof does not match what the registry signed. It was altered or forged.";
 const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
@@ -32,12 +44,18 @@ const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
   wrong_receipt: "The proof is for another receipt.",
   wrong_holder: "The receipt has another holder.",
   retired_receipt: "The receipt was cancelled or split, and is no claim to grain.",
+  wrong_request: "The proof is for another request, or was altered.",
+  wrong_account: "The proof is not the portfolio of this account.",
+  incomplete: "The proof is incomplete: an entry is missing, repeated or out of order.",
+  time_not_covered:
+    "The proof does not show the receipt at that time. That takes a title proof from a later time, of a receipt that existed then.",
   wrong_period: "The proof is for another period.",
   future_checkpoint: "The proof is dated in the future. Check this device’s clock.",
 };
 const REFUSAL_MESSAGES: Partial<Record<string, string>> = {
-  not_found: "The operators say that this receipt does not exist. That is not proved.",
-  period_expired: "The operators no longer serve proofs of that period. Use a saved proof file.",
+  not_found: "The operators say that this does not exist. That is not proved.",
+  disabled: "The registry does not offer this kind of proof.",
+  period_expired: "The operators no longer keep that period or history. Use a saved proof file.",
 };
 
 export function describeFailure(error: unknown): Verdict {
@@ -48,7 +66,7 @@ export function describeFailure(error: unknown): Verdict {
   }
   const message =
     error instanceof UnavailableError
-      ? "No operator returned a valid, current proof. Check the connection and this device’s clock."
+      ? "The registry is signing, but no operator returned a valid proof in time. Try again."
       : error instanceof RefusedError
         ? REFUSAL_MESSAGES[error.code]
         : undefined;
@@ -71,15 +89,36 @@ export function formatAge(ageMs: number): string {
   return hours < 48 ? `${hours} h` : `${Math.floor(hours / 24)} days`;
 }
 
-export function listFacts({ receipt, terms, checkpoint }: ReceiptProof, site?: SiteProof): Row[] {
+/** Returns the stored quantity of one `issuedUnit`, unless that is the default unit or unknown. */
+function findUnitSize({ unit, commodity }: Receipt, issuedUnit: string): number | undefined {
+  if (unit === "gram") return issuedUnit === "t" ? 1_000_000 : undefined;
+  if (issuedUnit === "cwt") return 10_000;
+  const pounds =
+    issuedUnit === "bu"
+      ? POUNDS_PER_BUSHEL[commodity]
+      : /^bu \(([\d.]{1,6}) lb\)$/.exec(issuedUnit)?.[1];
+  return Math.round(100 * Number(pounds)) || undefined;
+}
+
+/** Returns the quantity of the record, also in the unit in which the warehouse issued it. */
+export function formatIssuedQuantity(receipt: Receipt, terms: Terms): string {
+  const unit = new Map(listTerms(terms)).get("unit") ?? "";
+  const unitSize = findUnitSize(receipt, unit);
+  if (unitSize === undefined) return formatQuantity(receipt);
+  const isExact = (1_000_000n * receipt.quantity) % BigInt(unitSize) === 0n;
+  const amount = Number((Number(receipt.quantity) / unitSize).toFixed(isExact ? 6 : 2));
+  return `${isExact ? "" : "about "}${amount} ${unit} (${formatQuantity(receipt)})`;
+}
+
+export function listFacts({ receipt, terms, site }: ProvedReceipt): Row[] {
   const fields = new Map(listTerms(terms));
   const [quantity, unit] = [fields.get("quantity"), fields.get("unit")];
-  const standing = site?.leaf.limits.is_active ? "in good standing" : "suspended";
+  const standing = site?.limits.is_active ? "in good standing" : "suspended";
   return [
     [
       "Warehouse",
       site
-        ? `${site.leaf.name} (site ${receipt.site}), ${standing}`
+        ? `${site.name} (site ${receipt.site}), ${standing}`
         : `Site ${receipt.site}; name and standing not verified`,
     ],
     ["Receipt number", getReceiptNumber(terms) ?? "None"],
@@ -87,10 +126,8 @@ export function listFacts({ receipt, terms, checkpoint }: ReceiptProof, site?: S
     [receipt.status === "active" ? "Holder" : "Last holder", formatAccountId(receipt.holder)],
     ["Pledgee", receipt.pledgee === null ? "None" : formatAccountId(receipt.pledgee)],
     ["Grain", getCommodityName(receipt.commodity)],
-    ["Quantity", formatQuantity(receipt)],
+    ["Quantity", formatIssuedQuantity(receipt, terms)],
     ["Quantity at issue", quantity && unit ? `${quantity} ${unit}` : "Not stated"],
-    ["As of", formatTime(getPeriodEnd(checkpoint.period))],
-    ["Period", String(checkpoint.period)],
   ];
 }
 

@@ -33,7 +33,10 @@ export function watchFileInput(id: string, handleFile: (file: File) => Promise<v
   });
 }
 
-/** Returns at most one byte more than a parser accepts, so that it reports the excess. */
-export async function readFile(file: File): Promise<Uint8Array> {
-  return new Uint8Array(await file.slice(0, MAX_DOCUMENT_BYTES + 1).arrayBuffer());
+/** Returns the text without a byte-order mark, or enough of it that a parser reports the excess. */
+export function readFile(file: File, maxBytes = MAX_DOCUMENT_BYTES): Promise<string> {
+  return file
+    .slice(0, maxBytes + 4)
+    .arrayBuffer()
+    .then((bytes) => new TextDecoder().decode(bytes));
 }

@@ -2,20 +2,19 @@
 
 import {
   type Client,
-  type Expectation,
-  type ReceiptProof,
-  type SiteProof,
-  VerifyError,
+  MAX_LARGE_DOCUMENT_BYTES,
+  UnavailableError,
   parseAccountId,
 } from "vidalia-client";
 
+import { type ProofFile, type Query, checkProof, parseProofFile } from "./checks.js";
 import { describeFailure } from "./descriptions.js";
+import { diagnoseOutage } from "./diagnosis.js";
 import { getElement, getInput, readFile, setText, watchFileInput } from "./dom.js";
-import { hideResult, showProof, showVerdict } from "./result.js";
-import type { Question } from "./verdict.js";
+import { hideResult, showVerdict, showView } from "./result.js";
 
-/** Longest wait for the name of a warehouse, so that a file can be verified offline. */
-const SITE_TIMEOUT_MS = 3_000;
+/** A live read of a receipt ends sooner, unless something is wrong. */
+const DIAGNOSIS_DELAY_MS = 4_500;
 
 function parseInteger(text: string): bigint {
   if (!/^(\d{1,19}|\d{1,3}(,\d{3}){1,5})$/.test(text))
@@ -23,7 +22,8 @@ function parseInteger(text: string): bigint {
   return BigInt(text.replaceAll(",", ""));
 }
 
-function parseRegistryId(text: string): bigint {
+function parseRegistryId(input: string): bigint {
+  const text = input.replace(/^#\s*/, "");
   if (/^0.|[^\d,]/.test(text)) {
     throw new RangeError(
       "this looks like the warehouse’s receipt number, which has its own field; a registry id has only digits, without leading zeros, and the holder can tell you it",
@@ -41,22 +41,59 @@ function readField<T>(id: string, parseText: (text: string) => T): T | undefined
   }
 }
 
-function readForm(): { expectation: Expectation; question: Question } {
-  const receipt = readField("receipt", parseRegistryId);
-  // The id never comes from the file, which could be the valid proof of another receipt.
-  if (receipt === undefined)
-    throw new Error("Enter the registry id of the receipt that you expect.");
-  const holder = readField("holder", parseAccountId);
+/** The subject never comes from the file, which could be the valid proof of another one. */
+function readRequiredField<T>(id: string, parseText: (text: string) => T, description: string): T {
+  const value = readField(id, parseText);
+  if (value === undefined) throw new Error(`Enter the ${description} that you expect.`);
+  return value;
+}
+
+function parseRequestId(text: string): string {
+  if (!/^[0-9a-f]{64}$/i.test(text)) throw new RangeError("a request id has 64 hexadecimal digits");
+  return text.toLowerCase();
+}
+
+function readTimeMs(): number | undefined {
+  if (getInput("time").validity.badInput)
+    throw new Error("Complete the date and time, or clear them.");
+  return readField("time", (text) => Date.parse(text));
+}
+
+function readForm(): Query {
+  const subject = getInput("subject").value;
+  if (subject === "request")
+    return {
+      subject,
+      requestId: readRequiredField("request", parseRequestId, "id of the request"),
+    };
   const period = readField("period", parseInteger);
+  const isPast = period !== undefined;
+  if (subject === "portfolio")
+    return {
+      subject,
+      period,
+      isPast,
+      owner: readRequiredField("owner", parseAccountId, "account"),
+    };
+  const receipt = readRequiredField("receipt", parseRegistryId, "registry id of the receipt");
+  const [holder, atMs] = [readField("holder", parseAccountId), readTimeMs()];
   return {
+    subject: "receipt",
     expectation: { receipt, period, ...(holder !== undefined && { holder }) },
-    question: {
-      account: readField("pledgee", parseAccountId),
-      receiptNumber: readField("receipt-number", String),
-      hasHolder: holder !== undefined,
-      isPast: period !== undefined,
-    },
+    needsHistory: getInput("history").checked || atMs !== undefined,
+    account: readField("pledgee", parseAccountId),
+    receiptNumber: readField("receipt-number", String),
+    hasHolder: holder !== undefined,
+    isPast,
+    atMs,
   };
+}
+
+function selectSubject(subject: string): void {
+  getInput("subject").value = subject;
+  document.querySelectorAll<HTMLElement>("[data-subjects]").forEach((element) => {
+    element.hidden = !element.dataset.subjects?.includes(subject);
+  });
 }
 
 function watchDrops(handleFile: (file: File) => Promise<void>): void {
@@ -77,7 +114,7 @@ function watchDrops(handleFile: (file: File) => Promise<void>): void {
 }
 
 export class VerificationForm {
-  #fileContent: Uint8Array | undefined;
+  #file: ProofFile | undefined;
   /** Changes with each input, so that a late answer is not shown beside other inputs. */
   #revision = 0;
 
@@ -85,8 +122,10 @@ export class VerificationForm {
 
   watchEvents(): void {
     const handleFile = async (file: File) => {
-      this.#setFile(file.name, await readFile(file));
-      await this.#verifyReceipt();
+      const content = parseProofFile(await readFile(file, MAX_LARGE_DOCUMENT_BYTES));
+      selectSubject(content.subject);
+      this.#setFile(file.name, content);
+      await this.#runCheck();
     };
     const accountKey = `vidalia-account-${this.client.registry.group_public_key}`;
     const account = getInput("pledgee");
@@ -99,15 +138,20 @@ export class VerificationForm {
     getElement("check-now").addEventListener("click", () => {
       getInput("period").value = "";
       this.#setFile("", undefined);
-      void this.#verifyReceipt();
+      void this.#runCheck();
     });
     watchFileInput("proof-file", handleFile);
     watchDrops(handleFile);
+    selectSubject(getInput("subject").value);
+    getElement("subject").addEventListener("change", () => {
+      selectSubject(getInput("subject").value);
+      this.#setFile("", undefined);
+    });
     getElement("remove-file").addEventListener("click", () => this.#setFile("", undefined));
     getElement("form").addEventListener("input", () => this.#discardResult());
     getElement("form").addEventListener("submit", (event) => {
       event.preventDefault();
-      void this.#verifyReceipt();
+      void this.#runCheck();
     });
   }
 
@@ -116,44 +160,19 @@ export class VerificationForm {
     return ++this.#revision;
   }
 
-  #setFile(name: string, content: Uint8Array | undefined): void {
+  #setFile(name: string, content: ProofFile | undefined): void {
     this.#discardResult();
-    this.#fileContent = content;
+    this.#file = content;
     setText("file-name", content ? name : "Or drop or select a proof file");
     setText("verify", content ? "Verify the file" : "Fetch and verify");
     getElement("remove-file").hidden = !content;
   }
 
-  /** Accepts an old proof too, whose verdict names its time. */
-  #verifyFile(content: Uint8Array, expectation: Expectation): ReceiptProof {
-    // Decoding drops a byte-order mark.
-    const text = new TextDecoder().decode(content);
-    try {
-      return this.client.verifier.verifyReceiptProof(text, expectation);
-    } catch (error) {
-      if (!(error instanceof VerifyError && error.code === "stale_checkpoint")) throw error;
-      const { checkpoint } = JSON.parse(text) as { checkpoint: { period: number } };
-      return this.client.verifier.verifyReceiptProof(text, {
-        ...expectation,
-        period: checkpoint.period,
-      });
-    }
-  }
-
-  #tryFetchSite({ receipt, checkpoint }: ReceiptProof): Promise<SiteProof | undefined> {
-    return Promise.race([
-      this.client
-        .fetchSiteProof(receipt.site, { minPeriod: checkpoint.period })
-        .catch(() => undefined),
-      new Promise<undefined>((resolve) => setTimeout(resolve, SITE_TIMEOUT_MS)),
-    ]);
-  }
-
-  async #verifyReceipt(): Promise<void> {
+  async #runCheck(): Promise<void> {
     const revision = this.#discardResult();
-    let expectation, question;
+    let query;
     try {
-      ({ expectation, question } = readForm());
+      query = readForm();
     } catch (error) {
       showVerdict({ tone: "warning", title: "Check the form", message: (error as Error).message });
       return;
@@ -161,16 +180,26 @@ export class VerificationForm {
     showVerdict({
       tone: "pending",
       title: "Verifying…",
-      message: "Waiting for the next checkpoint.",
+      message: this.#file ? "" : "Waiting for the next checkpoint.",
     });
+    let hasVerdict = false;
+    const isPending = () => !hasVerdict && revision === this.#revision;
+    // The read goes on after a diagnosis, and its result replaces it.
+    const showDiagnosis = async () => {
+      const verdict = this.#file ? undefined : await diagnoseOutage(this.client);
+      if (verdict && isPending()) showVerdict(verdict);
+      return verdict;
+    };
+    const timer = setTimeout(() => void showDiagnosis(), DIAGNOSIS_DELAY_MS);
     try {
-      const proof = this.#fileContent
-        ? this.#verifyFile(this.#fileContent, expectation)
-        : await this.client.fetchProof(expectation);
-      const site = await this.#tryFetchSite(proof);
-      if (revision === this.#revision) showProof(proof, site, question);
+      const view = await checkProof(this.client, query, this.#file);
+      if (isPending()) showView(view, this.client.registry.group_public_key);
     } catch (error) {
-      if (revision === this.#revision) showVerdict(describeFailure(error));
+      const diagnosis = error instanceof UnavailableError && isPending() && (await showDiagnosis());
+      if (!diagnosis && isPending()) showVerdict(describeFailure(error));
+    } finally {
+      hasVerdict = true;
+      clearTimeout(timer);
     }
   }
 }

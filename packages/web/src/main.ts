@@ -5,13 +5,16 @@ import { Client, type JsonInput, type Registry } from "vidalia-client";
 import { getElement, readFile, setText, watchFileInput } from "./dom.js";
 import { VerificationForm } from "./form.js";
 import { startMonitor } from "./monitor.js";
+import { getRegistryName } from "./registry-name.js";
 
 /** Set by the build. With `null`, the user selects a registry file. */
 declare const PINNED_REGISTRY: Registry | null;
 
+declare const PINNED_NAME: string;
+
 const STORAGE_KEY = "vidalia-registry-v1";
 
-function startPage(registry: JsonInput): Client {
+function startPage(registry: JsonInput, name: string): Client {
   const client = new Client(registry);
   getElement("setup").hidden = true;
   document.querySelectorAll<HTMLElement>(".needs-registry").forEach((element) => {
@@ -19,6 +22,8 @@ function startPage(registry: JsonInput): Client {
   });
   setText("group-key", client.registry.group_public_key);
   const fingerprint = client.registry.group_public_key.slice(0, 32).replace(/.{4}\B/g, "$& ");
+  setText("registry-name", name);
+  document.title = `${name} · Vidalia`;
   setText("fingerprint", `Key ${fingerprint}…`);
   new VerificationForm(client).watchEvents();
   startMonitor(client);
@@ -43,15 +48,16 @@ function startSetup(): void {
   watchFileInput("registry-file", async (file) => {
     const content = await readFile(file);
     reportSetupError(() => {
-      const { registry } = startPage(content);
-      localStorage.setItem(STORAGE_KEY, JSON.stringify(registry));
+      const name = getRegistryName(content);
+      const { registry } = startPage(content, name);
+      localStorage.setItem(STORAGE_KEY, JSON.stringify({ ...registry, name }));
     });
   });
   reportSetupError(() => {
     const stored = localStorage.getItem(STORAGE_KEY);
-    if (stored !== null) startPage(stored);
+    if (stored !== null) startPage(stored, getRegistryName(stored));
   });
 }
 
 if (PINNED_REGISTRY === null) startSetup();
-else startPage(PINNED_REGISTRY);
+else startPage(PINNED_REGISTRY, PINNED_NAME);

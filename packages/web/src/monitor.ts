@@ -6,7 +6,6 @@ import { getPeriodEnd } from "./descriptions.js";
 import { createElement, getElement, setText } from "./dom.js";
 
 const SHOWN_CHECKPOINT_COUNT = 5;
-const HEALTH_INTERVAL_MS = 15_000;
 const HEALTH_TIMEOUT_MS = 5_000;
 const HEALTH_TONES = { signing: "valid", "not signing": "warning", "no answer": "invalid" };
 
@@ -52,24 +51,24 @@ async function fetchHealth(apiUrl: string): Promise<keyof typeof HEALTH_TONES> {
   }
 }
 
-function watchOperators(client: Client): void {
+/** Opens a connection to every operator, so it runs only on request. */
+async function showOperators(client: Client): Promise<void> {
   const { operators } = client.registry;
-  void repeatTask(HEALTH_INTERVAL_MS, async () => {
-    const healths = await Promise.all(
-      operators.map(async ({ api_url }) => ({ api_url, health: await fetchHealth(api_url) })),
-    );
-    const rows = healths.map(({ api_url, health }) => {
-      const row = createElement("li", createElement("strong", new URL(api_url).host), health);
-      row.dataset.tone = HEALTH_TONES[health];
-      return row;
-    });
-    getElement("operators").replaceChildren(...rows);
-    const signingCount = healths.filter(({ health }) => health === "signing").length;
-    setText("operator-summary", `${signingCount} of ${operators.length} signing.`);
+  setText("operator-summary", "Checking…");
+  const healths = await Promise.all(
+    operators.map(async ({ api_url }) => ({ api_url, health: await fetchHealth(api_url) })),
+  );
+  const rows = healths.map(({ api_url, health }) => {
+    const row = createElement("li", createElement("strong", new URL(api_url).host), health);
+    row.dataset.tone = HEALTH_TONES[health];
+    return row;
   });
+  getElement("operators").replaceChildren(...rows);
+  const signingCount = healths.filter(({ health }) => health === "signing").length;
+  setText("operator-summary", `${signingCount} of ${operators.length} signing.`);
 }
 
 export function startMonitor(client: Client): void {
   watchCheckpoints(client);
-  watchOperators(client);
+  getElement("check-operators").addEventListener("click", () => void showOperators(client));
 }

@@ -1,23 +1,26 @@
 /** Compares an authentic proof with what the user asked. Only a match of all of it is valid. */
 
-import {
-  MAX_CHECKPOINT_AGE_MS,
-  type ReceiptProof,
-  type SiteProof,
-  formatAccountId,
-} from "vidalia-client";
+import { MAX_CHECKPOINT_AGE_MS, type Receipt, formatAccountId } from "vidalia-client";
 
-import { type Verdict, formatTime, getPeriodEnd, getReceiptNumber } from "./descriptions.js";
+import {
+  type ProvedReceipt,
+  type Verdict,
+  formatTime,
+  getPeriodEnd,
+  getReceiptNumber,
+} from "./descriptions.js";
 
 export interface Question {
   /** The user's own account. */
-  readonly account: number | undefined;
+  readonly account?: number;
   /** The number on the warehouse's document. */
-  readonly receiptNumber: string | undefined;
+  readonly receiptNumber?: string;
   /** Whether the proof was required to show a certain holder. */
-  readonly hasHolder: boolean;
+  readonly hasHolder?: boolean;
   /** Whether the proof is of a past period, and so no statement about now. */
-  readonly isPast: boolean;
+  readonly isPast?: boolean;
+  /** The Unix time of the record, if a title proof shows it at a time of the user. */
+  readonly atMs?: number;
 }
 
 /** Ignores letter case, white space and the leading zeros of an integer, as an import does. */
@@ -29,7 +32,7 @@ function normalizeNumber(text: string): string {
     .replace(/^0+(?=\d+$)/, "");
 }
 
-function describePledge({ receipt }: ReceiptProof, account: number | undefined): string {
+function describePledge(receipt: Receipt, account: number | undefined): string {
   if (receipt.pledgee === null) {
     return receipt.holder === account ? "Held by you, and pledged to nobody" : "Pledged to nobody";
   }
@@ -38,23 +41,38 @@ function describePledge({ receipt }: ReceiptProof, account: number | undefined):
   return account === undefined ? pledge : `${pledge}, not to you`;
 }
 
+/** Returns the verdict on `statement` if its proof says nothing about the present. */
+export function describePastProof(
+  statement: string,
+  period: bigint,
+  { isPast, atMs }: Question,
+  ageMs: number,
+): Verdict | undefined {
+  if (!isPast && atMs === undefined && ageMs <= MAX_CHECKPOINT_AGE_MS) return undefined;
+  return {
+    tone: "warning",
+    title: `Authentic as of ${formatTime(atMs === undefined ? getPeriodEnd(period) : new Date(atMs))}`,
+    message: `${statement} at that time. No longer current: it may have changed since.`,
+  };
+}
+
 export function describeProof(
-  proof: ReceiptProof,
-  site: SiteProof | undefined,
+  { site, ...proof }: ProvedReceipt,
+  period: bigint,
   question: Question,
   ageMs: number,
 ): Verdict {
   const { id, status, holder, pledgee } = proof.receipt;
   const { account, receiptNumber } = question;
   const number = getReceiptNumber(proof.terms);
-  const warehouse = site?.leaf.name ?? `site ${proof.receipt.site}`;
+  const warehouse = site?.name ?? `site ${proof.receipt.site}`;
   const identity = `Registry id ${id} is ${number === undefined ? "an unnumbered receipt" : `receipt number ${number}`} of ${warehouse}.`;
   const warn = (title: string, advice: string): Verdict => ({
     tone: "warning",
     title,
     message: `${identity} ${advice}`,
   });
-  const pledge = describePledge(proof, account);
+  const pledge = describePledge(proof.receipt, account);
   if (
     receiptNumber !== undefined &&
     normalizeNumber(receiptNumber) !== normalizeNumber(number ?? "")
@@ -70,14 +88,9 @@ export function describeProof(
       "The proof is authentic, but the receipt is no longer a claim to grain.",
     );
   }
-  if (question.isPast || ageMs > MAX_CHECKPOINT_AGE_MS) {
-    const time = formatTime(getPeriodEnd(proof.checkpoint.period));
-    return warn(
-      `Authentic as of ${time}`,
-      `${pledge} at that time. No longer current: it may have changed since.`,
-    );
-  }
-  if (site?.leaf.limits.is_active === false) {
+  const pastVerdict = describePastProof(`${identity} ${pledge}`, period, question, ageMs);
+  if (pastVerdict) return pastVerdict;
+  if (site?.limits.is_active === false) {
     return warn(`${pledge}, at a suspended warehouse`, "The proof is authentic.");
   }
   if (account === undefined ? pledgee !== null : (pledgee ?? holder) !== account) {
@@ -96,6 +109,12 @@ export function describeProof(
       ),
       tone: "neutral",
     };
+  }
+  if (!site) {
+    return warn(
+      `${pledge}, but the warehouse’s standing is not verified`,
+      "The proof is authentic. Check again with a connection to the registry.",
+    );
   }
   return { tone: "valid", title: `✓ ${pledge}`, message: `${identity} It is active.` };
 }

@@ -1,13 +1,16 @@
-/** Drives the page in Chromium. */
+/** Drives the page in a browser. */
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 
-import { type Browser, type Page, chromium } from "playwright-core";
+import { type Browser, type Page, chromium, firefox } from "playwright-core";
 
 export const PHONE = { viewport: { width: 375, height: 720 }, isMobile: true, hasTouch: true };
 
+/** Starts Chromium, or the Firefox at the path `FIREFOX` if that variable is set. */
 export function launchBrowser(): Promise<Browser> {
+  if (process.env.FIREFOX)
+    return firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX });
   const directories = (process.env.PATH ?? "").split(delimiter);
   const executablePath =
     process.env.CHROMIUM ??
@@ -20,7 +23,10 @@ export function launchBrowser(): Promise<Browser> {
 /** Fills the form fields with the given ids. */
 export async function fillForm(page: Page, fields: Record<string, string>): Promise<void> {
   await page.locator("#form details").evaluate((details) => details.setAttribute("open", ""));
-  for (const [id, value] of Object.entries(fields)) await page.locator(`#${id}`).fill(value);
+  for (const [id, value] of Object.entries(fields)) {
+    const field = page.locator(`#${id}`);
+    await (id === "subject" ? field.selectOption(value) : field.fill(value));
+  }
 }
 
 /** Waits for a verdict, and returns it with the visible facts by label. */

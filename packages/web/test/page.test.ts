@@ -1,58 +1,11 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
-import { type TestContext, after, test } from "node:test";
+import { test } from "node:test";
 
-import type { Page } from "playwright-core";
-
-import {
-  type Behavior,
-  refuseWith,
-  respondWith,
-  startOperators,
-  startServer,
-} from "../../javascript/test/mock-operators.js";
+import { routeByPath } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
-import { buildPage } from "../build/page.js";
-import { PHONE, fillForm, launchBrowser, readResult } from "./browser.js";
-
-const PROOF = getDocument("pledged").text;
-const browser = await launchBrowser();
-after(() => browser.close());
-
-const serveHonestly: Behavior = (url) => {
-  if (url === "/v1/status") return [200, '{"signing":true}'];
-  if (url === "/v1/checkpoints/latest") return [200, getDocument("checkpoint").text];
-  return url.startsWith("/v1/receipts/2/") ? [200, PROOF] : refuseWith("not_found")(url);
-};
-const serveForgery = respondWith(PROOF.replace('"holder":42', '"holder":43'));
-
-/** Opens the page on a phone, at the last time at which the vectors' period is the current one. */
-async function openPage(context: TestContext, isPinned = true) {
-  const behaviors = [serveForgery, serveHonestly, serveHonestly, refuseWith("not_ready")];
-  const registry = await startOperators(context, behaviors);
-  const html = await buildPage(isPinned ? registry : undefined);
-  const page = await browser.newPage(PHONE);
-  const errors: Error[] = [];
-  page.on("pageerror", (error) => errors.push(error));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(errors, []);
-  });
-  await page.clock.setFixedTime(VECTORS.now_ms - 501);
-  await page.goto(await startServer(context, respondWith(html)));
-  return { page, registry };
-}
-
-async function selectFile(page: Page, id: string, text: string): Promise<void> {
-  const file = { name: "file.json", mimeType: "application/json", buffer: Buffer.from(text) };
-  await page.locator(`#${id}`).setInputFiles(file);
-}
-
-async function verifyFile(page: Page, text: string, fields: Record<string, string>) {
-  await fillForm(page, { holder: "", pledgee: "", period: "", ...fields });
-  await selectFile(page, "proof-file", text);
-  return readResult(page);
-}
+import { PHONE, fillForm, readResult } from "./browser.js";
+import { HONEST_ROUTES, PROOF, listOperators, openPage, selectFile, verifyFile } from "./page.js";
 
 test("fetch a proof, show its content and withdraw the verdict after 30 s", async (context) => {
   const { page } = await openPage(context);
@@ -63,11 +16,6 @@ test("fetch a proof, show its content and withdraw the verdict after 30 s", asyn
     [tone, Holder, Pledgee, Grain, Quantity, Age],
     ["valid", "ACC-42-69", "ACC-7-77", "barley", "25401.2 kg", "0 s"],
   );
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    page.locator("#download").click(),
-  ]);
-  assert.deepEqual(JSON.parse(await readFile(await download.path(), "utf8")), JSON.parse(PROOF));
   await page.clock.setFixedTime(VECTORS.now_ms + 30_001);
   await page.getByText("No longer current").waitFor();
   await fillForm(page, { receipt: "9" });
@@ -80,6 +28,7 @@ test("report an unknown receipt, checkpoints and health", async (context) => {
   await page.locator("#verify").click();
   assert.match((await readResult(page)).verdict ?? "", /does not exist. That is not proved/);
   await page.locator("#checkpoints").getByText("900000000").waitFor();
+  await page.locator("#check-operators").click();
   await page.getByText("2 of 4 signing").waitFor();
 });
 
@@ -124,14 +73,13 @@ test("show the markup in a dropped proof as text, within the screen", async (con
   await page.getByText("Pinned group key").click();
   await page.getByText("<img src=x onerror=alert(1)>").waitFor();
   assert.equal(await page.locator("#terms img, #terms script").count(), 0);
-  assert.equal(
-    await page.evaluate(() => document.documentElement.scrollWidth),
-    PHONE.viewport.width,
+  assert.ok(
+    (await page.evaluate(() => document.documentElement.scrollWidth)) <= PHONE.viewport.width,
   );
 });
 
 test("ask for a registry file and remember it", async (context) => {
-  const { page, registry } = await openPage(context, false);
+  const { page, registry } = await openPage(context, { isPinned: false });
   const identityKey = "c0".padEnd(192, "0");
   await selectFile(
     page,
@@ -180,4 +128,62 @@ test("never confirm a receipt number that was entered as a registry id", async (
     (await verifyFile(page, text, { ...fields, "receipt-number": "a-0017" })).tone,
     "valid",
   );
+});
+
+test("accept a registry id with a number sign or separators", async (context) => {
+  const { page } = await openPage(context);
+  assert.equal((await verifyFile(page, PROOF, { receipt: "#2", pledgee: "7" })).tone, "valid");
+  const result = await verifyFile(page, getDocument("markup_terms").text, {
+    receipt: "79,999,998",
+  });
+  assert.equal(result["Registry id"], "79999998");
+});
+
+test("confirm no collateral without the standing of its warehouse", async (context) => {
+  const { page } = await openPage(context, { behaviors: listOperators({}) });
+  const { tone, verdict } = await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" });
+  assert.match(`${tone} ${verdict}`, /^warning Pledged to you, but the warehouse’s standing/);
+});
+
+test("print the registry, its key and the verdict of 100 operators", async (context) => {
+  const { page } = await openPage(context, { behaviors: listOperators(HONEST_ROUTES, 100) });
+  await fillForm(page, { receipt: "2", pledgee: "7" });
+  await page.locator("#verify").click();
+  assert.equal((await readResult(page)).Warehouse, "North (site 1), in good standing");
+  await page.clock.setFixedTime(VECTORS.now_ms + 60_000);
+  await page.getByText("Authentic as of").waitFor();
+  if (!process.env.FIREFOX) await page.emulateMedia({ media: "print" });
+  const text = await page.locator("body").innerText();
+  for (const expected of [
+    /Prairie <\/script> Registry/i,
+    /Pledged to you at that time/,
+    /Verified at\s.*\d:\d\d:\d\d.* [A-Z]{3}/,
+    new RegExp(VECTORS.group_key),
+  ]) {
+    assert.match(text, expected);
+  }
+});
+
+test("verify a receipt without calling most operators", async (context) => {
+  const calledIndexes = new Set<number>();
+  const behaviors = Array.from({ length: 100 }, (_, index) => (url: string) => {
+    calledIndexes.add(index);
+    return routeByPath(HONEST_ROUTES)(url);
+  });
+  const { page } = await openPage(context, { behaviors });
+  await fillForm(page, { receipt: "2", pledgee: "7" });
+  await page.locator("#verify").click();
+  assert.equal((await readResult(page)).tone, "valid");
+  assert.ok(calledIndexes.size <= 12, `${calledIndexes.size} operators were called`);
+});
+
+const skip = process.env.FIREFOX && "Playwright reports no download of Firefox";
+test("save the proof file", { skip }, async (context) => {
+  const { page } = await openPage(context);
+  await verifyFile(page, PROOF, { receipt: "2" });
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.locator("#download").click(),
+  ]);
+  assert.deepEqual(JSON.parse(await readFile(await download.path(), "utf8")), JSON.parse(PROOF));
 });

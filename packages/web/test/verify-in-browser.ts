@@ -16,6 +16,7 @@ try {
   await page.locator("#verify").click();
   const result = await readResult(page);
   await page.locator("#checkpoints li").first().waitFor();
+  await page.locator("#check-operators").click();
   await page.locator("#operators li[data-tone=valid]").first().waitFor();
   console.log(JSON.stringify(result));
 } finally {

@@ -1,0 +1,152 @@
+/** Verifies a proof file, or else fetches a proof, and returns what to show. */
+
+import {
+  type Client,
+  type Expectation,
+  MAX_CHECKPOINT_AGE_MS,
+  type ReceiptProof,
+  VerifyError,
+  getAgeMs,
+  listHoldings,
+} from "vidalia-client";
+
+import type { ProvedReceipt } from "./descriptions.js";
+import type { Question } from "./verdict.js";
+import {
+  type View,
+  buildPortfolioView,
+  buildReceiptView,
+  buildRequestView,
+  buildTitleView,
+} from "./views.js";
+
+/** Longest wait for a warehouse or for the parts of a split, so that a file verifies offline. */
+const DETAIL_TIMEOUT_MS = 4_000;
+
+export type Query = Question &
+  (
+    | {
+        readonly subject: "receipt";
+        readonly expectation: Expectation;
+        readonly needsHistory: boolean;
+      }
+    | { readonly subject: "portfolio"; readonly owner: number; readonly period: bigint | undefined }
+    | { readonly subject: "request"; readonly requestId: string }
+  );
+
+/** The unverified fields that tell the kind of a file, and the period at which to verify it. */
+interface Outline {
+  readonly checkpoint?: { readonly period?: number };
+  readonly current?: Outline;
+  readonly receipts?: Outline;
+  readonly pages?: readonly { readonly receipts?: readonly { readonly id: number }[] }[];
+  readonly anchor?: unknown;
+}
+
+export interface ProofFile {
+  readonly text: string;
+  readonly outline: Outline;
+  readonly subject: Query["subject"];
+}
+
+export function parseProofFile(text: string): ProofFile {
+  try {
+    const outline = JSON.parse(text) as Outline;
+    return {
+      text,
+      outline,
+      subject: outline.receipts ? "portfolio" : outline.anchor ? "request" : "receipt",
+    };
+  } catch {
+    // The verifier reports the syntax error.
+    return { text, outline: {}, subject: "receipt" };
+  }
+}
+
+function waitForDetail<T>(detail: Promise<T>): Promise<T | undefined> {
+  return Promise.race([
+    detail.catch(() => undefined),
+    new Promise<undefined>((resolve) => setTimeout(resolve, DETAIL_TIMEOUT_MS)),
+  ]);
+}
+
+/** Selects the checkpoint of `proof` if that is current, which saves the wait for the next. */
+function selectCurrentPeriod({ checkpoint: { period } }: ReceiptProof): { period?: bigint } {
+  return getAgeMs(period, Date.now()) <= MAX_CHECKPOINT_AGE_MS ? { period } : {};
+}
+
+async function tryFetchSite(client: Client, proof: ReceiptProof): Promise<ProvedReceipt["site"]> {
+  return (
+    await waitForDetail(client.fetchSiteProof(proof.receipt.site, selectCurrentPeriod(proof)))
+  )?.leaf;
+}
+
+/** Returns the period to require: the user's, or that of an old file, whose verdict names its time. */
+function selectPeriod(period: Expectation["period"], file?: ProofFile): Expectation["period"] {
+  const stated = (file?.outline.current ?? file?.outline.receipts ?? file?.outline)?.checkpoint
+    ?.period;
+  const isOld =
+    Number.isSafeInteger(stated) &&
+    getAgeMs(BigInt(stated ?? 0), Date.now()) > MAX_CHECKPOINT_AGE_MS / 2;
+  return period ?? (isOld ? stated : undefined);
+}
+
+async function checkReceipt(
+  client: Client,
+  query: Query & { subject: "receipt" },
+  file?: ProofFile,
+): Promise<View> {
+  const { verifier } = client;
+  const { receipt } = query.expectation;
+  const period = selectPeriod(query.expectation.period, file);
+  const expectation = { ...query.expectation, period };
+  if (file ? file.outline.current : query.needsHistory) {
+    const input = file?.text ?? (await client.fetchTitle(receipt, { period })).proof;
+    const title = verifier.verifyTitleProof(input, expectation, query.atMs);
+    return buildTitleView(title, await tryFetchSite(client, title.proof.current), query);
+  }
+  if (query.atMs !== undefined) throw new VerifyError("time_not_covered", "expected a title proof");
+  if (file && Array.isArray(file.outline.pages)) {
+    const pages: NonNullable<Outline["pages"]> = file.outline.pages;
+    const ids = pages.flatMap((page) => page.receipts ?? []).map(({ id }) => id);
+    const proof = verifier.verifyBatchProof(file.text, [...ids, receipt], { period });
+    const holding = listHoldings(proof).find(
+      (holding) => holding.receipt.id === receipt,
+    ) as ProvedReceipt;
+    if ((expectation.holder ?? holding.receipt.holder) !== holding.receipt.holder) {
+      throw new VerifyError(
+        "wrong_holder",
+        `expected holder ${expectation.holder}, got ${holding.receipt.holder}`,
+      );
+    }
+    return buildReceiptView(proof, holding, query);
+  }
+  const proof = file
+    ? verifier.verifyReceiptProof(file.text, expectation)
+    : await client.fetchProof(expectation);
+  const [site, title] = await Promise.all([
+    tryFetchSite(client, proof),
+    proof.receipt.status === "split"
+      ? waitForDetail(client.fetchTitle(receipt, selectCurrentPeriod(proof)))
+      : undefined,
+  ]);
+  return title
+    ? buildTitleView(title, site, query)
+    : buildReceiptView(proof, { ...proof, site }, query);
+}
+
+export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  if (query.subject === "receipt") return checkReceipt(client, query, file);
+  if (query.subject === "request") {
+    return buildRequestView(
+      file
+        ? client.verifier.verifyRequestProof(file.text, query.requestId)
+        : await client.fetchRequestProof(query.requestId),
+    );
+  }
+  const period = selectPeriod(query.period, file);
+  const proof = file
+    ? client.verifier.verifyPortfolioProof(file.text, query.owner, { period })
+    : await client.fetchPortfolio(query.owner, { period });
+  return buildPortfolioView(proof, query);
+}

@@ -1,0 +1,104 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { respondWith } from "../../javascript/test/mock-operators.js";
+import { HISTORY_VECTORS, getDocument, mergeCase } from "../../javascript/test/vectors.js";
+import { PHONE, fillForm, readResult } from "./browser.js";
+import { NOW_MS, listOperators, openPage, serveDocument, verifyFile } from "./page.js";
+
+function getEditedText(name: string): string {
+  const vector = HISTORY_VECTORS.cases.find((candidate) => candidate.name === name);
+  return mergeCase(vector ?? assert.fail(`no case ${name}`)).text;
+}
+
+test("total a portfolio without the receipts of a suspended warehouse", async (context) => {
+  const { page } = await openPage(context);
+  const [{ text }, fields] = [getDocument("portfolio"), { subject: "portfolio", owner: "7" }];
+  const result = await verifyFile(page, text, fields);
+  assert.deepEqual(
+    [
+      result.tone,
+      result["Receipts that are collateral"],
+      result["Receipts at suspended warehouses"],
+    ],
+    ["warning", "3 (2800000 lb of corn)", "1 (1400000 lb of corn)"],
+  );
+  assert.equal(await page.locator("#table tr").count(), 5);
+  assert.ok(
+    (await page.evaluate(() => document.documentElement.scrollWidth)) <= PHONE.viewport.width,
+  );
+  assert.equal(
+    (await verifyFile(page, getDocument("empty_portfolio").text, { ...fields, owner: "6" })).tone,
+    "valid",
+  );
+  assert.match(
+    (await verifyFile(page, getEditedText("omitted receipt"), fields)).verdict ?? "",
+    /incomplete/,
+  );
+  assert.match(
+    (await verifyFile(page, text, { ...fields, owner: "4" })).verdict ?? "",
+    /not the portfolio/,
+  );
+  await page.clock.setFixedTime(NOW_MS + 31 * 86_400_000);
+  assert.match((await verifyFile(page, text, fields)).verdict ?? "", /^Authentic as of/);
+});
+
+test("check the collateral of a batch proof offline", async (context) => {
+  const { page } = await openPage(context, { behaviors: listOperators({}) });
+  const accepted = await verifyFile(page, getDocument("collateral").text, {
+    receipt: "4",
+    pledgee: "7",
+  });
+  assert.deepEqual([accepted.tone, accepted.Quantity], ["valid", "10000 bu (560000 lb)"]);
+  const { text } = getDocument("suspended_collateral");
+  const { tone, verdict } = await verifyFile(page, text, { receipt: "3", pledgee: "7" });
+  assert.match(`${tone} ${verdict}`, /^warning Pledged to you, at a suspended warehouse/);
+  assert.match((await verifyFile(page, text, { receipt: "4" })).verdict ?? "", /another receipt/);
+  assert.match(
+    (await verifyFile(page, text, { receipt: "3", holder: "3" })).verdict ?? "",
+    /another holder/,
+  );
+});
+
+test("list the parts of a split receipt, and its holder at a past time", async (context) => {
+  const { text } = getDocument("split_title");
+  const behaviors = listOperators({
+    "/v1/receipts/2/proof": respondWith(
+      JSON.stringify((JSON.parse(text) as { current: object }).current),
+    ),
+    "/v1/receipts/2/title": serveDocument("split_title"),
+  });
+  const { page } = await openPage(context, { behaviors });
+  await fillForm(page, { receipt: "2" });
+  await page.locator("#verify").click();
+  const split = await readResult(page);
+  assert.deepEqual(
+    [split.tone, split["Part 2"]],
+    ["warning", "Registry id 5: 15000 bu (840000 lb)"],
+  );
+  assert.equal(await page.locator("#table tr").count(), 6);
+  const time = new Date(NOW_MS - 5_500_000).toLocaleString("sv").replace(" ", "T");
+  const past = await verifyFile(page, text, { time });
+  assert.deepEqual([past.tone, past.Holder], ["warning", "ACC-3-89"]);
+  const beforeIssue = await verifyFile(page, text, { time: "2020-01-01T00:00:01" });
+  assert.match(beforeIssue.verdict ?? "", /does not show the receipt at that time/);
+});
+
+test("show what a request changed", async (context) => {
+  const { page } = await openPage(context);
+  for (const [name, verdict, rowCount] of [
+    ["acknowledged_request", /was committed/, 4],
+    ["rejected_request", /was rejected/, 0],
+  ] as const) {
+    const { text, request_id = "" } = getDocument(name);
+    assert.match(
+      (await verifyFile(page, text, { subject: "request", request: request_id })).verdict ?? "",
+      verdict,
+    );
+    assert.equal(await page.locator("#table tr:visible").count(), rowCount);
+    assert.equal(
+      (await verifyFile(page, text, { subject: "request", request: "0".repeat(64) })).tone,
+      "invalid",
+    );
+  }
+});

@@ -1,0 +1,84 @@
+/** Opens the page against mock operators. */
+
+import assert from "node:assert/strict";
+import { type TestContext, after } from "node:test";
+
+import type { Page } from "playwright-core";
+
+import {
+  type Behavior,
+  refuseWith,
+  respondWith,
+  routeByPath,
+  startOperators,
+  startServer,
+} from "../../javascript/test/mock-operators.js";
+import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
+import { buildPage } from "../build/page.js";
+import { PHONE, fillForm, launchBrowser, readResult } from "./browser.js";
+
+export const PROOF = getDocument("pledged").text;
+/** The last time at which the vectors' period is the current one. */
+export const NOW_MS = VECTORS.now_ms - 501;
+const browser = await launchBrowser();
+after(() => browser.close());
+
+export function serveDocument(name: string): Behavior {
+  return respondWith(getDocument(name).text);
+}
+
+export const HONEST_ROUTES = {
+  "/v1/status": respondWith(`{"signing":true,"unix_ms":${NOW_MS}}`),
+  "/v1/checkpoints/latest": serveDocument("checkpoint"),
+  "/v1/receipts/2/proof": respondWith(PROOF),
+  "/v1/sites/1/proof": serveDocument("site"),
+};
+
+/** Returns `count` operators, of which as many forge their proofs as can be faulty. */
+export function listOperators(routes: Record<string, Behavior>, count = 4): Behavior[] {
+  const serveForgery = respondWith(PROOF.replace('"holder":42', '"holder":43'));
+  return Array.from({ length: count }, (_, index) =>
+    3 * (index + 1) < count ? serveForgery : routeByPath(routes),
+  );
+}
+
+/** Opens the page on a phone at `NOW_MS`. */
+export async function openPage(
+  context: TestContext,
+  {
+    isPinned = true,
+    behaviors = [...listOperators(HONEST_ROUTES).slice(0, 3), refuseWith("not_ready")],
+  } = {},
+) {
+  const registry = await startOperators(context, behaviors);
+  const html = await (isPinned
+    ? buildPage(JSON.stringify(registry), "Prairie </script> Registry")
+    : buildPage());
+  const page = await browser.newPage(PHONE);
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => {
+    // Firefox also reports a call that gets no response.
+    if (!String(error).includes("CORS request did not succeed")) errors.push(error);
+  });
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(errors, []);
+  });
+  await page.clock.setFixedTime(NOW_MS);
+  await page.goto(await startServer(context, respondWith(html)));
+  return { page, registry };
+}
+
+export async function selectFile(page: Page, id: string, text: string): Promise<void> {
+  const file = { name: "file.json", mimeType: "application/json", buffer: Buffer.from(text) };
+  await page.locator(`#${id}`).setInputFiles(file);
+}
+
+export async function verifyFile(page: Page, text: string, fields: Record<string, string>) {
+  await fillForm(
+    page,
+    fields.subject ? fields : { holder: "", pledgee: "", period: "", ...fields },
+  );
+  await selectFile(page, "proof-file", text);
+  return readResult(page);
+}
