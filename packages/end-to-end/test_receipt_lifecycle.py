@@ -50,9 +50,8 @@ def test_follow_receipt_from_import_to_cancellation(
     devnet.run_as_account(TRADER, "pledge", "--receipt", receipt, "--to", BANK)
 
     for application in applications.values():
-        proved = application.run_example("verify_pledge", devnet.registry_file, receipt, BANK)[
-            "receipt"
-        ]
+        proof = application.run_example("verify_pledge", devnet.registry_file, receipt, BANK)
+        proved = proof["pages"][0]["receipts"][0]
         assert (proved["holder"], proved["pledgee"], proved["quantity"]) == (
             TRADER,
             BANK,

@@ -6,8 +6,5 @@ import { Client, formatJson, parseAccountId } from "vidalia-client";
 
 const [registryFile, receipt, pledgee] = argv.slice(2);
 const client = new Client(await readFile(registryFile));
-const proof = await client.fetchProof({
-  receipt: BigInt(receipt),
-  pledgee: parseAccountId(pledgee),
-});
+const proof = await client.checkCollateral([BigInt(receipt)], parseAccountId(pledgee));
 console.log(formatJson(proof));

@@ -7,5 +7,5 @@ from vidalia import Client, format_json, parse_account_id
 
 registry_file, receipt, pledgee = sys.argv[1:]
 with Client(Path(registry_file).read_bytes()) as client:
-    proof = client.fetch_proof(int(receipt), pledgee=parse_account_id(pledgee))
+    proof = client.check_collateral([int(receipt)], parse_account_id(pledgee))
 print(format_json(proof))
