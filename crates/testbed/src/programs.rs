@@ -9,8 +9,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Exceeds a rebuild of 40 GB over a link of 1 Gbit/s.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
 
-/// Runs `command` to its end. The error of a failure has its output.
 pub fn run_program(command: &mut Command) -> Result<()> {
+    read_program_output(command).map(drop)
+}
+
+/// Runs `command` and returns its standard output. The error of a failure has all of its output.
+pub fn read_program_output(command: &mut Command) -> Result<String> {
     let output = command
         .output()
         .with_context(|| format!("cannot start {command:?}"))?;
@@ -21,7 +25,7 @@ pub fn run_program(command: &mut Command) -> Result<()> {
         "{command:?} ended with {}: {stdout}{stderr}",
         output.status
     );
-    Ok(())
+    Ok(stdout.into_owned())
 }
 
 pub async fn wait_until(

@@ -134,6 +134,32 @@ fn measure_restart_with_old_and_empty_disk() {
 }
 
 #[test]
+fn run_cold_jobs_through_shipped_nginx_configuration() {
+    if Command::new("nginx").arg("-v").output().is_err() {
+        return eprintln!("skipped: nginx is not installed");
+    }
+    let fixture = Fixture::new();
+    let arguments = format!(
+        "https --directory cluster --base-port {} --client rust --jobs 5 --addresses 4 --workers 2 --report report.json",
+        fixture.ports.base_port
+    );
+    let report = fixture.run_testbed(&arguments, 0);
+    for frozen_count in [0, 1] {
+        let measurement = &report["measurements"][frozen_count];
+        assert_eq!(measurement["frozen_count"], frozen_count);
+        assert_eq!(measurement["cold_job_ms"]["sample_count"], 5);
+        assert!(
+            measurement["connection_count"].as_u64() >= Some(5),
+            "{measurement}"
+        );
+        assert!(
+            measurement["proxy_cpu_us"].as_u64() > Some(0),
+            "{measurement}"
+        );
+    }
+}
+
+#[test]
 fn run_workload_across_a_restart_and_check_both_histories() {
     let fixture = Fixture::new();
     fixture.write_file("workload.jsonl", include_str!("data/workload.jsonl"));

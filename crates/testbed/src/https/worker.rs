@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place};
 use vidalia_node::files::read_json;
-use vidalia_types::{AccountId, ByteString, ReceiptId};
+use vidalia_types::{AccountId, Acknowledgment, ByteString, Period, ReceiptId};
 
 use crate::{
     load::{DEFAULT_TIMEOUT_MS, cold_job::ColdClientSettings},
-    programs::run_program,
+    programs::read_program_output,
 };
 
 pub const READY_LINE: &str = "ready";
@@ -32,6 +32,11 @@ pub struct JobRequest {
 pub struct JobOutcome {
     pub id: usize,
     pub error: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct TransferOutput {
+    acknowledgment: Acknowledgment,
 }
 
 #[derive(clap::Args)]
@@ -53,19 +58,19 @@ impl WorkerArguments {
         let key =
             serde_json::json!({"format_version": 1, "account": job.account, "seed": job.seed});
         std::fs::write(directory.path().join("key"), key.to_string())?;
-        for arguments in [
-            &format!("transfer --key key --to {}", job.to),
-            "prove --output proof",
-        ] {
+        let run_command = |arguments: String| {
             let mut command = Command::new(std::path::absolute(executable)?);
             command.current_dir(&directory).args(arguments.split(' '));
             command
                 .arg(format!("--receipt={}", job.receipt))
                 .arg("--registry");
             command.arg(std::path::absolute(&self.registry_file)?);
-            block_in_place(|| run_program(&mut command))?;
-        }
-        Ok(())
+            block_in_place(|| read_program_output(&mut command))
+        };
+        let output = run_command(format!("transfer --json --key key --to {}", job.to))?;
+        let TransferOutput { acknowledgment } = serde_json::from_str(&output)?;
+        let period = Period::from_timestamp(acknowledgment.block.record.timestamp_ms);
+        run_command(format!("prove --output proof --period {period}")).map(drop)
     }
 }
 
