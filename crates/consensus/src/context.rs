@@ -217,6 +217,9 @@ impl Context {
             &self.encode_statement(statement),
             signatures,
         );
+        if is_valid && matches!(statement, Statement::Vote(_)) {
+            self.signers.set_preferred_members(signatures.signers);
+        }
         if let Some(sender) = sender.filter(|_| !is_valid) {
             tracing::warn!(operator = %self.get_operator(sender), ?statement, "invalid certificate");
             self.score.ban_peer(now_ms, self.get_operator(sender));

@@ -5,6 +5,10 @@
 //! ones become suspects. A suspect's share is used only after its own verification.
 //!
 //! Shares with proofs are screened by them after the first failure, and verified only after a second.
+//!
+//! Without proofs, the first failure defers the shares of the members that `Signers` does not
+//! prefer. Each later call verifies those only up to the next invalid one, so the caller keeps
+//! receiving shares, and the set completes as soon as those of the preferred members arrive.
 
 use vidalia_types::{BlsSignature, Multisignature, limits::MAX_OPERATORS};
 
@@ -15,10 +19,17 @@ use crate::{ShareProof, Signers, VerifyingKey};
 const MAX_OPTIMISTIC_ATTEMPTS: usize = 2;
 /// Invalid shares after which a set that is not overdue verifies no more shares of suspects.
 const MAX_INVALID_SHARES_BEFORE_OVERDUE: usize = 2;
+/// Timeouts after which a set is overdue if the last overdue one needed no suspect; otherwise 1.
+/// So a slow member does not cost a pairing for each suspect and message.
+const TIMEOUTS_AFTER_FUTILE_SEARCH: usize = 3;
+/// Invalid shares of preferred members above which a set defers no share.
+const MAX_INVALID_PREFERRED_SHARES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
     Unverified,
+    /// Unverified, and used only after its verification.
+    Deferred,
     Valid,
     Invalid,
 }
@@ -30,14 +41,21 @@ struct Share {
     /// Present until the share is screened or verified.
     proof: Option<ShareProof>,
     verdict: Verdict,
+    /// Further shares that the member sent.
+    repeat_count: usize,
 }
 
 impl Share {
+    fn is_presumed_valid(&self, signers: &Signers) -> bool {
+        self.verdict == Verdict::Unverified && !signers.is_suspect(self.index)
+    }
+
+    fn is_deferrable(&self, signers: &Signers) -> bool {
+        self.is_presumed_valid(signers) && (signers.preferred_members >> self.index) & 1 == 0
+    }
+
     fn is_usable(&self, signers: &Signers) -> bool {
-        match self.verdict {
-            Verdict::Unverified => !signers.is_suspect(self.index),
-            verdict => verdict == Verdict::Valid,
-        }
+        self.verdict == Verdict::Valid || self.is_presumed_valid(signers)
     }
 }
 
@@ -87,10 +105,8 @@ pub struct ShareSet {
     shares: Vec<Share>,
     /// Bitmap of the members in `shares`.
     senders: u128,
-    /// Bitmap of the members that sent more than one share.
-    repeating_senders: u128,
     failed_attempt_count: usize,
-    is_overdue: bool,
+    timeout_count: usize,
 }
 
 impl ShareSet {
@@ -114,7 +130,8 @@ impl ShareSet {
             return false;
         }
         if self.contains(index) {
-            self.repeating_senders |= 1 << index;
+            let shares = self.shares.iter_mut().filter(|share| share.index == index);
+            shares.for_each(|share| share.repeat_count += 1);
             return false;
         }
         self.senders |= 1 << index;
@@ -123,6 +140,7 @@ impl ShareSet {
             signature,
             proof,
             verdict: Verdict::Unverified,
+            repeat_count: 0,
         });
         true
     }
@@ -149,10 +167,11 @@ impl ShareSet {
         invalid.map(|share| 1 << share.index).sum()
     }
 
-    /// Lets later attempts verify the shares of all suspects, because the shares of other members
-    /// are late. A share that a member other than a suspect resends has the same effect.
+    /// Records a timeout, which lets later attempts verify the shares of all suspects. Call it
+    /// again while the set is incomplete. A share that a member other than a suspect resends has
+    /// the same effect.
     pub fn mark_overdue(&mut self) {
-        self.is_overdue = true;
+        self.timeout_count += 1;
     }
 
     /// Returns a verified multisignature of a quorum on `message`, if the shares suffice.
@@ -202,8 +221,13 @@ impl ShareSet {
         }
         self.shares
             .retain(|share| signers.find_key(share.index).is_some());
-        // Each iteration screens or verifies at least one share or returns.
+        let unsuspected = (self.shares.iter()).filter(|share| !signers.is_suspect(share.index));
+        self.timeout_count = unsuspected.fold(self.timeout_count, |count, share| {
+            count.max(share.repeat_count)
+        });
+        // Each iteration defers, screens or verifies at least one share or returns.
         loop {
+            self.verify_deferred_shares(signers, dst, message);
             self.verify_suspect_shares(signers, dst, message);
             let quorum = signers.get_quorum();
             let usable = self
@@ -221,9 +245,21 @@ impl ShareSet {
             if is_verified || self.failed_attempt_count < max_attempt_count {
                 let result = combine(signers, &list_signatures(&selected));
                 if result.is_some() || is_verified {
+                    if selected.iter().any(|share| signers.is_suspect(share.index)) {
+                        signers.was_overdue_search_futile = false;
+                    } else if self.timeout_count > 0 && self.get_invalid_senders() != 0 {
+                        signers.was_overdue_search_futile = true;
+                    }
                     return result;
                 }
                 self.failed_attempt_count += 1;
+                if self.failed_attempt_count == 1
+                    && !has_proofs
+                    && selected.iter().any(|share| share.is_deferrable(signers))
+                {
+                    self.defer_shares(signers, dst, message);
+                    continue;
+                }
             }
             if has_proofs {
                 selected.retain(|share| share.proof.is_some());
@@ -235,25 +271,53 @@ impl ShareSet {
         }
     }
 
+    /// Verifies the shares of the preferred members if their sum is invalid, and defers the others.
+    fn defer_shares(&mut self, signers: &mut Signers, dst: &[u8], message: &[u8]) {
+        let (mut others, mut preferred): (Vec<_>, Vec<_>) = (self.shares.iter_mut())
+            .filter(|share| share.is_presumed_valid(signers))
+            .partition(|share| share.is_deferrable(signers));
+        if !preferred.is_empty() && !signers.verify_sum(&list_signatures(&preferred), dst, message)
+        {
+            verify_shares(&mut preferred, signers, dst, message);
+        }
+        preferred.retain(|share| share.verdict == Verdict::Invalid);
+        if preferred.len() > MAX_INVALID_PREFERRED_SHARES {
+            return verify_shares(&mut others, signers, dst, message);
+        }
+        for share in others {
+            share.verdict = Verdict::Deferred;
+        }
+    }
+
+    /// Returns whether the usable shares are no quorum, and the unverified ones can complete one.
+    fn needs_verification(&self, signers: &Signers) -> bool {
+        let usable = self.shares.iter().filter(|share| share.is_usable(signers));
+        let invalid_count = self.get_invalid_senders().count_ones() as usize;
+        usable.count() < signers.get_quorum() && self.len() - invalid_count >= signers.get_quorum()
+    }
+
+    /// Verifies deferred shares while they are needed; before a timeout, up to an invalid one.
+    fn verify_deferred_shares(&mut self, signers: &mut Signers, dst: &[u8], message: &[u8]) {
+        while self.needs_verification(signers)
+            && let Some(share) =
+                (self.shares.iter_mut()).rfind(|share| share.verdict == Verdict::Deferred)
+        {
+            verify_shares(&mut [&mut *share], signers, dst, message);
+            if share.verdict == Verdict::Invalid && self.timeout_count == 0 {
+                return;
+            }
+        }
+    }
+
     /// Verifies shares of suspects while they are needed for a quorum and can complete one.
     fn verify_suspect_shares(&mut self, signers: &mut Signers, dst: &[u8], message: &[u8]) {
-        self.is_overdue |= self.shares.iter().any(|share| {
-            (self.repeating_senders >> share.index) & 1 == 1 && !signers.is_suspect(share.index)
-        });
         // Waiting for the other members is futile if they are fewer than a quorum.
-        self.is_overdue |=
-            signers.get_member_count() - signers.get_suspects().len() < signers.get_quorum();
-        loop {
-            let usable_count = self
-                .shares
-                .iter()
-                .filter(|share| share.is_usable(signers))
-                .count();
+        let is_overdue = self.timeout_count >= TIMEOUTS_AFTER_FUTILE_SEARCH
+            || (self.timeout_count > 0 && !signers.was_overdue_search_futile)
+            || signers.get_member_count() - signers.get_suspects().len() < signers.get_quorum();
+        while self.needs_verification(signers) {
             let invalid_count = self.get_invalid_senders().count_ones() as usize;
-            if usable_count >= signers.get_quorum()
-                || self.len() - invalid_count < signers.get_quorum()
-                || (invalid_count >= MAX_INVALID_SHARES_BEFORE_OVERDUE && !self.is_overdue)
-            {
+            if invalid_count >= MAX_INVALID_SHARES_BEFORE_OVERDUE && !is_overdue {
                 return;
             }
             let candidates = self.shares.iter_mut().filter(|share| {

@@ -42,6 +42,10 @@ pub struct Signers {
     scheme: Arc<dyn SignatureScheme>,
     members: Vec<Member>,
     quorum: usize,
+    /// Bitmap of the members whose shares are presumed valid after a failed combination.
+    pub(crate) preferred_members: u128,
+    /// Whether the last overdue set that verified shares of suspects did not need any.
+    pub(crate) was_overdue_search_futile: bool,
 }
 
 impl Signers {
@@ -82,7 +86,15 @@ impl Signers {
             scheme,
             members,
             quorum,
+            preferred_members: u128::MAX,
+            was_overdue_search_futile: false,
         })
+    }
+
+    /// Sets the bitmap of the `members` that recently sent a valid share elsewhere, such as the
+    /// signers of a certificate. It affects only the order in which shares are verified.
+    pub fn set_preferred_members(&mut self, members: u128) {
+        self.preferred_members = members;
     }
 
     pub fn get_scheme(&self) -> &dyn SignatureScheme {
@@ -127,6 +139,20 @@ impl Signers {
     ) -> bool {
         self.find_key(index)
             .is_some_and(|key| self.scheme.verify(&[key.get_key()], dst, message, share))
+    }
+
+    /// Returns whether the sum of `shares` is valid. Invalid shares can cancel in it.
+    pub(crate) fn verify_sum(
+        &self,
+        shares: &[(usize, BlsSignature)],
+        dst: &[u8],
+        message: &[u8],
+    ) -> bool {
+        let (keys, signatures): (Vec<_>, Vec<_>) = (shares.iter())
+            .map(|(index, share)| (self.get_key(*index).get_key(), *share))
+            .unzip();
+        (self.scheme.aggregate(&signatures))
+            .is_some_and(|sum| self.scheme.verify(&keys, dst, message, &sum))
     }
 
     /// Returns the key of the member at `index`, if its shares can count.

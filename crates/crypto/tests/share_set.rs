@@ -75,6 +75,11 @@ impl Fixture {
         indices.map(generate_share).collect()
     }
 
+    /// Returns wrong subgroup points, which only a pairing rejects.
+    fn list_forged(&self, indices: Range<usize>) -> Arrivals {
+        Vec::from_iter(indices.map(|index| self.add_offset(index, G1::get_generator())))
+    }
+
     fn try_interpolate(&mut self, set: &mut ShareSet) -> Option<BlsSignature> {
         set.try_interpolate(&mut self.signers, &self.group_key, DST, MESSAGE)
     }
@@ -355,4 +360,60 @@ fn refuse_invalid_committee() {
         create_signers(&[key, Default::default()], 2),
         Some(SignersError::Key { index: 1, .. })
     ));
+}
+
+/// Returns the verifications for a quorum when `invalid` members send first, and shares arrive in
+/// bursts of 10.
+fn count_verifications(preferred: Range<usize>, invalid: Range<usize>) -> usize {
+    let mut fixture = Fixture::new(12, 100);
+    (fixture.signers).set_preferred_members(preferred.map(|index| 1 << index).sum());
+    let valid = [0..invalid.start, invalid.end..100].map(|range| fixture.list_valid(range));
+    let arrivals = [fixture.list_forged(invalid), valid.concat()].concat();
+    let mut set = ShareSet::new();
+    let signature = arrivals.chunks(10).find_map(|burst| {
+        for (index, share) in burst {
+            set.insert(*index, *share);
+        }
+        fixture.try_interpolate(&mut set)
+    });
+    assert_eq!(signature, Some(fixture.expected));
+    fixture.scheme.take_verification_count()
+}
+
+#[test]
+fn skip_search_when_preferred_members_are_valid() {
+    assert_eq!(count_verifications(33..100, 0..33), 6);
+}
+
+#[test]
+fn add_one_sum_to_the_search_when_preferred_members_are_invalid() {
+    // Two combinations, the sum, and the 70 shares that had arrived at the failure.
+    assert_eq!(count_verifications(10..77, 0..33), 2 + 1 + 70);
+}
+
+#[test]
+fn find_valid_deferred_share_without_a_timeout() {
+    let mut fixture = Fixture::new(13, 100);
+    fixture.signers.set_preferred_members(u128::MAX << 33);
+    let mut set = ShareSet::new();
+    let (first, last) = (fixture.list_valid(0..1), fixture.list_valid(33..99));
+    for (index, share) in [first, fixture.list_forged(1..33), last].concat() {
+        set.insert(index, share);
+    }
+    let signature = (0..33).find_map(|_| fixture.try_interpolate(&mut set));
+    assert_eq!(signature, Some(fixture.expected));
+    assert_eq!(fixture.scheme.take_verification_count(), 33 + 3);
+}
+
+#[test]
+fn verify_all_suspects_again_only_after_three_timeouts() {
+    let mut fixture = Fixture::new(14, 100);
+    (0..33).for_each(|index| fixture.signers.record_verdict(index, false));
+    let arrivals = [fixture.list_invalid(0..33), fixture.list_valid(33..100)].concat();
+    for (timeout_count, expected_count) in [(1, 33 + 1), (2, 2 + 1), (3, 33 + 1)] {
+        let mut set = ShareSet::new();
+        (0..timeout_count).for_each(|_| set.mark_overdue());
+        assert!(fixture.deliver_shares(&mut set, &arrivals).is_some());
+        assert_eq!(fixture.scheme.take_verification_count(), expected_count);
+    }
 }
