@@ -1,8 +1,9 @@
 //! The choice of the member that combines block signatures, which is independent of the leader.
 //!
-//! Each term has a pseudorandom combiner. A member that misses a signature requests a later term,
-//! repeats a request that `f + 1` members have made, and enters the term that a quorum requests. So
-//! `f` members can neither replace a combiner nor divide the others between two.
+//! Each term has a pseudorandom combiner. A member requests a later term if it holds a signature
+//! that the combiner has not delivered; a signature that nobody has would be late under any
+//! combiner. It repeats a request that `f + 1` members have made, and enters the term that a quorum
+//! requests. So `f` members can neither replace a combiner nor divide the others between two.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -13,6 +14,13 @@ use vidalia_types::{
 
 /// Time after sending a share within which the combiner must deliver the signature.
 const DELIVERY_TIMEOUT_MS: u64 = 400;
+/// Least time that the combiner has after the signature arrived from elsewhere.
+const DELIVERY_GRACE_MS: u64 = 200;
+/// Least time between two timeouts. It doubles up to the maximum, and is reset after twice the
+/// maximum without a timeout. Collectors deliver the signatures meanwhile.
+const MIN_BACKOFF_MS: u64 = 500;
+const MAX_BACKOFF_MS: u64 = 8_000;
+const MAX_MONITORED_HEIGHTS: usize = 64;
 /// Age from which a block is not monitored, because its signature was broadcast long ago.
 const MAX_BLOCK_AGE_MS: u64 = 5_000;
 /// A member that sends no checkpoint share for this long is skipped as the next combiner.
@@ -39,6 +47,8 @@ pub(crate) struct CombinerRotation {
     /// an earlier combiner may have broadcast the signature.
     shared_height: Height,
     is_broadcast_due: bool,
+    last_timeout_ms: u64,
+    backoff_ms: u64,
 }
 
 impl CombinerRotation {
@@ -54,6 +64,8 @@ impl CombinerRotation {
             undelivered: VecDeque::new(),
             shared_height: Height(0),
             is_broadcast_due: false,
+            last_timeout_ms: 0,
+            backoff_ms: 0,
             committee,
             operator,
         }
@@ -78,6 +90,10 @@ impl CombinerRotation {
         if block.height > self.shared_height && now.unix_ms <= block.timestamp_ms + MAX_BLOCK_AGE_MS
         {
             self.shared_height = block.height;
+            if self.undelivered.len() == MAX_MONITORED_HEIGHTS {
+                // The oldest heights are signed first by a slow quorum, the newest after an outage.
+                self.undelivered.remove(MAX_MONITORED_HEIGHTS / 2);
+            }
             (self.undelivered).push_back((block.height, now.monotonic_ms + DELIVERY_TIMEOUT_MS));
         }
     }
@@ -98,16 +114,18 @@ impl CombinerRotation {
         if terms.epoch != self.terms.epoch {
             return None;
         }
-        if self.requests.get_value(from) < Some(&terms.requested)
-            && self.requests.set_value(from, terms.requested)
-        {
+        let is_new = self.requests.get_value(from) < Some(&terms.requested)
+            && self.requests.set_value(from, terms.requested);
+        if is_new {
             self.request_term(
                 self.requests
                     .find_honest_bound(|term| Some(*term))
                     .unwrap_or(0),
             );
         }
-        (terms.current < self.terms.current).then_some(self.terms)
+        // The requests that started the current term are on their way to such a sender.
+        let is_joining = is_new && terms.requested == self.terms.current;
+        (terms.current < self.terms.current && !is_joining).then_some(self.terms)
     }
 
     fn request_term(&mut self, term: u64) {
@@ -124,8 +142,24 @@ impl CombinerRotation {
     }
 
     /// Returns the terms to broadcast now, if any.
-    pub(crate) fn poll_broadcast(&mut self, now_ms: u64) -> Option<CombinerTerms> {
-        if (self.undelivered.front()).is_some_and(|(_, deadline_ms)| now_ms >= *deadline_ms) {
+    pub(crate) fn poll_broadcast(
+        &mut self,
+        now_ms: u64,
+        is_signed: impl Fn(Height) -> bool,
+    ) -> Option<CombinerTerms> {
+        for (height, deadline_ms) in &mut self.undelivered {
+            if *deadline_ms < now_ms + DELIVERY_GRACE_MS && !is_signed(*height) {
+                *deadline_ms = now_ms + DELIVERY_GRACE_MS;
+            }
+        }
+        if now_ms >= self.last_timeout_ms + self.backoff_ms
+            && (self.undelivered.iter()).any(|(_, deadline_ms)| now_ms >= *deadline_ms)
+        {
+            if now_ms >= self.last_timeout_ms + 2 * MAX_BACKOFF_MS {
+                self.backoff_ms = 0;
+            }
+            self.backoff_ms = (2 * self.backoff_ms).clamp(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+            self.last_timeout_ms = now_ms;
             self.undelivered.clear();
             self.record_message(now_ms, self.operator);
             let is_available = |term: &u64| {

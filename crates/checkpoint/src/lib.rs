@@ -2,8 +2,8 @@
 //!
 //! 1. An operator sends its share of a checkpoint to all peers, and each peer combines.
 //! 2. It sends its share of a block digest to the combiner, which broadcasts the signature.
-//! 3. While it lacks a checkpoint, or a block signature for which a client waits, it sends
-//!    requests. A peer answers with the group signature, or else resends its share.
+//! 3. While it lacks a checkpoint, or a block signature for which a client waits, it asks a few
+//!    peers, and in its time slice all. A peer answers with the group signature, or else its share.
 //! 4. A requested statement that has left the memory is read from the log again.
 //!
 //! Invariants: a share is released only for a statement that the caller passed in, and for one
@@ -20,6 +20,7 @@ mod combiner;
 mod load_queue;
 mod message;
 mod peers;
+mod request_routing;
 mod schedule;
 mod signer;
 mod slot;

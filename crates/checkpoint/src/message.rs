@@ -113,7 +113,7 @@ pub struct StoredStatement {
 pub struct SignatureRequest {
     pub epoch: Epoch,
     pub subject: Subject,
-    /// Bitmap of the members of `epoch` whose share the sender already holds.
+    /// Bitmap of the members of `epoch` whose share the sender already holds or does not need.
     pub held_shares: u128,
 }
 
@@ -127,6 +127,12 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns whether a signature waits for this message. Requests and terms are redundant:
+    /// another collector follows within 100 ms.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Shares(_) | Self::Signatures(_))
+    }
+
     pub(crate) fn get_item_count(&self) -> usize {
         match self {
             Self::Shares(shares) => shares.len(),

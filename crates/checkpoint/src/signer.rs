@@ -13,7 +13,8 @@ use crate::{
     combiner::CombinerRotation,
     load_queue::LoadQueue,
     peers::Peers,
-    schedule::Schedule,
+    request_routing::RequestRouting,
+    schedule::{PERIOD_RETRY_MS, Schedule},
     slot::{Collection, Slot},
     statistics::{Fault, FaultLog},
     store::{Store, VerifiedSignature},
@@ -22,11 +23,14 @@ use crate::{
 mod inbound;
 mod loading;
 mod outbound;
+mod requests;
 
 pub use loading::REQUEST_RETENTION_MS;
 
 /// Most recent unsigned heights whose shares go to the combiner unrequested.
 const MAX_EAGER_HEIGHTS: usize = 16;
+/// Time without a block signature after which a collector requests it.
+const HEIGHT_COLLECTION_DELAY_MS: u64 = 200;
 /// Least time for which shares of a period may arrive before absent ones count as missing.
 const MISSING_SHARE_TIMEOUT_MS: u64 = 1_000;
 
@@ -38,6 +42,7 @@ struct ActiveKeys {
     block_signers: Signers,
     group_key: VerifyingKey,
     rotation: CombinerRotation,
+    routing: RequestRouting,
 }
 
 /// One operator's part in the threshold signing of checkpoints and block digests.
@@ -48,8 +53,6 @@ pub struct ThresholdSigner {
     active: Option<ActiveKeys>,
     /// The combiner as of the last poll.
     combiner: Option<OperatorId>,
-    /// The last height that this operator has taken on as the combiner.
-    combined_height: Option<Height>,
     limit: Option<SigningLimit>,
     has_diverged: bool,
     store: Store,
@@ -69,6 +72,8 @@ pub struct ThresholdSigner {
     has_new_subjects: bool,
     /// The period whose missing shares are counted next, and the time of its own share.
     observed_period: Option<(Subject, u64)>,
+    /// Signatures that the next poll broadcasts.
+    announcements: Vec<GroupSignature>,
     actions: Vec<Action>,
 }
 
@@ -85,7 +90,6 @@ impl ThresholdSigner {
             entropy,
             active: None,
             combiner: None,
-            combined_height: None,
             limit: None,
             has_diverged: false,
             store: Store::default(),
@@ -99,6 +103,7 @@ impl ThresholdSigner {
             combinable: BTreeSet::new(),
             has_new_subjects: false,
             observed_period: None,
+            announcements: Vec::new(),
             actions: Vec::new(),
         }
     }
@@ -236,6 +241,7 @@ impl ThresholdSigner {
                 block_signers: signers,
                 group_key,
                 rotation: CombinerRotation::new(committee.clone(), self.operator),
+                routing: RequestRouting::new(&committee, self.operator),
             }),
             (signers, group_key) => {
                 let errors = (signers.err(), group_key.err());
@@ -274,9 +280,19 @@ impl ThresholdSigner {
                 "execution produced conflicting statements"
             );
         }
-        let known = self
-            .store
-            .insert_slot(Slot::new(statement, height, previous.is_none()));
+        let (delay_ms, is_combiner) = match statement {
+            Statement::Checkpoint { .. } => (Some(PERIOD_RETRY_MS), false),
+            Statement::Block(digest) if digest.record.results.size == 0 => (None, false),
+            Statement::Block(_) => (
+                Some(HEIGHT_COLLECTION_DELAY_MS),
+                self.get_combiner() == Some(self.operator),
+            ),
+        };
+        let known = self.store.insert_slot(Slot {
+            late_from_ms: delay_ms.map(|delay_ms| now.monotonic_ms + delay_ms),
+            is_combiner: is_combiner && self.store.find_signature(subject).is_none(),
+            ..Slot::new(statement, height, previous.is_none())
+        });
         self.store.remove_expired(now.monotonic_ms, subject);
         self.has_new_subjects = true;
         known
@@ -320,6 +336,10 @@ impl ThresholdSigner {
             // The caller forgets the signature at the end of the window, and then requests it again.
             slot.retained_until_ms = 0;
         }
+        // A replaced combiner finishes the blocks whose shares were already on their way.
+        if slot.is_combiner {
+            self.announcements.push(verified.signed);
+        }
         let conflicting_senders = slot.collection.conflicting_senders;
         self.record_faults(Fault::InvalidShare, conflicting_senders);
         self.schedule.cancel_timer(subject);
@@ -334,13 +354,7 @@ impl ThresholdSigner {
             }
             Statement::Block(digest) => {
                 let height = digest.record.height;
-                // A replaced combiner finishes the blocks whose shares were already on their way.
-                if self.eager_heights.remove(&height)
-                    && (self.get_combiner() == Some(self.operator)
-                        || Some(height) <= self.combined_height)
-                {
-                    self.send_message(Recipient::All, Message::Signatures(vec![verified.signed]));
-                }
+                self.eager_heights.remove(&height);
                 self.actions
                     .push(Action::BlockSignature { height, signature });
             }

@@ -16,6 +16,10 @@ pub(crate) struct Collection {
     pub(crate) own_share: Option<Share>,
     /// Whether the own share of a checkpoint has gone to all peers.
     pub(crate) is_broadcast: bool,
+    /// Whether this operator requested the shares as the collector, and broadcasts their result.
+    pub(crate) is_collector: bool,
+    /// Whether a sample of peers was asked after a later height had been signed.
+    pub(crate) is_gap_sampled: bool,
 }
 
 /// A statement that local execution produced.
@@ -29,6 +33,10 @@ pub(crate) struct Slot {
     pub(crate) is_loaded: bool,
     /// The slot is kept until this time, even outside the retention window.
     pub(crate) retained_until_ms: u64,
+    /// When the signature is late; `None` if members sign the statement only on request.
+    pub(crate) late_from_ms: Option<u64>,
+    /// Whether this operator has been the combiner of the height, and broadcasts its signature.
+    pub(crate) is_combiner: bool,
     /// The verified group signature.
     pub(crate) signature: Option<BlsSignature>,
     pub(crate) collection: Collection,
@@ -42,9 +50,15 @@ impl Slot {
             is_signable,
             is_loaded: false,
             retained_until_ms: 0,
+            late_from_ms: None,
+            is_combiner: false,
             signature: None,
             collection: Collection::default(),
         }
+    }
+
+    pub(crate) fn is_late(&self, now_ms: u64) -> bool {
+        self.signature.is_none() && self.late_from_ms.is_some_and(|from_ms| now_ms >= from_ms)
     }
 
     pub(crate) fn get_group_signature(&self) -> Option<GroupSignature> {

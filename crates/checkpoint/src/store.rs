@@ -69,6 +69,11 @@ impl Store {
             .map(|slot| slot.statement.get_subject())
     }
 
+    pub(crate) fn find_newest_signed(&self, subjects: RangeInclusive<Subject>) -> Option<Subject> {
+        let signed = (self.slots.range(subjects)).rfind(|(_, slot)| slot.signature.is_some());
+        signed.map(|(subject, _)| *subject)
+    }
+
     pub(crate) fn find_signature(&self, subject: Subject) -> Option<GroupSignature> {
         match self.slots.get(&subject) {
             Some(slot) => slot.get_group_signature(),

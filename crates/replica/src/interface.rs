@@ -88,7 +88,10 @@ impl Message {
 
     /// Returns whether a round, a view change or a signature waits for this `Control` message.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Consensus(_) | Self::Signing(_))
+        match self {
+            Self::Signing(message) => message.is_urgent(),
+            _ => matches!(self, Self::Consensus(_)),
+        }
     }
 }
 

@@ -86,6 +86,8 @@ impl ThresholdSigner {
                 collection.conflicting_senders |= sender;
             }
         } else if slot.signature.is_none()
+            // A block share is resent to each new combiner and requester, which is no timeout.
+            && (share.subject.needs_proof() || !collection.shares.contains(index))
             && collection
                 .shares
                 .insert_with_proof(index, share.signature, proof)
@@ -110,7 +112,7 @@ impl ThresholdSigner {
     fn verify_signature(&mut self, now: Now, from: OperatorId, signed: GroupSignature) {
         let Some(active) = self
             .active
-            .as_ref()
+            .as_mut()
             .filter(|_| !self.peers.score.is_banned(now.monotonic_ms, from))
         else {
             return;
@@ -120,6 +122,9 @@ impl ThresholdSigner {
             .scheme
             .verify(&[&active.group_key], dst, &message, &signed.signature)
         {
+            if Some(from) != self.combiner {
+                active.routing.last_responder = Some(from);
+            }
             self.accept_signature(VerifiedSignature {
                 signed,
                 is_restored: false,

@@ -9,7 +9,7 @@ use crate::{StoredStatement, Subject, slot::Slot};
 pub const REQUEST_RETENTION_MS: u64 = 30_000;
 
 impl ThresholdSigner {
-    /// Asks all peers for the signature of `subject` until it arrives, for at least
+    /// Asks peers for the signature of `subject` until it arrives, for at least
     /// `REQUEST_RETENTION_MS`. The subject may be of any age.
     pub fn request_signature(&mut self, now: Now, subject: Subject) {
         if self.store.is_evicted(subject) {

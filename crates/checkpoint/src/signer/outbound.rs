@@ -1,11 +1,11 @@
-//! Own shares, requests and the combination of shares.
+//! Own shares and the combination of shares.
 
 use vidalia_crypto::BlsSecretKey;
 use vidalia_types::{Epoch, Height, Now, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
-    Action, GroupSignature, Message, Share, SignatureRequest, Statement, Subject,
+    Action, GroupSignature, MAX_MESSAGE_ITEMS, Message, Share, Statement, Subject,
     schedule::{HEIGHT_RETRY_MS, PERIOD_RETRY_MS},
     statistics::Fault,
     store::{ALL_HEIGHTS, VerifiedSignature},
@@ -25,7 +25,11 @@ impl ThresholdSigner {
             self.update_combiner(now);
             self.send_eager_shares(now);
             self.run_timers(now);
+            self.collect_late_signatures(now);
             self.combine_subjects();
+            for signatures in std::mem::take(&mut self.announcements).chunks(MAX_MESSAGE_ITEMS) {
+                self.send_message(Recipient::All, Message::Signatures(signatures.to_vec()));
+            }
             self.faults.write_due_lines(now.monotonic_ms);
         }
         std::mem::take(&mut self.actions)
@@ -73,7 +77,7 @@ impl ThresholdSigner {
     }
 
     /// Returns the own share on the period `subject`, unless it has already gone to all peers.
-    fn take_broadcast_share(&mut self, subject: Subject) -> Option<Share> {
+    pub(super) fn take_broadcast_share(&mut self, subject: Subject) -> Option<Share> {
         let share = self.try_sign(subject)?;
         let collection = &mut self.store.find_unsigned(subject)?.collection;
         (!std::mem::replace(&mut collection.is_broadcast, true)).then_some(share)
@@ -92,10 +96,11 @@ impl ThresholdSigner {
             .set_timer(subject, now.monotonic_ms + PERIOD_RETRY_MS);
     }
 
-    /// Requests another combiner if a signature is late, and gives a new one the outstanding shares.
+    /// Requests another combiner if this one withholds a signature, and gives a new one the outstanding shares.
     fn update_combiner(&mut self, now: Now) {
+        let is_signed = |height| self.store.find_signature(Subject::Height(height)).is_some();
         if let Some(active) = &mut self.active
-            && let Some(terms) = active.rotation.poll_broadcast(now.monotonic_ms)
+            && let Some(terms) = active.rotation.poll_broadcast(now.monotonic_ms, is_signed)
         {
             self.send_message(Recipient::All, Message::CombinerTerms(terms));
         }
@@ -115,7 +120,9 @@ impl ThresholdSigner {
             let subject = Subject::Height(height);
             let share = self.try_sign(subject);
             if combiner == self.operator {
-                self.combined_height = Some(height);
+                if let Some(slot) = self.store.find_unsigned(subject) {
+                    slot.is_combiner = true;
+                }
                 (self.schedule).set_timer(subject, now.monotonic_ms + HEIGHT_RETRY_MS);
             } else if let (Some(share), Some(active)) = (share, &mut self.active)
                 && let Statement::Block(digest) = &self.store.slots[&subject].statement
@@ -125,42 +132,6 @@ impl ThresholdSigner {
             }
         }
         self.send_message(Recipient::Operator(combiner), Message::Shares(shares));
-    }
-
-    /// Broadcasts the first share of each due period of the backlog, and requests the rest.
-    fn run_timers(&mut self, now: Now) {
-        let Some(active) = &self.active else {
-            return;
-        };
-        let (epoch, quorum) = (
-            active.keys.committee.epoch,
-            active.keys.committee.get_quorum(),
-        );
-        let (mut shares, mut requests) = (Vec::new(), Vec::new());
-        for subject in self.schedule.take_due(now.monotonic_ms, &self.store) {
-            if let Subject::Period(_) = subject
-                && let Some(share) = self.take_broadcast_share(subject)
-            {
-                shares.push(share);
-                continue;
-            }
-            self.try_sign(subject);
-            let held_shares = self.store.find_unsigned(subject).map_or(0, |slot| {
-                // Before the first request, no share of a member other than a suspect is late.
-                if slot.collection.shares.len() >= quorum {
-                    slot.collection.shares.mark_overdue();
-                }
-                self.combinable.insert(subject);
-                slot.collection.senders
-            });
-            requests.push(SignatureRequest {
-                epoch,
-                subject,
-                held_shares,
-            });
-        }
-        self.send_message(Recipient::All, Message::Shares(shares));
-        self.send_message(Recipient::All, Message::Requests(requests));
     }
 
     /// Tries to combine up to `MAX_COMBINATIONS_PER_POLL` subjects. A signature cancels the timer
@@ -202,8 +173,14 @@ impl ThresholdSigner {
         let known_invalid = shares.get_invalid_senders();
         let signers = match subject {
             Subject::Period(_) => &mut active.period_signers,
-            Subject::Height(_) => &mut active.block_signers,
+            Subject::Height(_) => {
+                let suspects = active.period_signers.get_suspects();
+                let suspects: u128 = suspects.iter().map(|index| 1 << index).sum();
+                active.block_signers.set_preferred_members(!suspects);
+                &mut active.block_signers
+            }
         };
+        let should_announce = slot.collection.is_collector && !slot.is_combiner;
         let signature = shares.try_interpolate(signers, &active.group_key, dst, &message);
         let newly_invalid = shares.get_invalid_senders() & !known_invalid;
         self.record_faults(Fault::InvalidShare, newly_invalid);
@@ -212,6 +189,7 @@ impl ThresholdSigner {
                 statement,
                 signature,
             };
+            self.announcements.extend(should_announce.then_some(signed));
             self.accept_signature(VerifiedSignature {
                 signed,
                 is_restored: false,

@@ -193,6 +193,7 @@ impl Network {
                 }
             }
             self.now.monotonic_ms += STEP_MS;
+            self.now.unix_ms += STEP_MS;
         }
     }
 

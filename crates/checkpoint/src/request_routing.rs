@@ -1,0 +1,63 @@
+//! Who may send a request to all peers, and whom the others ask.
+//!
+//! When a quorum is slow, a signature is late at every operator. So only one member in each time
+//! slice, the collector, asks all peers. Clock offsets shift the slices but add no request.
+
+use vidalia_types::{Committee, Now, OperatorId, hash_value};
+
+/// The length of a time slice.
+const COLLECTION_INTERVAL_MS: u64 = 100;
+/// The recipients of a request that does not go to all peers.
+pub(crate) const SAMPLE_SIZE: usize = 3;
+
+pub(crate) struct RequestRouting {
+    /// The other members in a pseudorandom order, which starts after this operator.
+    peers: Vec<OperatorId>,
+    /// This operator's index in that order, if it is a member.
+    own_index: Option<usize>,
+    next_peer_index: usize,
+    /// The number of own time slices that had begun at the last poll.
+    slice_count: Option<u64>,
+    /// The last peer other than the combiner that sent a new signature.
+    pub(crate) last_responder: Option<OperatorId>,
+}
+
+impl RequestRouting {
+    pub(crate) fn new(committee: &Committee, operator: OperatorId) -> Self {
+        let mut peers = Vec::from_iter(committee.members.iter().map(|member| member.id));
+        peers.sort_by_cached_key(|id| hash_value("vidalia/collector/v1", &(committee.epoch, id)).0);
+        let own_index = peers.iter().position(|id| *id == operator);
+        peers.rotate_left(own_index.unwrap_or(0));
+        peers.retain(|id| *id != operator);
+        Self {
+            peers,
+            own_index,
+            next_peer_index: 0,
+            slice_count: None,
+            last_responder: None,
+        }
+    }
+
+    /// Returns whether a time slice of this operator has begun since the last call.
+    pub(crate) fn poll_collection(&mut self, now: Now) -> bool {
+        let Some(own_index) = self.own_index else {
+            return false;
+        };
+        let member_count = self.peers.len() as u64 + 1;
+        let count = (now.unix_ms / COLLECTION_INTERVAL_MS + own_index as u64) / member_count;
+        (self.slice_count.replace(count)).is_some_and(|previous| previous < count)
+    }
+
+    /// Returns `last_responder` and the next peers in round-robin order, `SAMPLE_SIZE` in all.
+    pub(crate) fn take_sample(&mut self) -> Vec<OperatorId> {
+        let mut sample = Vec::from_iter(self.last_responder.filter(|id| self.peers.contains(id)));
+        while sample.len() < SAMPLE_SIZE.min(self.peers.len()) {
+            let peer = self.peers[self.next_peer_index];
+            self.next_peer_index = (self.next_peer_index + 1) % self.peers.len();
+            if !sample.contains(&peer) {
+                sample.push(peer);
+            }
+        }
+        sample
+    }
+}
