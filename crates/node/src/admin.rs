@@ -30,14 +30,18 @@ pub struct Diagnostics {
     pub archive: Option<ArchiveStatus>,
 }
 
-pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> Router {
-    metrics.register_collector(Box::new(node.clone()));
+pub(crate) fn build_metrics_route(metrics: Registry) -> Router {
     let metrics = Arc::new(metrics);
     let get_metrics = async move || {
         let mut body = String::new();
         text::encode(&mut body, &metrics).map_err(ApiError::from_internal)?;
         Ok::<_, ApiError>(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], body))
     };
+    Router::new().route("/metrics", get(get_metrics))
+}
+
+pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> Router {
+    metrics.register_collector(Box::new(node.clone()));
     let get_diagnostics = async move || {
         let version = env!("CARGO_PKG_VERSION").to_owned();
         let group_public_key = node
@@ -53,9 +57,5 @@ pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> 
             archive: node.get_archive_status(),
         })
     };
-    finish_router(
-        Router::new()
-            .route("/metrics", get(get_metrics))
-            .route("/v1/diagnostics", get(get_diagnostics)),
-    )
+    finish_router(build_metrics_route(metrics).route("/v1/diagnostics", get(get_diagnostics)))
 }

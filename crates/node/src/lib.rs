@@ -30,6 +30,7 @@ mod jobs;
 pub mod listener;
 mod metered_scheme;
 mod metrics;
+pub mod mirror_metrics;
 mod node;
 pub mod preflight;
 pub mod shutdown;

@@ -48,6 +48,7 @@ impl Collector for NodeCollector {
         write_recovery(&mut writer, &status)?;
         write_governance(&mut writer, &self.frontend)?;
         write_resources(&mut writer, self)?;
+        write_process(&mut writer)?;
         write_operator_faults(&mut writer, &status)?;
         write_transport(&mut writer, &self.transport)
     }
@@ -56,10 +57,10 @@ impl Collector for NodeCollector {
 /// The type, name and help text of a metric.
 type Descriptor<'a> = (MetricType, &'a str, &'a str);
 
-struct MetricWriter<'a>(DescriptorEncoder<'a>);
+pub struct MetricWriter<'a>(pub DescriptorEncoder<'a>);
 
 impl MetricWriter<'_> {
-    fn write_value(&mut self, (kind, name, help): Descriptor<'_>, value: u64) -> fmt::Result {
+    pub fn write_value(&mut self, (kind, name, help): Descriptor<'_>, value: u64) -> fmt::Result {
         build_metric(kind, value).encode(self.0.encode_descriptor(name, help, None, kind)?)
     }
 
@@ -150,8 +151,6 @@ fn write_recovery(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result
 }
 
 fn write_governance(writer: &mut MetricWriter<'_>, frontend: &Frontend) -> fmt::Result {
-    let descriptor = (Gauge, "release", "1 for the release of this program");
-    writer.write_family(descriptor, "version", [(env!("CARGO_PKG_VERSION"), 1)])?;
     let (version, proposal_count) = frontend.get_governance().map_or((0, 0), |governance| {
         (
             governance.get_rules().version.0,
@@ -174,6 +173,17 @@ fn read_resident_bytes() -> Option<u64> {
     Some(page_count * rustix::param::page_size() as u64)
 }
 
+pub fn write_process(writer: &mut MetricWriter<'_>) -> fmt::Result {
+    let descriptor = (Gauge, "release", "1 for the release of this program");
+    writer.write_family(descriptor, "version", [(env!("CARGO_PKG_VERSION"), 1)])?;
+    let descriptor = (
+        Gauge,
+        "resident_memory_bytes",
+        "Resident memory of the process",
+    );
+    writer.write_value(descriptor, read_resident_bytes().unwrap_or(0))
+}
+
 fn write_resources(writer: &mut MetricWriter<'_>, node: &NodeCollector) -> fmt::Result {
     let (disks, archive) = (
         node.disks.get_usage(),
@@ -194,12 +204,6 @@ fn write_resources(writer: &mut MetricWriter<'_>, node: &NodeCollector) -> fmt::
         .iter()
         .filter_map(|(name, disk)| Some((name, disk.days_until_full? as u64)));
     writer.write_family(descriptor, "directory", samples)?;
-    let descriptor = (
-        Gauge,
-        "resident_memory_bytes",
-        "Resident memory of the process",
-    );
-    writer.write_value(descriptor, read_resident_bytes().unwrap_or(0))?;
     let descriptor = (
         Gauge,
         "archive_failing",

@@ -18,6 +18,7 @@ use vidalia_node::{
         encode_json, finish_router, serve_http,
     },
     listener::bind_listener,
+    mirror_metrics::{MirrorCounters, spawn_metrics_server},
     shutdown::listen_for_shutdown,
 };
 use vidalia_replica::ServingState;
@@ -44,6 +45,9 @@ pub struct MirrorArguments {
     /// Address of the HTTP server
     #[arg(long, value_name = "IP:PORT")]
     listen_address: SocketAddr,
+    /// Address of /metrics [default: none]
+    #[arg(long, value_name = "IP:PORT")]
+    admin_listen_address: Option<SocketAddr>,
     /// HTTP requests per second and client address; 0 for no limit
     #[arg(long, value_name = "N", default_value_t = ApiConfig::default().requests_per_second_per_address)]
     requests_per_second_per_address: u32,
@@ -65,6 +69,7 @@ impl Weighter<ProofKey, Bytes> for LengthWeighter {
 struct Mirror {
     client: Client,
     feed: CheckpointFeed,
+    counters: MirrorCounters,
     checkpoints: Arc<Cache<Period, Checkpoint>>,
     proofs: Arc<Cache<ProofKey, Bytes, LengthWeighter>>,
     proof_reads: Arc<Semaphore>,
@@ -97,7 +102,8 @@ impl Mirror {
     }
 
     async fn read_cached_proof(&self, key: ProofKey) -> ApiResult<Bytes> {
-        let read = Self::read_upstream(&self.proof_reads, self.fetch_proof(&key));
+        self.counters.proof_reads.inc();
+        let read = self.read_upstream(&self.proof_reads, self.fetch_proof(&key));
         self.proofs.get_or_insert_async(&key, read).await
     }
 
@@ -133,13 +139,18 @@ impl Mirror {
     }
 
     async fn read_upstream<T>(
+        &self,
         permits: &Semaphore,
         read: impl Future<Output = Result<T, ReadError>>,
     ) -> ApiResult<T> {
+        self.counters.upstream_reads.inc();
         let permit = permits.try_acquire();
         let _permit = permit
             .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many reads are in progress"))?;
-        read.await.map_err(|error| match error {
+        (read
+            .await
+            .inspect_err(|_| _ = self.counters.upstream_failures.inc()))
+        .map_err(|error| match error {
             ReadError::Refused(error) => ApiError(error),
             error => ApiError::new(ErrorCode::NotReady, error),
         })
@@ -161,7 +172,7 @@ impl ProofSource for Mirror {
     }
 
     async fn read_checkpoint(&self, period: Period) -> ApiResult<Checkpoint> {
-        let read = Self::read_upstream(
+        let read = self.read_upstream(
             &self.checkpoint_reads,
             self.client.fetch_past_checkpoint(period),
         );
@@ -191,6 +202,7 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
     let mirror = Mirror {
         client: arguments.registry.create_client()?.without_mirrors(),
         feed: CheckpointFeed::default(),
+        counters: MirrorCounters::default(),
         checkpoints: Arc::new(Cache::new(CACHED_CHECKPOINT_COUNT)),
         proofs: Arc::new(Cache::with_weighter(
             (CACHED_PROOF_BYTES / TYPICAL_PROOF_BYTES) as usize,
@@ -213,6 +225,9 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
             listen_for_shutdown()?,
         );
         tracing::info!(address = %listener.local_addr()?, "the mirror is listening");
+        if let Some(address) = arguments.admin_listen_address {
+            spawn_metrics_server(address, mirror.counters.clone(), mirror.feed.clone())?;
+        }
         tokio::spawn(mirror.clone().follow_checkpoints());
         // `not_found` would read as an operator's statement that a record or request does not exist.
         let refuse_call = async || {

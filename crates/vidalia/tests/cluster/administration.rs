@@ -119,10 +119,10 @@ async fn serve_only_verified_answers_from_mirror() {
         },
     )
     .unwrap();
-    let [address, other_address] =
-        [20, 21].map(|offset| format!("127.0.0.1:{}", workspace.ports.base_port + offset));
+    let [address, other_address, admin_address] =
+        [20, 21, 22].map(|offset| format!("127.0.0.1:{}", workspace.ports.base_port + offset));
     let _mirror = workspace.spawn_command(&format!(
-        "mirror --registry net/registry.json --listen-address {address}"
+        "mirror --registry net/registry.json --listen-address {address} --admin-listen-address {admin_address}"
     ));
     let _other = workspace.spawn_command(&format!(
         "mirror --registry other.json --listen-address {other_address}"
@@ -162,6 +162,7 @@ async fn serve_only_verified_answers_from_mirror() {
     ))
     .await;
     assert_eq!(cached.json, json!(proof));
+    check_mirror_metrics(&admin_address, proof.checkpoint.period.get_end_ms()).await;
 }
 
 /// One core carries the lowest valid rate on any processor, and 100,000 transfers a second on none.
@@ -179,4 +180,43 @@ async fn compare_cpu_capacity_with_ordering_rate() {
         let expected_text = format!("max_requests_per_second is {rate}");
         (cluster.workspace).check_doctor(OperatorId(0), "cpu", expected_level, &expected_text);
     }
+}
+
+/// Returns the values of the samples `names`, which lack the prefix `vidalia_`.
+async fn fetch_metrics<const N: usize>(url: &str, names: [&str; N]) -> [u64; N] {
+    let text = wait_for_success(&format!("{url}/metrics")).await.text;
+    names.map(|name| {
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix(&format!("vidalia_{name} ")));
+        value.expect(name).parse().unwrap()
+    })
+}
+
+async fn check_mirror_metrics(address: &str, min_period_end_ms: u64) {
+    let names = [
+        "checkpoint_timestamp_seconds",
+        "mirror_proof_reads_total",
+        "mirror_upstream_reads_total",
+    ];
+    let [period_end_seconds, read_count, miss_count] =
+        fetch_metrics(&format!("http://{address}"), names).await;
+    assert!(1_000 * period_end_seconds >= min_period_end_ms);
+    assert!((1..read_count).contains(&miss_count));
+}
+
+#[tokio::test]
+async fn export_version_proposals_disk_and_memory() {
+    let cluster = TestCluster::start().await;
+    (cluster.workspace).check_command(&format!("governance propose {CONFIG_OPTION} refresh"), 0);
+    let names = [
+        "protocol_version",
+        "open_proposals",
+        "disk_free_bytes{directory=\"data\"}",
+        "resident_memory_bytes",
+    ];
+    let url = cluster.registry.operators[0].admin_url.as_ref().unwrap();
+    let [version, proposal_count, free_bytes, resident_bytes] = fetch_metrics(url, names).await;
+    assert_eq!((version, proposal_count), (2, 1));
+    assert!(free_bytes > 0 && (1 << 20..1 << 32).contains(&resident_bytes));
 }
