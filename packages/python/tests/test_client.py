@@ -351,6 +351,7 @@ def test_submit_past_false_rejection_and_false_refusal(create_client: ClientFact
     client = create_client(
         [build_acknowledgment(TEXTS["committed"].replace('"committed"', '"not_holder"'))],
         [build_refusal("invalid_signature")],
+        [(200, "<html>")],
         [(202, json.dumps({"status": "pending", "request_id": REQUEST.id.hex()}))],
         [NOT_READY, build_acknowledgment(TEXTS["committed"])],
     )

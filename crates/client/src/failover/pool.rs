@@ -15,9 +15,10 @@ const RECURRENCE_MS: u64 = 4_000;
 const CONNECTION_LIFETIME_MS: u64 = 10_000;
 /// A hedge prefers operators that responded within this time, because others may have failed too.
 const ALIVE_DURATION_MS: u64 = 100;
-/// The least timeout of each `Phase`, and its timeout before any latency is known.
+/// The least timeout of each `Phase`, and its timeout before any latency is known. A first head
+/// may follow a TLS handshake or the signing of a period.
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
-const INITIAL_TIMEOUTS_MS: [u64; 2] = [300, 800];
+const INITIAL_TIMEOUTS_MS: [u64; 2] = [500, 800];
 const MAX_TIMEOUT_MS: u64 = 3_000;
 /// Open calls that an operator still gets after a refusal.
 const MIN_WINDOW: usize = 4;

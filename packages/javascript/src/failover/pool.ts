@@ -8,7 +8,7 @@ const MIN_WINDOW = 4;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
-const INITIAL_TIMEOUTS_MS = { head: 300, answer: 800 };
+const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
 const MAX_TIMEOUT_MS = 3_000;
 
 export type Traffic = "checkpoint" | "proof" | "read" | "write";

@@ -1,6 +1,8 @@
 """The submission of the requests of one HTTP body."""
 
 from collections.abc import Sequence
+from threading import Lock
+from typing import cast
 
 from vidalia.codec import raise_malformed
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
@@ -23,6 +25,8 @@ MAX_PAGE_REQUESTS = 400
 _MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
+_VERIFICATION_LOCK = Lock()
+"""Interleaved pages would finish later, and their objects would reach full garbage collections."""
 
 PageResult = Acknowledgment | RefusedError | UnavailableError
 
@@ -56,10 +60,10 @@ class Submission:
             self._pool.run_exchange(
                 Exchange(
                     path,
-                    self._accept_response,
+                    self._accept_body,
                     self._build_body,
                     traffic="write",
-                    parse_body=parse_bulk_json,
+                    parse_body=bytes,
                 )
             )
         except (RefusedError, UnavailableError) as error:
@@ -75,6 +79,14 @@ class Submission:
         requests = [request for request in self._requests if request not in self._results]
         self._sent_requests[api_url] = requests
         return {"requests": [request.encoding.hex() for request in requests]}
+
+    def _accept_body(self, body: object, api_url: str) -> None:
+        with _VERIFICATION_LOCK:
+            try:
+                response = parse_bulk_json(cast(bytes, body))
+            except (ValueError, RecursionError):
+                raise_malformed("response", "JSON")
+            self._accept_response(response, api_url)
 
     def _accept_response(self, response: object, api_url: str) -> None:
         requests, statuses = self._sent_requests[api_url], get_field(response, "results")
