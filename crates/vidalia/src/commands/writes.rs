@@ -1,10 +1,14 @@
 //! `transfer`, `pledge`, `release`, `enforce` and `cancel`.
 
+use std::path::{Path, PathBuf};
+
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
-    output::{Output, get_variant_name},
+    output::{Output, get_variant_name, print_diagnostic},
 };
+use vidalia_client::{Client, ProofTarget};
+use vidalia_node::files::write_json;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
 };
@@ -30,32 +34,53 @@ pub struct RecipientArguments {
     /// The new holder, or the pledgee
     #[arg(long, value_name = "ACCOUNT")]
     to: AccountId,
+    /// After a commit, also write a proof of the receipt to this file, sooner than `prove` would
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
 }
 
 pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
-    let RecipientArguments { write, to } = arguments;
-    write_receipt(write, output, |receipt| Operation::Transfer { receipt, to }).await
+    let RecipientArguments { write, to, proof } = arguments;
+    write_receipt(write, proof, output, |receipt| Operation::Transfer {
+        receipt,
+        to,
+    })
+    .await
 }
 
 pub async fn pledge_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
-    let RecipientArguments { write, to } = arguments;
-    write_receipt(write, output, |receipt| Operation::Pledge { receipt, to }).await
+    let RecipientArguments { write, to, proof } = arguments;
+    write_receipt(write, proof, output, |receipt| Operation::Pledge {
+        receipt,
+        to,
+    })
+    .await
 }
 
 pub async fn release_receipt(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, output, |receipt| Operation::Release { receipt }).await
+    write_receipt(arguments, None, output, |receipt| Operation::Release {
+        receipt,
+    })
+    .await
 }
 
 pub async fn enforce_pledge(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, output, |receipt| Operation::Enforce { receipt }).await
+    write_receipt(arguments, None, output, |receipt| Operation::Enforce {
+        receipt,
+    })
+    .await
 }
 
 pub async fn cancel_receipt(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, output, |receipt| Operation::Cancel { receipt }).await
+    write_receipt(arguments, None, output, |receipt| Operation::Cancel {
+        receipt,
+    })
+    .await
 }
 
 async fn write_receipt(
     arguments: WriteArguments,
+    proof_path: Option<PathBuf>,
     output: Output,
     build_operation: impl Fn(VersionedReceipt) -> Operation,
 ) -> CommandResult {
@@ -77,7 +102,26 @@ async fn write_receipt(
             .await
     })
     .await?;
-    Ok(report_acknowledgment(&acknowledgment, output))
+    let status = report_acknowledgment(&acknowledgment, output);
+    if let Some(path) = proof_path.filter(|_| status == ExitStatus::Success)
+        && let Err(error) = save_proof(&client, arguments.receipt, &acknowledgment, &path).await
+    {
+        print_diagnostic(format_args!(
+            "error: the request committed, but its proof was not saved; use `prove`: {error:#}"
+        ));
+        return Ok(ExitStatus::Unavailable);
+    }
+    Ok(status)
+}
+
+async fn save_proof(
+    client: &Client,
+    id: ReceiptId,
+    acknowledgment: &Acknowledgment,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let target = ProofTarget::from_acknowledgment(acknowledgment);
+    Ok(write_json(path, &client.fetch_proof(id, target).await?)?)
 }
 
 /// Prints the outcome of a verified `acknowledgment` and returns the exit status for it.

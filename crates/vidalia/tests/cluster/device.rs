@@ -146,3 +146,18 @@ async fn print_request_of_interrupted_write() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn save_proof_only_of_a_committed_transfer() {
+    let cluster = TestCluster::start().await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    workspace.check_write(2, "transfer --receipt 1 --to 3 --proof sale.json", 1);
+    assert!(!workspace.get_path("sale.json").exists());
+    workspace.check_write(1, "transfer --receipt 1 --to 2 --proof sale.json", 0);
+    workspace.check_command(
+        &format!("verify sale.json --receipt 1 --holder 2 --group-key {key}"),
+        0,
+    );
+    let report = workspace.check_write(2, "pledge --receipt 1 --to 3 --proof sale.json/child", 3);
+    assert_eq!(report["outcome"], "committed");
+}
