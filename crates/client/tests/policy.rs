@@ -328,6 +328,28 @@ fn leave_refusing_operators_when_the_others_recover() {
 }
 
 #[test]
+fn avoid_frozen_operator_without_concurrent_calls() {
+    let plans = Vec::from_iter((0..30).map(|index| Plan {
+        first_operator: Some(0),
+        ..build_plan(Traffic::Write, 1_000 * index)
+    }));
+    let report = run_exchanges(
+        Pool::new(7, 64, 1),
+        &plans,
+        &|operator, _, _| match operator {
+            0 => Vec::new(),
+            _ => answer_after(operator, COMMIT_MS, CallResult::Accepted),
+        },
+    );
+    let call_count = report
+        .calls
+        .iter()
+        .filter(|operator| **operator == 0)
+        .count();
+    assert!(call_count <= 5, "{call_count}");
+}
+
+#[test]
 fn hedge_one_page_at_most_while_own_link_is_full() {
     let plans = [Plan {
         first_operator: Some(0),

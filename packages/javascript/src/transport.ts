@@ -72,6 +72,9 @@ export async function fetchJson(
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
   const content = await readBody(response, signal, observer);
+  // Node.js frees the connection in the next turn of its event loop. An earlier call opens another.
+  const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
+  if (setImmediate) await new Promise<void>((resolve) => setImmediate(resolve));
   if (response.ok) return (observer?.parseBody ?? parseResponseJson)(content);
   throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
 }

@@ -350,7 +350,10 @@ impl Attempts {
                     CallResult::Unconfirmed => drop(self.unconfirmed.insert(operator)),
                     // An operator that drops a request can acknowledge the copy that a hedge sent.
                     _ if call.is_replaced => {}
-                    _ => pool.record_success(now_ms, operator),
+                    _ => {
+                        pool.record_success(now_ms, operator);
+                        self.record_lost_calls(pool, now_ms);
+                    }
                 }
                 return;
             }
@@ -374,16 +377,21 @@ impl Attempts {
         }
     }
 
+    /// Without concurrent exchanges nothing overtakes a call, so a hedge that wins is the evidence.
+    fn record_lost_calls(&self, pool: &mut Pool, now_ms: u64) {
+        for call in self.calls.iter().filter(|call| call.is_replaced) {
+            if call.phase == Phase::Head || call.operator >= pool.operator_count {
+                pool.record_failure(now_ms, call.operator);
+            }
+        }
+    }
+
     /// Ends the exchange. The driver cancels the open calls.
     pub fn close_calls(&mut self, pool: &mut Pool, now_ms: u64) {
         for call in std::mem::take(&mut self.calls) {
             self.release_call(pool, now_ms, call);
             // Cancelling a call closes its connection.
             pool.operators[call.operator].connected_until_ms = 0;
-            if call.is_replaced && call.operator >= pool.operator_count {
-                // Otherwise the next exchange would prefer this mirror again.
-                pool.record_failure(now_ms, call.operator);
-            }
         }
     }
 

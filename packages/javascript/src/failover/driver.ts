@@ -13,6 +13,8 @@ export const WAIT_MS = 5_000;
 const READ_TIMEOUT_MS = WRITE_WAIT_MS + 2_000;
 /** Exchanges of one kind of traffic that run together. More would only compete for the CPU. */
 const MAX_EXCHANGES = 64;
+/** Time for which a surplus read may finish. Node.js connects again after it aborts a call. */
+const SURPLUS_READ_MS = 300;
 const MAX_OPEN_CALLS = 512;
 /** The API's `Retry-After`. */
 const RETRY_AFTER_MS = 1_000;
@@ -64,6 +66,11 @@ export class Tally {
 
 function getMonotonicMs(): number {
   return Math.floor(performance.now());
+}
+
+function cancelCalls(controllers: Set<AbortController>, delayMs: number): void {
+  for (const controller of controllers) setTimeout(() => controller.abort(), delayMs);
+  controllers.clear();
 }
 
 /** The operators of a registry. */
@@ -169,7 +176,7 @@ export class OperatorPool {
         }
       }
     } finally {
-      for (const controller of controllers) controller.abort();
+      cancelCalls(controllers, traffic === "read" ? SURPLUS_READ_MS : 0);
       attempts.closeCalls(getMonotonicMs());
     }
     throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
@@ -198,11 +205,13 @@ export class OperatorPool {
       return await fetchJson(url, controller.signal, buildBody?.(apiUrl), {
         parseBody,
         recordHead: (dateMs) => {
+          if (!controllers.has(controller)) return;
           restartTimer();
           attempts.recordHead(getMonotonicMs(), operator);
           if (!isMirror && !Number.isNaN(dateMs)) this.recordDate(dateMs);
         },
         recordTransfer: () => {
+          if (!controllers.has(controller)) return;
           restartTimer();
           attempts.recordTransfer(getMonotonicMs(), operator);
         },

@@ -105,7 +105,10 @@ export class Attempts {
         call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - call.timeoutMs / 2, 0));
       this.#recordLatency(nowMs, call);
       if (result === "unconfirmed") this.#unconfirmed.add(call.operator);
-      else if (!call.isReplaced) call.operator.recordSuccess(nowMs);
+      else if (!call.isReplaced) {
+        call.operator.recordSuccess(nowMs);
+        this.#recordLostCalls(nowMs);
+      }
       return;
     }
     if (result === "failed") call.operator.recordFailure(nowMs);
@@ -122,9 +125,13 @@ export class Attempts {
     for (const call of this.#calls) {
       this.#releaseCall(nowMs, call);
       call.operator.connectedUntilMs = 0;
-      if (call.isReplaced && this.pool.mirrors.includes(call.operator))
-        call.operator.recordFailure(nowMs);
     }
+  }
+
+  #recordLostCalls(nowMs: number): void {
+    for (const { operator, phase, isReplaced } of this.#calls)
+      if (isReplaced && (phase === "head" || this.pool.mirrors.includes(operator)))
+        operator.recordFailure(nowMs);
   }
 
   #listActiveCalls(): OpenCall[] {

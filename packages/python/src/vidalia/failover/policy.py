@@ -105,6 +105,7 @@ class Attempts:
                 self._unconfirmed.add(call.operator)
             elif not call.is_replaced:
                 call.operator.record_success(now_ms)
+                self._record_lost_calls(now_ms)
             return
         if result == "failed":
             call.operator.record_failure(now_ms)
@@ -119,9 +120,11 @@ class Attempts:
     def close_calls(self, now_ms: int) -> None:
         """Ends the exchange. The driver abandons the open calls, with their connections."""
         for operator in list(self._calls):
-            call = self._release_call(now_ms, operator)
-            call.operator.connected_until_ms = 0
-            if call.is_replaced and call.operator in self._pool.mirrors:
+            self._release_call(now_ms, operator).operator.connected_until_ms = 0
+
+    def _record_lost_calls(self, now_ms: int) -> None:
+        for call in self._calls.values():
+            if call.is_replaced and (call.phase == "head" or call.operator in self._pool.mirrors):
                 call.operator.record_failure(now_ms)
 
     def _count_missing_calls(self) -> int:
