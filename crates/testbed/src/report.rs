@@ -261,8 +261,8 @@ impl RunRecords<'_> {
         let failed_proofs = self
             .iterate_records(false)
             .filter(|(_, record)| record.result.is_miss());
-        let failed_cold_proofs =
-            (self.records.iter()).filter(|record| record.cold_proof == Some(StepResult::Unknown));
+        let failed_cold_proofs = (self.records.iter())
+            .filter(|record| matches!(record.cold_proof, Some((StepResult::Unknown, _))));
         report.failed_proof_count = (failed_proofs.count() + failed_cold_proofs.count()) as u64;
     }
 
@@ -309,12 +309,11 @@ impl RunRecords<'_> {
     }
 
     fn create_sample(&self, start_ms: u32, record: &StepRecord) -> Sample {
-        let min_ms = if record.cold_proof.unwrap_or(record.result).is_miss() {
-            self.timeout_ms
-        } else {
-            0
-        };
-        let latency_ms = u64::from(record.finished_ms.saturating_sub(start_ms)).max(min_ms);
+        let (result, finished_ms) = record
+            .cold_proof
+            .unwrap_or((record.result, record.finished_ms));
+        let min_ms = if result.is_miss() { self.timeout_ms } else { 0 };
+        let latency_ms = u64::from(finished_ms.saturating_sub(start_ms)).max(min_ms);
         Sample {
             start_ms: start_ms.into(),
             latency_ms,
@@ -499,6 +498,26 @@ mod tests {
         );
         assert_eq!(report.submit_to_proof_ms.max, 2_111);
         assert_eq!(report.seconds[4].committed_count, 1);
+    }
+
+    #[test]
+    fn end_cold_job_with_its_proof_without_lowering_the_committed_rate() {
+        let build_cold_report = |result| {
+            build_report(&[], |records| {
+                records[4].cold_proof = Some((result, 19_000))
+            })
+        };
+        let report = build_cold_report(StepResult::Proved);
+        assert_eq!(report.cold_job_ms.max, 15_000);
+        assert_eq!(
+            report.committed_per_second,
+            build_report(&[], |_| {}).committed_per_second
+        );
+        let report = build_cold_report(StepResult::Unknown);
+        assert_eq!(
+            (report.cold_job_ms.max, report.failed_proof_count),
+            (20_000, 1)
+        );
     }
 
     #[test]

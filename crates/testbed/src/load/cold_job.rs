@@ -1,7 +1,10 @@
 //! Cold jobs: a new client, with no connection and no memory of failures, reads a receipt's version,
 //! transfers it, and verifies the acknowledgment and a proof of the result.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use vidalia_client::{
     Client, ClientOptions, ConfigurationError, ProofTarget, ReadError, SignedRequest, SubmitResult,
@@ -19,6 +22,7 @@ pub struct ColdJobResult {
     /// The last request, unless the job failed before it signed one.
     pub request: Option<SignedRequest>,
     pub acknowledgment: SubmitResult,
+    pub acknowledged_at: Instant,
     /// `None` without an acknowledgment.
     pub proof: Option<Result<ReceiptProof, ReadError>>,
 }
@@ -51,6 +55,7 @@ impl ColdClientSettings {
         let acknowledgment = client
             .write_observed_receipt(&key, account, id, build_operation, record_request)
             .await;
+        let acknowledged_at = Instant::now();
         let proof = match acknowledgment
             .as_ref()
             .map(ProofTarget::from_acknowledgment)
@@ -61,6 +66,7 @@ impl ColdClientSettings {
         Ok(ColdJobResult {
             request,
             acknowledgment,
+            acknowledged_at,
             proof,
         })
     }

@@ -59,8 +59,8 @@ pub struct StepRecord {
     /// An earlier request for this write has an unknown outcome, and may have applied it.
     pub is_renewed: bool,
     pub result: StepResult,
-    /// How the proof of a cold job ended. The job's `finished_ms` includes that proof.
-    pub cold_proof: Option<StepResult>,
+    /// How and when the proof of a cold job ended.
+    pub cold_proof: Option<(StepResult, u32)>,
 }
 
 enum Answer {
@@ -72,7 +72,7 @@ enum Answer {
     },
     Proof(Option<ProofRecord>),
     /// Precedes the `Write` of a cold job.
-    ColdProof(ProofRecord),
+    ColdProof(Option<ProofRecord>),
     /// A cold job failed before it signed a request.
     Unsigned,
 }
@@ -246,20 +246,22 @@ impl<'a> Scheduler<'a> {
         // Jobs that are over a second late are skipped.
         self.next_cold_job_us = self.next_cold_job_us.max(at_us.saturating_sub(1_000_000))
             + 1_000_000 / u64::from(rate);
-        record.cold_proof = Some(StepResult::Unknown);
         let (clients, clock, sender) = (self.cold_clients.clone(), self.clock, self.sender.clone());
         tokio::spawn(async move {
             let job = clients.run_job(signer, step.receipt, to).await;
             let job = job.expect("the driver's own client has the same registry file");
-            let proof = job
-                .proof
-                .and_then(Result::ok)
-                .map(|proof| Answer::ColdProof((&proof).into()));
+            let proof = Answer::ColdProof(
+                job.proof
+                    .and_then(Result::ok)
+                    .as_ref()
+                    .map(ProofRecord::from),
+            );
             let write = job.request.map_or(Answer::Unsigned, |request| {
                 Answer::from_submission(&request, &job.acknowledgment)
             });
-            let finished_ms = clock.get_elapsed_ms();
-            for answer in proof.into_iter().chain([write]) {
+            let proof_duration_ms = job.acknowledged_at.elapsed().as_millis() as u32;
+            let now_ms = clock.get_elapsed_ms();
+            for (answer, finished_ms) in [(proof, now_ms), (write, now_ms - proof_duration_ms)] {
                 let _ = sender.send(Completion {
                     index,
                     finished_ms,
@@ -345,8 +347,9 @@ impl<'a> Scheduler<'a> {
         let result = match answer {
             Answer::Proof(None) | Answer::Unsigned => StepResult::Unknown,
             Answer::ColdProof(proof) => {
-                record.cold_proof = Some(StepResult::Proved);
-                return self.history.proofs.push(proof);
+                let result = proof.map_or(StepResult::Unknown, |_| StepResult::Proved);
+                record.cold_proof = Some((result, finished_ms));
+                return self.history.proofs.extend(proof);
             }
             Answer::Proof(Some(proof)) => {
                 record.period = proof.period;
