@@ -273,3 +273,26 @@ fn report_lost_votes_if_only_manifest_is_left() {
     let (_, recovered) = disks.open_log().unwrap();
     assert!(recovered.safety.unwrap().is_vote_log_incomplete && recovered.last_height > Height(20));
 }
+
+#[test]
+fn continue_in_second_manifest_file() {
+    let (disks, store) = (Disks::default(), Arc::default());
+    let maintenance = open_log(&disks, &store).get_maintenance();
+    for period in 0..4_100 {
+        maintenance
+            .add_history(&[Record::Checkpoint(build_checkpoint(period))])
+            .unwrap();
+        maintenance.archive_oldest_segment().unwrap().unwrap();
+    }
+    assert_eq!(
+        disks.bulk.list_files().unwrap(),
+        ["log-manifest-000000", "log-manifest-000001"]
+    );
+    let reader = open_log(&disks, &store).get_reader();
+    for period in [0, 4_095, 4_096, 4_099] {
+        assert_eq!(
+            reader.read_checkpoint(Period(period)).unwrap(),
+            Some(build_checkpoint(period))
+        );
+    }
+}
