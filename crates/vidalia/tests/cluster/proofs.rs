@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::derive_test_account_key;
-use vidalia_node::files::write_json;
+use vidalia_node::files::{read_json, write_json};
 use vidalia_types::{
     AccountId, Operation, OperatorId, Outcome, ReceiptId, Signer, VersionedReceipt,
     queries::ChangeKind,
@@ -64,8 +64,7 @@ async fn verify_output_of_write_commands() {
         ),
     ] {
         workspace.check_write(account, &format!("{command} --output request.json"), status);
-        let proof: Value =
-            vidalia_node::files::read_json(&workspace.get_path("request.json")).unwrap();
+        let proof: Value = read_json(&workspace.get_path("request.json")).unwrap();
         let id = proof["request"]["result"]["request_id"].as_str().unwrap();
         let verified = verify_file(&cluster, &format!("request.json --request {id}"), 0);
         assert_eq!(verified.pointer(pointer), Some(&expected), "{command}");
@@ -81,6 +80,19 @@ async fn verify_output_of_write_commands() {
         );
     }
     verify_file(&cluster, "request.json", 2);
+    let config_file = cluster
+        .processes
+        .get_layout()
+        .get_config_file(OperatorId(0));
+    let command = format!(
+        "governance propose --config {} refresh --output request.json",
+        config_file.display()
+    );
+    workspace.check_command(&command, 0);
+    let proof: Value = read_json(&workspace.get_path("request.json")).unwrap();
+    let id = proof["request"]["result"]["request_id"].as_str().unwrap();
+    let verified = verify_file(&cluster, &format!("request.json --request {id}"), 0);
+    assert_eq!(verified["body"]["signer"], json!({"operator": 0}));
 }
 
 #[tokio::test]

@@ -12,7 +12,6 @@ use vidalia_governance::{
     Change, GovernanceError, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS,
     Proposal, ProposalCheck, ProposalStatus, compute_fingerprint, validate_identity,
 };
-use vidalia_node::config::Config;
 use vidalia_types::{Acknowledgment, Hash, Outcome, ProtocolVersion, Signer};
 
 use super::{
@@ -23,7 +22,7 @@ use super::{
     text::format_proposal,
     versions::{approve_activation, check_version_support, fetch_protocol_status, report_protocol},
 };
-use crate::commands::writes::report_acknowledgment;
+use crate::commands::{request_proof_file::RequestProofFile, writes::report_acknowledgment};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -31,6 +30,8 @@ const HOUR_MS: u64 = 3_600_000;
 pub struct ProposeArguments {
     #[command(flatten)]
     source: SourceArguments,
+    #[command(flatten)]
+    proof_file: RequestProofFile,
     /// Time within which a quorum must approve
     #[arg(long, value_name = "H", default_value_t = 7 * 24)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..MAX_PROPOSAL_LIFETIME_MS / HOUR_MS))]
@@ -46,13 +47,16 @@ pub struct ProposeArguments {
 pub struct ProposalArguments {
     #[command(flatten)]
     source: SourceArguments,
+    #[command(flatten)]
+    proof_file: RequestProofFile,
     /// Id of the proposal, as `governance list` prints it
     proposal: Hash,
 }
 
 impl ProposalArguments {
     fn open_source(self) -> Result<(Source, Hash)> {
-        let source = self.source.open_source()?;
+        let mut source = self.source.open_source()?;
+        source.proof_file = self.proof_file;
         Ok((source.with_proposal(Some(self.proposal)), self.proposal))
     }
 }
@@ -70,7 +74,8 @@ pub struct ApproveArguments {
 }
 
 pub async fn propose_change(arguments: ProposeArguments, output: Output) -> CommandResult {
-    let source = arguments.source.open_source()?;
+    let mut source = arguments.source.open_source()?;
+    source.proof_file = arguments.proof_file;
     let expires_at_ms = get_unix_ms() + arguments.expires_in_hours * HOUR_MS;
     let (change, signatures) = arguments.change.load_change()?;
     let summary = source.fetch_summary().await?;
@@ -128,7 +133,7 @@ pub async fn withdraw_approval(arguments: ProposalArguments, output: Output) -> 
     );
     let config = source.get_config()?;
     let acknowledgment =
-        submit_operation(config, &summary, &GovernanceOperation::Withdraw(id)).await?;
+        submit_operation(&source, &summary, &GovernanceOperation::Withdraw(id)).await?;
     source
         .fetch_summary_after(acknowledgment.block.record.height)
         .await?;
@@ -210,7 +215,7 @@ async fn submit_approval(
     operation: &GovernanceOperation,
     output: Output,
 ) -> CommandResult {
-    let acknowledgment = submit_operation(source.get_config()?, summary, operation).await?;
+    let acknowledgment = submit_operation(source, summary, operation).await?;
     let summary = source
         .fetch_summary_after(acknowledgment.block.record.height)
         .await?;
@@ -232,10 +237,11 @@ async fn submit_approval(
 }
 
 async fn submit_operation(
-    config: &Config,
+    source: &Source,
     summary: &GovernanceSummary,
     operation: &GovernanceOperation,
 ) -> Result<Acknowledgment> {
+    let config = source.get_config()?;
     let secrets = load_member_secrets(config, summary)?;
     let client = Client::from_registry(&build_registry_file(summary)?)?;
     let request = client
@@ -245,7 +251,9 @@ async fn submit_operation(
             vec![operation.to_operation()],
         )
         .await?;
-    Ok(client.submit_request(&request).await?)
+    let acknowledgment = client.submit_request(&request).await?;
+    source.proof_file.write_proof(&request, &acknowledgment)?;
+    Ok(acknowledgment)
 }
 
 fn report_proposal(summary: &GovernanceSummary, id: Hash, output: Output) -> CommandResult {

@@ -17,6 +17,8 @@ use vidalia_types::{
 
 use crate::commands::status::build_local_url;
 
+use crate::commands::request_proof_file::RequestProofFile;
+
 /// Longest wait for the node to execute a block that the other operators have acknowledged.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +39,7 @@ pub struct Source {
     config: Option<Config>,
     /// The proposal that no summary may omit.
     proposal: Option<Hash>,
+    pub proof_file: RequestProofFile,
 }
 
 impl SourceArguments {
@@ -54,6 +57,7 @@ impl SourceArguments {
             url,
             config,
             proposal: None,
+            proof_file: RequestProofFile::default(),
         })
     }
 }
