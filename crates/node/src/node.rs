@@ -41,6 +41,10 @@ use crate::{
     transport::{Transport, TransportSettings, TransportStatistics},
 };
 
+/// The allocator returns free memory to the kernel at four times this interval. With its default of
+/// 1 s, most buffers of a block or a period cause page faults again (`journal/memory.md`).
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
 /// Why an operator did not start, or stopped without a signal.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -208,6 +212,7 @@ fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(false) {
         tracing::debug!(%error, "cannot enable transparent huge pages");
     }
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     // A job that panics never completes, and the core would wait for it for ever.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
