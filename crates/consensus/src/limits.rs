@@ -58,7 +58,7 @@ pub(crate) struct LaneLimits {
     pub lane_bytes: usize,
     /// A verification job is full at the lower bound, and grows to the upper one under a backlog.
     pub job_bytes: Range<usize>,
-    /// Committed but unexecuted blocks beyond which the window closes.
+    /// Committed but unexecuted blocks beyond which an operator refuses clients.
     pub max_backlog_blocks: u64,
     /// Small requests that one peer may send per second.
     pub peer_requests_per_second: u64,

@@ -89,6 +89,8 @@ pub enum Body {
     ProbeReply(Box<ProbeReply>),
     /// Progress for the leader alone, which travels ahead of a vote.
     Report(Progress),
+    /// The sender signs a `Complaint` once a quorum complains.
+    ComplaintNotice(View),
 }
 
 /// A message within `epoch`, the sender's current one.

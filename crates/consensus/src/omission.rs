@@ -3,11 +3,14 @@
 //! A ready batch is *due* once an equal share of the ordering rate would have carried it. An honest
 //! leader orders by due time, so a commit *passes over* every batch that was due at its time or, if
 //! its block is full, before one of the block's batches. Batches age only in such commits.
+//! A busy registry may saturate any leader, so its blocks count as full for up to `Timing::load_ms`.
 
 use std::collections::VecDeque;
 
 use crate::{context::Context, lanes::Lanes};
 
+/// The part of the ordering rate from which a registry counts as busy.
+pub(crate) const SATURATING_LOAD_PERCENT: usize = 33;
 /// Commits by which an honest leader can pass over a batch: its reports, the time for its repair,
 /// and the two rounds of a commit.
 const MAX_PASSING_COMMITS: usize = 7;

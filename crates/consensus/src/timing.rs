@@ -32,9 +32,12 @@ pub(crate) struct Timing {
     pub backoff_decay_ms: u64,
     /// Silence after which a member's next message counts as its return from an outage.
     pub min_absence_ms: u64,
-    /// An operator that does not complain itself forgets complaints after this time, so that brief
-    /// local outages do not add up to a quorum.
+    /// A notice of a complaint counts for this long.
     pub complaint_lifetime_ms: u64,
+    /// A notice is sent this long before its obligation is overdue.
+    pub notice_lead_ms: u64,
+    /// A complaint is repeated after the lower bound, and then at the upper one.
+    pub complaint_resend_ms: Range<u64>,
     pub report_scan_ms: u64,
     /// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator
     /// can prevent.
@@ -47,7 +50,7 @@ pub(crate) struct Timing {
     pub tick_ms: u64,
     /// Progress goes out with the first batch after the lower bound, and by itself at the upper one.
     pub progress_ms: Range<u64>,
-    /// Interval at which a proposal, complaint or `NewView` is repeated.
+    /// Interval at which a proposal or `NewView` is repeated.
     pub resend_ms: u64,
     /// A certificate is broadcast by itself only if the next proposal is at least this far away.
     pub min_certificate_gain_ms: u64,
@@ -75,6 +78,10 @@ pub(crate) struct Timing {
 
     /// The window holds this much time of the ordering rate.
     pub window_ms: u64,
+    /// The window closes while a committed block has waited this long for its execution.
+    pub max_execution_delay_ms: u64,
+    /// Time over which the committed rate is measured, and longest queueing that a high one excuses.
+    pub load_ms: u64,
     /// A batch holds at most this much time of an equal share.
     pub max_batch_ms: u64,
     /// A verification job holds this much time of the ordering rate: by default 2,000 to 5,000
@@ -122,6 +129,8 @@ impl Timing {
             backoff_decay_ms: 5 * PERIOD_MS,
             min_absence_ms: PERIOD_MS,
             complaint_lifetime_ms: MAX_CHECKPOINT_LAG_MS,
+            notice_lead_ms: timeout_ms / 15,
+            complaint_resend_ms: 5 * step_ms..MAX_CHECKPOINT_LAG_MS / 2,
             report_scan_ms: step_ms / 2,
             quorum_report_timeout_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
 
@@ -145,6 +154,8 @@ impl Timing {
             lane_restart_ms: 7 * step_ms,
 
             window_ms: timeout_ms * 5 / 3,
+            max_execution_delay_ms: timeout_ms / 2,
+            load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,
             max_allowance_ms: 3 * round_ms,
@@ -170,7 +181,7 @@ impl Timing {
         #[rustfmt::skip]
         let relations = [
             ("a tick advances the time", 1, self.tick_ms),
-            ("a complaint is repeated before it lapses", 2 * self.resend_ms, self.complaint_lifetime_ms),
+            ("a complaint is repeated before it lapses", 2 * self.complaint_resend_ms.end, self.complaint_lifetime_ms),
             ("a scan runs on a tick", self.tick_ms, self.repair_scan_ms),
             ("a report outlasts one lost successor", 2 * self.progress_ms.end, self.max_report_age_ms),
             ("the window covers the slowest commit without a complaint", 3 * (self.timeout_ms / 2), self.window_ms),

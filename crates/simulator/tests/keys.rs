@@ -111,11 +111,8 @@ fn check_final_commit_with_one_witness(
         let witness = select_witness(removed, newcomer);
         let (final_block, is_withholding) = (&final_block, &is_withholding);
         cluster.set_filter(move |envelope| {
-            if envelope.from == witness
-                && envelope.to != leader
-                && is_withholding.get()
-                && !is_leader_stopped.get()
-            {
+            let involves_leader = envelope.from == leader || envelope.to == leader;
+            if is_withholding.get() && !is_leader_stopped.get() && !involves_leader {
                 return Delivery::Drop;
             }
             if envelope.from != leader {

@@ -12,6 +12,7 @@ use super::Consensus;
 use crate::{
     Action, CommittedBlock, ForkEvidence, VerifiedBatches,
     lanes::{Demand, ReceivedBatch},
+    omission::SATURATING_LOAD_PERCENT,
 };
 
 impl Consensus {
@@ -209,6 +210,13 @@ impl Consensus {
             .limits
             .compute_allowance(commit.block.timestamp_ms.saturating_sub(parent_ms));
         let is_full = byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
-        if is_full { last_due_ms } else { now_ms }
+        self.lanes.record_block(&self.context, now_ms, byte_count);
+        let queueing_ms = u64::from(self.lanes.load_percent >= SATURATING_LOAD_PERCENT)
+            * self.context.timing.load_ms;
+        if is_full {
+            last_due_ms
+        } else {
+            last_due_ms.max(now_ms.saturating_sub(queueing_ms))
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
-use vidalia_types::{Block, BlockHash, Now, QuorumCertificate, Round};
+use vidalia_types::{Block, BlockHash, Height, Now, QuorumCertificate, Round};
 
 use super::Consensus;
 use crate::{Action, Body, CommittedBlock, Statement, chain::Chain, safety};
@@ -68,18 +68,22 @@ impl Consensus {
     /// is left to catch-up, but only if an honest member is ahead: it may be known to nobody else.
     fn find_missing_block(&self, now: Now) -> Option<BlockHash> {
         let hash = self.chain.find_missing_block()?;
+        (self.is_near_commit()
+            || !self.is_honest_member_above(now.monotonic_ms, self.chain.committed.height))
+        .then_some(hash)
+    }
+
+    /// Returns whether more members report a commit above `height` than can be faulty.
+    pub(super) fn is_honest_member_above(&self, now_ms: u64, height: Height) -> bool {
         let ahead = (self
             .peers
-            .iterate_live(now.monotonic_ms, self.monitor.get_timeout_ms()))
-        .filter(|(_, progress)| progress.committed_height > self.chain.committed.height)
+            .iterate_live(now_ms, self.monitor.get_timeout_ms()))
+        .filter(|(_, progress)| progress.committed_height > height)
         .map(|(member, _)| self.context.get_operator(member));
-        (self.is_near_commit()
-            || !self
-                .context
-                .committee
-                .count_members(ahead)
-                .has_honest_member())
-        .then_some(hash)
+        self.context
+            .committee
+            .count_members(ahead)
+            .has_honest_member()
     }
 
     pub(super) fn is_near_commit(&self) -> bool {
@@ -196,6 +200,7 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         self.persist_commit_certificate(&committed);
         for mut commit in committed {
+            self.unexecuted_ms.push_front(now_ms);
             let passed_ms = self.commit_batches(now_ms, &mut commit);
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);

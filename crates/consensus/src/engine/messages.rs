@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vidalia_types::{Block, BlockHash, BlsSignature, Now, OperatorId, VoteData};
+use vidalia_types::{Block, BlockHash, BlsSignature, Now, OperatorId, View, VoteData};
 
 use super::Consensus;
 use crate::{
@@ -49,8 +49,9 @@ impl Consensus {
                 _ = self.handle_certificate(now, sender, &certificate)
             }
             Body::Complaint { view, signature } => {
-                self.pacemaker.record_complaint(sender, view, signature)
+                self.handle_complaint(now_ms, sender, view, Some(signature))
             }
+            Body::ComplaintNotice(view) => self.handle_complaint(now_ms, sender, view, None),
             Body::ViewCertificate(certificate) => {
                 _ = self.handle_view_certificate(now, sender, &certificate)
             }
@@ -109,10 +110,27 @@ impl Consensus {
 
     fn record_contact(&mut self, now_ms: u64, sender: usize) {
         if Some(sender) != self.context.own_member {
-            self.monitor
-                .record_contact(now_ms, sender, self.peers.get_silence_ms(now_ms, sender));
+            let silence_ms = self.peers.get_silence_ms(now_ms, sender);
+            self.monitor.record_contact(now_ms, sender, silence_ms);
+            if silence_ms > 2 * self.context.timing.progress_ms.end {
+                self.pacemaker
+                    .repeat_complaint(&mut self.context, now_ms, sender);
+            }
         }
         self.peers.record_contact(now_ms, sender);
+    }
+
+    fn handle_complaint(
+        &mut self,
+        now_ms: u64,
+        sender: usize,
+        view: View,
+        signature: Option<BlsSignature>,
+    ) {
+        self.pacemaker
+            .record_complaint(&self.context, now_ms, sender, view, signature);
+        self.pacemaker
+            .update_complaint(&mut self.context, now_ms, None);
     }
 
     fn handle_vote(&mut self, sender: usize, data: VoteData, signature: BlsSignature) {
@@ -152,7 +170,11 @@ impl Consensus {
     }
 
     fn handle_progress(&mut self, now: Now, sender: usize, progress: Progress) {
+        // Reports that were in flight at a view change need no reply.
         if progress.view < self.get_view()
+            && !self
+                .pacemaker
+                .has_entered_within(now.monotonic_ms, self.context.timing.resend_ms)
             && self.request_budgets.try_take(now.monotonic_ms, sender, 1)
         {
             self.context
@@ -163,11 +185,6 @@ impl Consensus {
             .try_record_progress(&self.context, now.monotonic_ms, sender, &progress)
         {
             self.peers.record_progress(sender, progress);
-        }
-        if let Some(round_trip_ms) =
-            (self.latency).find_quorum_round_trip_ms(&self.context, now.monotonic_ms)
-        {
-            self.monitor.record_round_trip(round_trip_ms);
         }
     }
 
@@ -237,8 +254,11 @@ impl Consensus {
         // While the leader waits for reports, no batch reaches the next block, so the vote gets the link first.
         let write_ms = self.latency.writes.find_percentile_ms(90).unwrap_or(0);
         let vote_ms = u64::from(needs_report) * (write_ms + self.context.timing.tick_ms);
-        self.own_lane
-            .schedule_cut(now_ms + vote_ms.max(batch_delay_ms.into()));
+        self.own_lane.schedule_cut(
+            (&self.context, &self.lanes),
+            block.round,
+            now_ms + vote_ms.max(batch_delay_ms.into()),
+        );
         self.lanes
             .set_required(block.batches.iter().map(|reference| reference.digest));
         self.scheduler.update_required(&self.lanes);

@@ -6,7 +6,7 @@ mod messages;
 mod takeover;
 mod views;
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
@@ -99,6 +99,10 @@ pub struct Consensus {
     /// Newcomers probe too.
     probe_budgets: RateLimiter<OperatorId>,
     executed_height: Height,
+    /// When each block after `executed_height` committed.
+    unexecuted_ms: VecDeque<u64>,
+    /// Whether an honest member's commits are so far ahead that clients are served sooner there.
+    is_lagging: bool,
     /// When the executed state allowed a final block.
     switch_ready_ms: Option<u64>,
     is_abstaining: bool,
@@ -160,6 +164,8 @@ impl Consensus {
             new_views: vec![None; member_count],
             request_budgets: RateLimiter::new(request_rate, request_rate),
             probe_budgets: RateLimiter::new(request_rate, request_rate),
+            unexecuted_ms: VecDeque::new(),
+            is_lagging: false,
             executed_height: start.position.height,
             switch_ready_ms: None,
             is_abstaining: false,
@@ -216,6 +222,8 @@ impl Consensus {
         is_switch_ready: bool,
     ) {
         self.executed_height = height;
+        self.unexecuted_ms
+            .truncate(self.get_backlog_blocks() as usize);
         self.schedule.clone_from(schedule);
         self.switch_ready_ms = self
             .switch_ready_ms
@@ -238,7 +246,7 @@ impl Consensus {
 
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {
-        let own = self.context.own_member.filter(|_| self.is_voting());
+        let own = (self.context.own_member).filter(|_| self.is_voting() && !self.is_lagging);
         own.map_or(0, |own| {
             self.own_lane.compute_budget(
                 &self.context,
@@ -308,7 +316,9 @@ impl Consensus {
     }
 
     fn is_execution_behind(&self) -> bool {
-        self.get_backlog_blocks() > self.context.limits.max_backlog_blocks
+        (self.unexecuted_ms.back()).is_some_and(|ms| {
+            self.last_poll.monotonic_ms > ms + self.context.timing.max_execution_delay_ms
+        })
     }
 
     fn get_backlog_blocks(&self) -> u64 {
@@ -448,6 +458,10 @@ impl Consensus {
         if now_ms >= self.next_report_scan_ms {
             self.next_report_scan_ms = now_ms + self.context.timing.report_scan_ms;
             self.lanes.scan_reports(&self.context, now_ms, &self.peers);
+            let max_height =
+                Height(self.executed_height.0 + self.context.limits.max_backlog_blocks);
+            self.is_lagging = self.chain.committed.height > max_height
+                || self.is_honest_member_above(now_ms, max_height);
         }
         let compute_delay_ms = || self.latency.compute_queue_delay_ms(&self.context, now_ms);
         self.own_lane

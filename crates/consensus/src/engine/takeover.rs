@@ -13,7 +13,7 @@ use vidalia_types::{Block, BlockHash, Now, Period, limits::MAX_BLOCK_BATCHES};
 use super::Consensus;
 use crate::Body;
 
-/// Random peers to which a block is relayed. If 34 of 100 operators relay it, a peer misses it with
+/// Random peers to which a message is relayed. If 34 of 100 operators relay it, a peer misses it with
 /// probability 0.25%. A copy from every voter would delay the `NewView` messages at the new leader.
 const RELAY_PEER_COUNT: usize = 16;
 /// Most blocks relayed in one view change.
@@ -43,6 +43,12 @@ impl Consensus {
         self.monitor.is_closing_urgent(lag_ms, is_last_round)
     }
 
+    pub(super) fn sample_relay_peers(&mut self) -> Vec<usize> {
+        (0..self.context.get_member_count())
+            .filter(|member| Some(*member) != self.context.own_member)
+            .sample(&mut self.context.rng, RELAY_PEER_COUNT)
+    }
+
     /// Sends the last voted block and its uncommitted ancestors to some peers, from whom
     /// the previous leader may have withheld them.
     pub(super) fn relay_voted_blocks(&mut self) {
@@ -53,10 +59,7 @@ impl Consensus {
             })
             .take(MAX_RELAYED_BLOCKS)
             .collect();
-        let members = (0..self.context.get_member_count())
-            .filter(|member| Some(*member) != self.context.own_member)
-            .sample(&mut self.context.rng, RELAY_PEER_COUNT);
-        for member in members {
+        for member in self.sample_relay_peers() {
             for block in &blocks {
                 self.context
                     .send_message(member, Body::Block(block.clone()));

@@ -79,9 +79,7 @@ impl Consensus {
         self.monitor
             .change_view(self.observe_leader(now), slow_round_ms);
         let has_voted = self.safety.last_vote.round.view == self.get_view();
-        // Faulty operators may have informed only some, and all must start their deadlines together.
-        self.context
-            .broadcast_message(Body::ViewCertificate(certificate));
+        self.spread_view_certificate(certificate);
         self.safety.view_certificate = certificate;
         self.previous_leader = self.leader.take();
         self.certified_leader = None;
@@ -95,6 +93,19 @@ impl Consensus {
         }
         self.send_new_view(now_ms);
         self.monitor_leader(now);
+    }
+
+    /// Faulty operators may have informed only some, and all must start their deadlines together. If the
+    /// complaints have arrived here, a sample of peers suffices: any that lacks them informs everyone.
+    fn spread_view_certificate(&mut self, certificate: ComplaintCertificate) {
+        let body = Body::ViewCertificate(certificate);
+        if self.pacemaker.has_received_quorum(&self.context) {
+            for member in self.sample_relay_peers() {
+                self.context.send_message(member, body.clone());
+            }
+        } else {
+            self.context.broadcast_message(body);
+        }
     }
 
     /// Tells the leader, until it has a certificate, that this operator is durably in the view.
@@ -142,21 +153,27 @@ impl Consensus {
                 &self.lanes,
                 self.monitor.get_timeout_ms(),
             ),
-            has_honest_complaint: self.pacemaker.has_honest_complaint(context) && may_join,
+            has_honest_complaint: self.pacemaker.has_honest_complaint(context, now_ms) && may_join,
             round_excess_ms: self.latency.compute_round_excess_ms(context, now_ms),
         }
     }
 
     pub(super) fn monitor_leader(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
+        if let Some(round_trip_ms) = self
+            .latency
+            .find_quorum_round_trip_ms(&self.context, now_ms)
+        {
+            self.monitor.record_round_trip(round_trip_ms);
+        }
         let (obligation, deadline_ms) =
             self.monitor.find_next_obligation(&self.observe_leader(now));
-        if deadline_ms > now_ms {
-            self.next_tick_ms = self.next_tick_ms.min(deadline_ms);
-        } else {
-            self.monitor.record_overdue(obligation);
+        let notice_ms = deadline_ms.saturating_sub(self.context.timing.notice_lead_ms);
+        match [notice_ms, deadline_ms].into_iter().find(|ms| *ms > now_ms) {
+            Some(next_ms) => self.next_tick_ms = self.next_tick_ms.min(next_ms),
+            None => self.monitor.record_overdue(obligation),
         }
-        let reason = (deadline_ms <= now_ms && self.is_voting()).then_some(obligation);
+        let reason = self.is_voting().then_some((obligation, deadline_ms));
         self.pacemaker
             .update_complaint(&mut self.context, now_ms, reason);
     }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId,
+    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId, Round,
     hash_parts, split_payload,
 };
 
@@ -21,6 +21,8 @@ use crate::{
 /// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
 /// costs a packet to every peer, so a loaded registry sends fewer and larger ones.
 const BATCHES_PER_COMMIT_LATENCY: u64 = 5;
+/// The committed part of the ordering rate from which a lane sends in every second round.
+const ALTERNATING_LOAD_PERCENT: usize = 40;
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
 pub fn sign_batch(
@@ -40,6 +42,10 @@ pub fn sign_batch(
         signature: key.sign(BATCH_NAMESPACE, &header.compute_digest(registry_id).0),
         payload,
     }
+}
+
+fn skips_rounds(lanes: &Lanes) -> bool {
+    lanes.load_percent >= ALTERNATING_LOAD_PERCENT
 }
 
 fn get_sequence(batch: &ParsedBatch) -> u64 {
@@ -177,9 +183,21 @@ impl OwnLane {
         free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }
 
-    /// Aligns the next batch with the leader's rounds, so that it arrives just before a proposal.
-    pub fn schedule_cut(&mut self, cut_ms: u64) {
-        self.next_cut_ms = self.next_cut_ms.min(cut_ms).max(self.earliest_cut_ms);
+    /// Aligns the next batch with the leader's `round`, so that it arrives just before a proposal. In a
+    /// busy registry, half of the lanes use the even rounds and half the odd ones.
+    pub fn schedule_cut(
+        &mut self,
+        (context, lanes): (&Context, &Lanes),
+        round: Round,
+        cut_ms: u64,
+    ) {
+        if !skips_rounds(lanes)
+            || context
+                .own_member
+                .is_some_and(|own| own as u64 % 2 == round.index % 2)
+        {
+            self.next_cut_ms = self.next_cut_ms.min(cut_ms).max(self.earliest_cut_ms);
+        }
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
@@ -202,9 +220,10 @@ impl OwnLane {
             let latency_ms = own.map_or(0, |own| lanes.lanes[own].commit_latency_ms);
             self.earliest_cut_ms = now_ms
                 + (latency_ms / BATCHES_PER_COMMIT_LATENCY).clamp(bounds_ms.start, bounds_ms.end);
+            let skipped_ms = u64::from(skips_rounds(lanes)) * context.timing.round_ms;
             self.next_cut_ms = self
                 .earliest_cut_ms
-                .max(now_ms + context.timing.slow_round_ms);
+                .max(now_ms + context.timing.slow_round_ms + skipped_ms);
             self.backlog.review_deferred_requests((context, lanes), now);
         }
         let max_bytes = context.limits.batch_bytes;

@@ -36,11 +36,17 @@ impl Pacer {
         self.sent.push_back((now_ms, byte_count as u64));
     }
 
-    /// Returns the backlog beyond which a client is served sooner by another operator.
+    /// Returns the backlog beyond which a client is served sooner by another operator. That is likelier
+    /// for a lane that carries more than an equal share.
     pub fn compute_backlog_limit(&self, context: &Context) -> usize {
         let compute_bytes = |rate: u64| {
-            rate.saturating_mul(context.timing.timeout_ms)
-                .div_ceil(1_000) as usize
+            let is_above_share = rate > context.limits.share_bytes_per_second;
+            let duration_ms = if is_above_share {
+                context.timing.max_batch_ms
+            } else {
+                context.timing.timeout_ms
+            };
+            rate.saturating_mul(duration_ms).div_ceil(1_000).max(1) as usize
         };
         self.bytes_per_second.map_or(usize::MAX, compute_bytes)
     }

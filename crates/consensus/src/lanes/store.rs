@@ -189,6 +189,10 @@ pub(crate) struct Lanes {
     /// In committee order.
     pub lanes: Vec<Lane>,
     max_lane_bytes: usize,
+    /// The times and weights of the blocks that committed within `Timing::load_ms` of the last one.
+    committed_blocks: VecDeque<(u64, usize)>,
+    /// The part of the ordering rate that they used.
+    pub load_percent: usize,
     /// Set while execution is behind.
     pub is_window_closed: bool,
     /// The sum of `byte_count` over `lanes`.
@@ -215,6 +219,8 @@ impl Lanes {
                 })
                 .collect(),
             max_lane_bytes: context.limits.lane_bytes,
+            committed_blocks: VecDeque::new(),
+            load_percent: 0,
             is_window_closed: false,
             byte_count: 0,
             required: BTreeMap::new(),
@@ -400,6 +406,18 @@ impl Lanes {
             lane.commit_latency_ms = now_ms - slot.held_ms;
             Some((slot.weight, due_ms?))
         })
+    }
+
+    /// Records the commit of a block whose batches have the weight `byte_count`.
+    pub fn record_block(&mut self, context: &Context, now_ms: u64, byte_count: usize) {
+        let load_ms = context.timing.load_ms;
+        self.committed_blocks
+            .retain(|(ms, _)| now_ms < ms + load_ms);
+        self.committed_blocks
+            .extend((byte_count > 0).then_some((now_ms, byte_count)));
+        let total_bytes: usize = self.committed_blocks.iter().map(|(_, bytes)| bytes).sum();
+        self.load_percent =
+            100 * total_bytes / context.limits.compute_ordered_bytes(load_ms).max(1);
     }
 
     /// Applies `change` to the slots of `lane`, and updates what is derived from them.

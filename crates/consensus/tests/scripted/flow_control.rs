@@ -450,3 +450,58 @@ fn log_verified_batches_before_a_block_names_them() {
     harness.advance_time(100);
     assert_eq!(harness.logged_batches.len(), 5 + 3);
 }
+
+/// Runs `round_count` rounds in each of which lanes 0 to 2 send a batch with `padding`, which is ordered
+/// `delay_count` rounds later if its lane is below `ordered_count`.
+fn run_loaded_rounds(
+    round_count: u64,
+    padding: usize,
+    delay_count: u64,
+    ordered_count: u16,
+) -> Harness {
+    let (mut harness, mut parent) = (Harness::start_with_rate(3, RATE), None);
+    let request = build_request(0, padding);
+    for index in 1..=round_count {
+        for lane in 0..3 {
+            harness.deliver_message(lane, Body::Batch(build_batch(lane, index, &request)));
+        }
+        harness.deliver_reports(&[0, 1], [index, index, index, 0]);
+        let mut block = harness.build_block(parent.as_ref(), 0, index);
+        // The delay builds up after round 20, by one round in two.
+        let compute_sequence = |index: u64| index - delay_count.min(index.saturating_sub(20) / 2);
+        for sequence in compute_sequence(index - 1) + 1..=compute_sequence(index) {
+            let batches = (0..ordered_count).map(|lane| build_batch(lane, sequence, &request));
+            block
+                .batches
+                .extend(batches.map(|batch| build_reference(&batch)));
+        }
+        harness
+            .consensus
+            .submit_request(&build_request(index as u32, 0));
+        harness.deliver_block(&block, None);
+        harness.advance_time(100);
+        parent = Some(block);
+    }
+    harness
+}
+
+#[test]
+fn excuse_a_queue_but_no_omitted_lane_while_the_registry_is_busy() {
+    for (padding, ordered_count, expected_complaint) in
+        [(16_000, 3, false), (16_000, 2, true), (1_000, 3, true)]
+    {
+        let has_complained = run_loaded_rounds(55, padding, 10, ordered_count).has_complained();
+        assert_eq!(
+            has_complained, expected_complaint,
+            "{ordered_count} lanes of {padding} bytes"
+        );
+    }
+}
+
+#[test]
+fn send_in_every_second_round_while_the_registry_is_busy() {
+    let counts = [1_000, 16_000]
+        .map(|padding| count_sent_batches(&mut run_loaded_rounds(30, padding, 0, 3), 0));
+    // The load takes 12 rounds to show.
+    assert_eq!(counts, [30, 12 + 18 / 2]);
+}

@@ -379,7 +379,9 @@ impl Harness {
 
     pub fn has_complained(&mut self) -> bool {
         !self
-            .take_sent(|body| matches!(body, Body::Complaint { .. }).then_some(()))
+            .take_sent(|body| {
+                matches!(body, Body::Complaint { .. } | Body::ComplaintNotice(_)).then_some(())
+            })
             .is_empty()
     }
 

@@ -336,3 +336,25 @@ fn store_no_progress_with_more_echoes_than_members() {
         assert_eq!(harness.has_complained(), expected_complaint);
     }
 }
+
+#[test]
+fn sign_complaint_only_while_a_quorum_complains() {
+    let mut harness = Harness::start_fresh(3);
+    for (operator, delay_ms, expected_signed) in [(1, 4_000, false), (2, 100, false), (1, 0, true)]
+    {
+        harness.deliver_message(operator, Body::ComplaintNotice(View(0)));
+        harness.advance_time(delay_ms);
+        let signed = harness.take_sent(|body| matches!(body, Body::Complaint { .. }).then_some(()));
+        assert_eq!(!signed.is_empty(), expected_signed);
+    }
+}
+
+#[test]
+fn repeat_complaint_rarely_but_at_once_to_a_returning_member() {
+    let mut harness = Harness::start_fresh(3);
+    harness.advance_time(6_000);
+    let notices = harness.take_sent(|body| matches!(body, Body::ComplaintNotice(_)).then_some(()));
+    assert_eq!(notices.len(), 5);
+    harness.deliver_reports(&[1], [0; 4]);
+    assert!(harness.has_complained());
+}
