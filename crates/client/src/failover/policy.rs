@@ -18,7 +18,7 @@ const BUDGET_DURATION_MS: u64 = 500;
 /// A response that is still arriving becomes late after this time.
 const MAX_TRANSFER_MS: u64 = 5_000;
 /// Time for which a part of a large response marks the client's link as busy.
-const BUSY_DURATION_MS: u64 = 1_000;
+const BUSY_DURATION_MS: u64 = 250;
 /// Interval at which a late call that has no hedge yet is checked again.
 const CHECK_INTERVAL_MS: u64 = 50;
 /// Failed calls, for each needed answer, that are replaced without backoff.
