@@ -30,6 +30,31 @@ time from one run; the second to fourth variants ran at the same time.
 - The cost: the delegate was the sender of the median share and so near the center, and the combiner is random.
   Between distant regions that can add an estimated 30 ms. A combiner that delivers just under 400 ms keeps its term.
 
+## Lateness must not cause traffic
+
+On 100 machines a packet cost 80 us, and late signatures made every operator broadcast requests and terms, which made
+everything later. The newest checkpoint was also requested from all peers every 400 ms without backoff.
+
+| Variant | Healthy | Combiner and 32 silent | 33 silent, one 1 s late |
+|---|---|---|---|
+| Every waiting operator asks all peers | 40 ms, 69 | 460 ms, 136 | 1,040 ms, 885 |
+| **One collector in each 100 ms asks all, the others ask 3** | 40 ms, 69 | 300 ms, 88 | 1,040 ms, 103 |
+
+A collector's signature is also the evidence against a combiner: if no collector gets a quorum of shares, no
+other combiner would. Rejected on paper:
+
+- Two combiners for each block and no terms. It doubles the healthy traffic, both are faulty for 11% of the blocks,
+  and every member has to find the forgers. Certificates do not name members that vote and withhold shares.
+- Sending the share to further combiners after each timeout. A slow quorum then activates all of them.
+- Fixed standby collectors. An adversary that knows them takes them too.
+
+The costs: each silent collector in a row adds 100 ms. We expected at most the former 460 ms, but a committee of 31
+with three in a row took 560 ms, until the combiner was replaced. A faulty combiner that only relays the collectors'
+signatures keeps its term, as one that delivered just under 400 ms did before; blocks then take 260 to 360 ms, plus 100 ms
+for each silent collector.
+
+Version reports were 50 messages a second for ever. They are now about 3, and a member counts as connected for 40 s, not 6 s.
+
 ## Waiting clients
 
 Each block signature woke every waiting handler, and each had a 150 ms timer. One task now looks up all awaited

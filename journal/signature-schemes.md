@@ -131,6 +131,23 @@ Each liar costs a search at least one pairing product, so no search could halve 
 The proof costs every operator four constant-time multiplications and 39 bytes a share. Suspects' shares were at
 first still verified with pairings; a review showed that one repeated share forces 32 of those.
 
+## A new leader among 33 forgers
+
+On 100 saturated machines each new leader searched 67 votes for the same forgers in 200 to 240 ms, and was
+replaced for it. It now prefers the signers of the last quorum certificate. With votes in bursts of 10 that takes 6
+pairing checks and no search. If the forgers have changed, it takes one check more than the search. These are
+operation counts from `tests/share_set.rs`; no time was measured.
+
+- Waiting for the preferred members until a timeout would let one of them, by withholding, make the round slower than
+  the search. So each attempt still verifies deferred votes, up to one invalid one.
+- Only certificates of votes are used, because a forger can send valid complaints.
+- Proofs on votes would cost every healthy round four multiplications at every operator. Not built.
+- A search on another thread would take the same CPU time, which is what such a machine lacks. Not built.
+
+A second cost came from reading the code: every round or block that reached its timeout verified all 33 suspects again, so
+a slow 67th member cost 33 pairings for each message. After one such futile search, the next takes three timeouts. A
+repaired suspect that is the 67th then waits that long once.
+
 ## Distribution of shares
 
 Checkpoint shares go to all peers, so no aggregator can fail: 50 messages per second and operator.
@@ -139,4 +156,4 @@ For 10 blocks per second that would be 990 more, so block shares go to the leade
 Resending shares until peers confirm them needs confirmations and per-peer state. Instead, whoever
 lacks a signature broadcasts a request with a bitmap of the shares that it holds, and peers answer
 with the signature or their share. The same path serves lost shares, followers, diverged operators
-and a silent leader. Requests are batched every 150 ms. `docs/signing.md` has the measurements.
+and a silent leader. Requests are batched every 150 ms. `acknowledgment-path.md` has the later changes.

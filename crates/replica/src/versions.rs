@@ -14,10 +14,13 @@ use vidalia_types::{
 };
 
 const REPORT_INTERVAL_MS: u64 = 2_000;
+/// Report intervals between two reports to a member that needs none.
+const REFRESH_INTERVAL_COUNT: u64 = 15;
 /// A member counts as connected for this long after its last report.
-const REPORT_LIFETIME_MS: u64 = 3 * REPORT_INTERVAL_MS;
+const REPORT_LIFETIME_MS: u64 = (REFRESH_INTERVAL_COUNT + 5) * REPORT_INTERVAL_MS;
 
-/// The message that a member sends to each other member every `REPORT_INTERVAL_MS`.
+/// The message that a member sends to another every `REPORT_INTERVAL_MS` while either needs a
+/// reply, and otherwise once in `REFRESH_INTERVAL_COUNT` intervals.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct VersionReport {
     pub newest_version: ProtocolVersion,
@@ -26,6 +29,8 @@ pub struct VersionReport {
     pub approvers: u128,
     /// The approvals that the recipient's last report lacked.
     pub approvals: Vec<VersionApproval>,
+    /// Whether the sender has no report of the recipient with the same `approvers`.
+    pub needs_reply: bool,
 }
 
 /// A member's signature on the current `ActivationStatement`.
@@ -88,6 +93,9 @@ pub(crate) struct VersionExchange {
     approvals: Tally<Signature>,
     /// The members that sent an invalid approval since the last report. Theirs are not verified.
     ignored_senders: BTreeSet<OperatorId>,
+    /// The members whose report since the last interval had `needs_reply`.
+    requesters: BTreeSet<OperatorId>,
+    interval_count: u64,
     next_report_ms: u64,
 }
 
@@ -104,6 +112,8 @@ impl VersionExchange {
             approvals: Tally::new(governance.get_committee()),
             governance,
             ignored_senders: BTreeSet::new(),
+            requesters: BTreeSet::new(),
+            interval_count: 0,
             next_report_ms: 0,
         }
     }
@@ -151,8 +161,11 @@ impl VersionExchange {
             approvers: is_current.then_some(report.approvers),
             received_ms: now_ms,
         };
-        if self.reports.set_value(from, received)
-            && is_current
+        if !self.reports.set_value(from, received) {
+            return;
+        }
+        self.requesters.extend(report.needs_reply.then_some(from));
+        if is_current
             && !self.ignored_senders.contains(&from)
             && !(report.approvals.iter()).all(|approval| self.add_approval(approval))
         {
@@ -185,20 +198,32 @@ impl VersionExchange {
                 ))
             })
             .collect();
-        let build_report = |peer| {
+        let requesters = std::mem::take(&mut self.requesters);
+        self.interval_count += 1;
+        let build_report = |peer: OperatorId| {
             let known = (self.reports.get_value(peer)).and_then(|report| report.approvers);
+            let approvers = held.iter().map(|(bit, _)| bit).sum();
+            let needs_reply = known != Some(approvers);
+            // The offset spreads the refreshes of each sender and each recipient over the intervals.
+            let offset = u64::from(self.operator.0) + u64::from(peer.0);
+            let is_refresh_due =
+                (self.interval_count + offset).is_multiple_of(REFRESH_INTERVAL_COUNT);
+            if !needs_reply && !is_refresh_due && !requesters.contains(&peer) {
+                return None;
+            }
             let missing =
                 (held.iter()).filter(|(bit, _)| known.is_some_and(|bits| bits & bit == 0));
             let report = VersionReport {
                 newest_version: ProtocolVersion::NEWEST,
                 epoch: committee.epoch,
-                approvers: held.iter().map(|(bit, _)| bit).sum(),
+                approvers,
                 approvals: missing.map(|(_, approval)| *approval).collect(),
+                needs_reply,
             };
-            VersionAction::Send(peer, report)
+            Some(VersionAction::Send(peer, report))
         };
         (members().filter(|peer| *peer != self.operator))
-            .map(build_report)
+            .filter_map(build_report)
             .chain(self.sign_activation(now.unix_ms).map(VersionAction::Submit))
             .collect()
     }

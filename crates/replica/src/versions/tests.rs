@@ -10,6 +10,7 @@ struct Network {
     chain: TestChain,
     exchanges: Vec<VersionExchange>,
     now: Now,
+    delivered_count: usize,
 }
 
 fn create_exchange(chain: &TestChain, id: u16) -> VersionExchange {
@@ -23,6 +24,7 @@ impl Network {
         Self {
             exchanges: (0..4).map(|id| create_exchange(&chain, id)).collect(),
             chain,
+            delivered_count: 0,
             now: Now {
                 monotonic_ms: 0,
                 unix_ms: 0,
@@ -53,9 +55,14 @@ impl Network {
             for &id in online {
                 for action in self.exchanges[usize::from(id)].poll_actions(self.now, &governance) {
                     match action {
-                        VersionAction::Send(to, report) if online.contains(&to.0) => self.exchanges
-                            [usize::from(to.0)]
-                        .handle_report(self.now.monotonic_ms, OperatorId(id), &report),
+                        VersionAction::Send(to, report) if online.contains(&to.0) => {
+                            self.delivered_count += 1;
+                            self.exchanges[usize::from(to.0)].handle_report(
+                                self.now.monotonic_ms,
+                                OperatorId(id),
+                                &report,
+                            );
+                        }
                         VersionAction::Send(..) => {}
                         VersionAction::Submit(request) => self.execute_request(id, &request),
                     }
@@ -127,6 +134,7 @@ fn ignore_approvals_of_outsiders_other_signers_and_other_epochs() {
             epoch: Epoch(1),
             approvers: u128::MAX,
             approvals: vec![approval],
+            needs_reply: false,
         };
         network.exchanges[0].handle_report(network.now.monotonic_ms, OperatorId(3), &report);
     }
@@ -145,11 +153,28 @@ fn list_only_connected_members_that_lack_a_version() {
         epoch: Epoch(0),
         approvers: 0,
         approvals: Vec::new(),
+        needs_reply: false,
     };
     for from in [3, 4].map(OperatorId) {
         network.exchanges[0].handle_report(network.now.monotonic_ms, from, &report);
     }
     assert_eq!(list_members(&network), [OperatorId(3)]);
-    network.run_members(&[0, 1, 2]);
+    (0..5).for_each(|_| network.run_members(&[0, 1, 2]));
     assert_eq!(list_members(&network), []);
+}
+
+#[test]
+fn report_every_30_seconds_and_to_restarted_member() {
+    const MEMBERS: &[u16] = &[0, 1, 2, 3];
+    let mut network = Network::new();
+    network.run_members(MEMBERS);
+    network.delivered_count = 0;
+    // 120 s.
+    (0..15).for_each(|_| network.run_members(MEMBERS));
+    assert_eq!(network.delivered_count, 4 * 4 * 3);
+    network.exchanges[0] = create_exchange(&network.chain, 0);
+    network.run_members(MEMBERS);
+    for exchange in &network.exchanges {
+        assert_eq!(exchange.get_status().support[0].operators.len(), 3);
+    }
 }
