@@ -6,6 +6,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use vidalia_consensus::CONSENSUS_DST;
 use vidalia_crypto::{
     BlsSecretKey, ProvedShare, SignatureBatch, SignatureScheme, VerifyingKey, WeightedKey,
 };
@@ -28,6 +29,8 @@ const EXECUTION_NS: u64 = 3_500;
 const ADMISSION_NS: u64 = 300_000;
 /// The same for a request that is refused.
 const REFUSAL_NS: u64 = 30_000;
+/// The packets of a call, acknowledgments included, for each of its requests.
+const CALL_PACKET_COUNT: u64 = 2;
 const BLS_SIGNING_NS: u64 = 250_000;
 const BLS_VERIFICATION_NS: u64 = 1_200_000;
 /// For each share in an aggregation, an interpolation and a search for invalid ones.
@@ -57,12 +60,16 @@ impl CostMeter {
     }
 
     /// Returns the cost of work that an operator does once for each peer.
-    fn scale_to_reference(&self, cost_ns: u64) -> u64 {
+    pub fn scale_to_reference(&self, cost_ns: u64) -> u64 {
         cost_ns * REFERENCE_OPERATOR_COUNT / self.operator_count
     }
 
+    fn charge_per_peer(&self, count: usize, unit_ns: u64) {
+        self.charge_time(count, self.scale_to_reference(unit_ns));
+    }
+
     pub fn charge_message(&self, byte_count: usize) {
-        self.charge_time(1, self.scale_to_reference(MESSAGE_NS));
+        self.charge_per_peer(1, MESSAGE_NS);
         self.charge_time(byte_count, TRANSPORT_BYTE_NS);
     }
 
@@ -71,13 +78,14 @@ impl CostMeter {
     }
 
     /// A smaller committee divides the same clients among fewer operators, so each call costs less.
-    pub fn charge_call(&self, is_admitted: bool) {
+    pub fn charge_call(&self, is_admitted: bool, packet_ns: u64) {
         let unit_ns = if is_admitted {
             ADMISSION_NS
         } else {
             REFUSAL_NS
         };
-        let cost_ns = unit_ns * self.request_weight * self.operator_count;
+        let cost_ns =
+            (unit_ns + CALL_PACKET_COUNT * packet_ns) * self.request_weight * self.operator_count;
         self.charge_time(1, cost_ns / REFERENCE_OPERATOR_COUNT);
     }
 
@@ -103,7 +111,10 @@ impl SignatureScheme for MeteredScheme {
         message: &[u8],
         signature: &BlsSignature,
     ) -> bool {
-        self.1.charge_time(1, BLS_VERIFICATION_NS);
+        match keys {
+            [_] if dst == CONSENSUS_DST => self.1.charge_per_peer(1, BLS_VERIFICATION_NS),
+            _ => self.1.charge_time(1, BLS_VERIFICATION_NS),
+        }
         self.0.verify(keys, dst, message, signature)
     }
 
@@ -113,22 +124,22 @@ impl SignatureScheme for MeteredScheme {
         dst: &[u8],
         message: &[u8],
     ) -> Vec<bool> {
-        self.1.charge_time(shares.len(), SHARE_SEARCH_NS);
+        self.1.charge_per_peer(shares.len(), SHARE_SEARCH_NS);
         self.0.verify_shares(shares, dst, message)
     }
 
     fn screen_shares(&self, shares: &[ProvedShare<'_>], dst: &[u8], message: &[u8]) -> Vec<bool> {
-        self.1.charge_time(shares.len(), SHARE_SEARCH_NS);
+        self.1.charge_per_peer(shares.len(), SHARE_SEARCH_NS);
         self.0.screen_shares(shares, dst, message)
     }
 
     fn aggregate(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
-        self.1.charge_time(signatures.len(), AGGREGATION_NS);
+        self.1.charge_per_peer(signatures.len(), AGGREGATION_NS);
         self.0.aggregate(signatures)
     }
 
     fn interpolate(&self, shares: &[(usize, BlsSignature)]) -> Option<BlsSignature> {
-        self.1.charge_time(shares.len(), INTERPOLATION_NS);
+        self.1.charge_per_peer(shares.len(), INTERPOLATION_NS);
         self.0.interpolate(shares)
     }
 
@@ -139,10 +150,7 @@ impl SignatureScheme for MeteredScheme {
             .count();
         let meter = &self.1;
         meter.charge_time(request_count, ED25519_NS * meter.request_weight);
-        meter.charge_time(
-            signatures.len() - request_count,
-            meter.scale_to_reference(ED25519_NS),
-        );
+        meter.charge_per_peer(signatures.len() - request_count, ED25519_NS);
         self.0.verify_batch(signatures, secret_seed)
     }
 }

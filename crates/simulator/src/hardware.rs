@@ -8,6 +8,11 @@ pub(crate) const REFERENCE_OPERATOR_COUNT: u64 = 100;
 pub struct Hardware {
     /// CPU time that the operator's threads share; 1,000 is one core.
     pub cpu_millicores: u64,
+    /// The time that work takes on the fastest and the slowest machine. Most are near the first.
+    pub cost_percents: (u64, u64),
+    /// CPU time for each packet that a machine sends or receives, outside the operator's process.
+    pub packet_ns: u64,
+    pub packet_payload_bytes: usize,
     /// The rate of the network interface in each direction.
     pub megabits_per_second: u64,
     /// Longest time for which other connections' packets delay a control message at its sender.
@@ -25,12 +30,23 @@ impl Hardware {
     /// Two cores, and a network without loss.
     pub const REFERENCE: Self = Self {
         cpu_millicores: 2_000,
+        cost_percents: (100, 100),
+        packet_ns: 0,
+        packet_payload_bytes: 1_448,
         megabits_per_second: 1_000,
         max_queueing_ms: 10,
         loss_basis_points: 0,
         jitter_ms: 2,
         sync_ms: 2,
         disk_megabytes_per_second: 500,
+    };
+    /// Virtual machines with steal time, whose network is a tunnel that runs on the same two cores.
+    pub const TUNNELED: Self = Self {
+        cost_percents: (95, 135),
+        packet_ns: 80_000,
+        packet_payload_bytes: 60_000,
+        max_queueing_ms: 250,
+        ..Self::REFERENCE
     };
     /// Just enough CPU time for 30,000 requests a second.
     pub const SATURATED: Self = Self {

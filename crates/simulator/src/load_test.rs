@@ -1,6 +1,10 @@
 //! The description of a run under open-loop load.
 
-use crate::{FaultKind, Hardware, LaneMode, LeaderMode, StallMode, WithholdingMode};
+use std::ops::Range;
+
+use crate::{
+    FaultKind, Forgery, ForgeryMode, Hardware, LaneMode, LeaderMode, StallMode, WithholdingMode,
+};
 
 /// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
 /// Beside a Byzantine fault, `Slow` takes half of them.
@@ -42,17 +46,26 @@ pub struct LoadTest {
     pub copy_count: usize,
     /// Whether half of the requests choose their first operator by Zipf's law.
     pub has_hot_operators: bool,
+    /// In this interval the rate is 1.5 times as high, and every request first goes to one of a few operators.
+    pub burst_ms: Range<u64>,
     pub faults: Vec<LoadFault>,
     pub onset_ms: u64,
     pub load_ms: u64,
 }
+
+const INVALID_VOTES: FaultKind = FaultKind::InvalidVotes(Forgery {
+    mode: ForgeryMode::RandomValidEncoding,
+    send_early: true,
+    probability_per_period: 1.0,
+});
 
 fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
     use LoadFault::*;
     let slow = Slow {
         competing_thread_count: 16,
     };
-    let [subset, stall] = [
+    let [stale, subset, stall] = [
+        LeaderMode::StaleTime,
         LeaderMode::SendToSubset {
             honest_recipient_count: None,
         },
@@ -98,12 +111,18 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
                 ],
             )
         }
+        "tunneled" | "tunneled-burst" => (Hardware::TUNNELED, vec![]),
+        "tunneled-frozen" => (Hardware::TUNNELED, vec![Frozen]),
+        "tunneled-compound" => (
+            Hardware::TUNNELED,
+            vec![Byzantine(INVALID_VOTES), stale, DroppedRequests],
+        ),
         _ => return None,
     })
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 16] = [
+    pub const CASE_NAMES: [&str; 20] = [
         "healthy",
         "frozen",
         "degraded",
@@ -120,6 +139,10 @@ impl LoadTest {
         "flood",
         "withheld-votes",
         "subset-after-ban",
+        "tunneled",
+        "tunneled-frozen",
+        "tunneled-burst",
+        "tunneled-compound",
     ];
 
     /// Returns the case with `name`, one of `CASE_NAMES`.
@@ -141,7 +164,15 @@ impl LoadTest {
             } else {
                 30_000
             },
-            copy_count: if name == "copies" { 2 } else { 0 },
+            copy_count: match name {
+                "copies" => 2,
+                "tunneled-burst" | "tunneled-compound" => 1,
+                _ => 0,
+            },
+            burst_ms: match name {
+                "tunneled-burst" | "tunneled-compound" => 6_000..11_000,
+                _ => 0..0,
+            },
             has_hot_operators: matches!(name, "degraded-hot" | "degraded-compound"),
             faults,
             onset_ms,

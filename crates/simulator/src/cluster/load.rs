@@ -20,6 +20,7 @@ use crate::{
     Setup, SimulationError, ViewSample, Violation, hardware::REFERENCE_OPERATOR_COUNT,
 };
 
+const BURST_OPERATOR_PERCENT: usize = 8;
 const EXPIRY_MS: u64 = 20_000;
 const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
 /// The mean round trip, in which a client fetches a proof.
@@ -232,8 +233,10 @@ impl LoadRun<'_> {
 
     /// Schedules the requests of the next tick at random times. Each transfers the next receipt.
     fn create_requests(&mut self, client: usize) {
-        let due_count = (self.get_elapsed_ms() + TICK_INTERVAL_MS) * self.test.requests_per_second
-            / (1_000 * self.test.request_weight);
+        let (test, end_ms) = (self.test, self.get_elapsed_ms() + TICK_INTERVAL_MS);
+        let burst_ms = end_ms.clamp(test.burst_ms.start, test.burst_ms.end) - test.burst_ms.start;
+        let due_count =
+            (end_ms + burst_ms / 2) * test.requests_per_second / (1_000 * test.request_weight);
         let cluster = &mut self.cluster;
         for request_index in std::mem::replace(&mut self.request_count, due_count)..due_count {
             let id = ReceiptId(request_index % LOAD_TEST_STATE.receipt_count);
@@ -263,8 +266,13 @@ impl LoadRun<'_> {
                     .queue
                     .schedule_event(created_ms + delay_ms, Event::Submit { index, bytes });
             }
-            let rank = draw_rank(&mut cluster.rng, self.test.operator_count)
-                .filter(|_| self.test.has_hot_operators);
+            let rank = if test.burst_ms.contains(&(created_ms - self.start_ms)) {
+                Some(cluster.rng.random_range(
+                    0..(self.hot_operators.len() * BURST_OPERATOR_PERCENT).div_ceil(100),
+                ))
+            } else {
+                draw_rank(&mut cluster.rng, test.operator_count).filter(|_| test.has_hot_operators)
+            };
             let first_operator = rank.map(|rank| self.hot_operators[rank]);
             cluster.start_write(client, request, first_operator);
         }

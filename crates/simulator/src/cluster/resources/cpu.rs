@@ -11,6 +11,7 @@ const CORE_MILLICORES: u64 = 1_000;
 pub enum ThreadPool {
     Core,
     Http,
+    Network,
     Jobs(Queue),
 }
 
@@ -56,7 +57,7 @@ impl<T> Cpu<T> {
     }
 
     /// Returns the share of each running thread.
-    fn get_thread_millicores(&self) -> u64 {
+    pub fn get_thread_millicores(&self) -> u64 {
         let thread_count = self.running.len() as u64 + self.competing_thread_count;
         (self.millicores / thread_count.max(1)).clamp(1, CORE_MILLICORES)
     }

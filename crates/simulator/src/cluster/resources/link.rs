@@ -7,7 +7,6 @@ use rand_chacha::ChaCha8Rng;
 use vidalia_peers::{FRAME_LIFETIME, SendQueue};
 use vidalia_types::Channel;
 
-const PACKET_PAYLOAD_BYTES: usize = 1_448;
 /// IP, TCP and TLS headers.
 const PACKET_HEADER_BYTES: usize = 74;
 /// Linux's retransmission timeout exceeds the round trip by this much.
@@ -19,6 +18,7 @@ pub struct Frame {
     pub bytes: Rc<[u8]>,
     /// The length of `bytes` if each request in it were repeated by its weight.
     pub scaled_byte_count: usize,
+    pub packet_count: usize,
     /// Shared by the two copies of an urgent message.
     pub is_delivered: Option<Rc<Cell<bool>>>,
 }
@@ -30,12 +30,8 @@ impl vidalia_peers::Frame for Frame {
 }
 
 impl Frame {
-    fn count_packets(&self) -> usize {
-        self.scaled_byte_count.div_ceil(PACKET_PAYLOAD_BYTES)
-    }
-
     pub fn count_wire_bytes(&self) -> usize {
-        self.scaled_byte_count + self.count_packets() * PACKET_HEADER_BYTES
+        self.scaled_byte_count + self.packet_count * PACKET_HEADER_BYTES
     }
 }
 
@@ -62,6 +58,8 @@ pub struct Link {
     sent_bytes: usize,
     /// The socket takes no frame while `sent_bytes` has reached this.
     window_bytes: usize,
+    /// Frames that are written in one millisecond share their packets.
+    pub last_write_ms: u64,
     /// Nothing is transmitted before this time.
     pub blocked_until_ms: u64,
     /// Whether a new connection starts at `blocked_until_ms`.
@@ -75,6 +73,7 @@ impl Link {
             sent_frames: VecDeque::new(),
             sent_bytes: 0,
             window_bytes,
+            last_write_ms: 0,
             blocked_until_ms: 0,
             is_disconnected: false,
         }
@@ -115,7 +114,7 @@ impl Link {
             || path.loss_basis_points > 0 && rng.random_ratio(path.loss_basis_points, 10_000);
         let is_tail_lost = is_lost();
         let mut lost_count =
-            usize::from(is_tail_lost) + (1..frame.count_packets()).filter(|_| is_lost()).count();
+            usize::from(is_tail_lost) + (1..frame.packet_count).filter(|_| is_lost()).count();
         let recovery_ms = path.arrival_ms + path.round_trip_ms * 5 / 4;
         let mut timeout_ms = MIN_RETRANSMISSION_TIMEOUT_MS + path.round_trip_ms;
         let arrival_ms = match (is_tail_lost, lost_count) {
@@ -162,6 +161,7 @@ mod tests {
         Frame {
             bytes: [0].into(),
             scaled_byte_count,
+            packet_count: 1,
             is_delivered: None,
         }
     }

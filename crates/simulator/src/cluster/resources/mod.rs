@@ -35,6 +35,8 @@ enum TaskResult {
 /// The resources of one process.
 struct Host {
     cpu: Cpu<TaskResult>,
+    cost_percent: u64,
+    uncharged_packet_ns: u64,
     /// The time of the earliest pending `MachineEvent::TaskEnd`.
     next_task_end_ms: u64,
     is_turn_running: bool,
@@ -53,8 +55,12 @@ struct Host {
 }
 
 impl Host {
-    fn new(hardware: Hardware, machine_count: usize) -> Self {
+    fn new(hardware: Hardware, index: usize, machine_count: usize) -> Self {
+        let (min_percent, max_percent) = hardware.cost_percents;
+        let [rank, max_rank] = [index + 1, machine_count].map(|rank| (rank as u64).pow(3));
         Self {
+            cost_percent: min_percent + (max_percent - min_percent) * rank / max_rank,
+            uncharged_packet_ns: 0,
             cpu: Cpu::new(hardware.cpu_millicores),
             next_task_end_ms: u64::MAX,
             is_turn_running: false,
@@ -79,14 +85,14 @@ pub(super) struct Resources {
 impl Resources {
     pub fn new(hardware: Hardware, machine_count: usize) -> Self {
         let hosts = (0..machine_count)
-            .map(|_| Host::new(hardware, machine_count))
+            .map(|index| Host::new(hardware, index, machine_count))
             .collect();
         Self { hardware, hosts }
     }
 
     /// Discards the tasks and the inbound connections of the previous process at `index`.
     pub fn reset_host(&mut self, index: usize) {
-        self.hosts[index] = Host::new(self.hardware, self.hosts.len());
+        self.hosts[index] = Host::new(self.hardware, index, self.hosts.len());
     }
 
     pub fn queue_input(&mut self, index: usize, input: Input) {
@@ -130,9 +136,9 @@ impl Cluster<'_> {
             self.queue.now_ms * MILLISECOND_NS,
             cost_ns + self.meter.take_total_ns(),
         );
-        self.get_host(index)
-            .cpu
-            .submit_task(now_ns, pool, cost_ns, result);
+        let host = self.get_host(index);
+        host.cpu
+            .submit_task(now_ns, pool, cost_ns * host.cost_percent / 100, result);
         self.schedule_task_end(index);
     }
 
@@ -221,6 +227,9 @@ impl Cluster<'_> {
                 .for_each(|byte_count| self.meter.charge_message(byte_count));
             self.submit_task(index, ThreadPool::Core, 0, None);
         }
+        if let cost_ns @ 1.. = std::mem::take(&mut self.get_host(index).uncharged_packet_ns) {
+            self.submit_task(index, ThreadPool::Network, cost_ns, None);
+        }
         Ok(())
     }
 
@@ -269,9 +278,10 @@ impl Cluster<'_> {
 
     /// Charges the HTTP thread at `index` for one client's call.
     pub(super) fn charge_call(&mut self, index: usize, is_admitted: bool) {
-        if self.resources.is_some() {
+        if let Some(resources) = &self.resources {
             self.meter.take_total_ns();
-            self.meter.charge_call(is_admitted);
+            self.meter
+                .charge_call(is_admitted, resources.hardware.packet_ns);
             self.submit_task(index, ThreadPool::Http, 0, None);
         }
     }

@@ -66,22 +66,42 @@ impl Resources {
     }
 
     /// Returns when `frame` has passed the interfaces at both ends of its link.
-    fn reserve_interfaces(&mut self, now_ms: u64, key: LinkKey, frame: &Frame) -> u64 {
+    /// Each of its packets, and one acknowledgment, takes `packet_ns` of CPU time at both.
+    fn reserve_interfaces(
+        &mut self,
+        now_ms: u64,
+        key: LinkKey,
+        frame: &Frame,
+        packet_ns: u64,
+    ) -> u64 {
         let byte_count = frame.count_wire_bytes() as u64;
-        let duration_ns = byte_count * 8_000 / self.hardware.megabits_per_second;
-        let extend_queue = |end_ns: &mut u64| {
+        let transmission_ns = byte_count * 8_000 / self.hardware.megabits_per_second;
+        let is_appended =
+            std::mem::replace(&mut self.get_link(key).last_write_ms, now_ms) == now_ms;
+        let packet_count = frame.packet_count as u64 + 1 - 2 * u64::from(is_appended);
+        let [egress_ns, ingress_ns] = [key.sender, key.receiver].map(|index| {
+            let host = &mut self.hosts[index];
+            host.uncharged_packet_ns += packet_count * packet_ns;
+            transmission_ns.max(
+                packet_count * packet_ns * host.cost_percent * 10
+                    / host.cpu.get_thread_millicores(),
+            )
+        });
+        let extend_queue = |end_ns: &mut u64, duration_ns| {
             *end_ns = (*end_ns).max(now_ms * MILLISECOND_NS) + duration_ns;
             *end_ns
         };
-        let ingress_end_ns = extend_queue(&mut self.hosts[key.receiver].interface.ingress_end_ns);
+        let mut end_ns: u64 = extend_queue(
+            &mut self.hosts[key.receiver].interface.ingress_end_ns,
+            ingress_ns,
+        );
         let sender = &mut self.hosts[key.sender];
         sender.sent_bytes += byte_count;
-        let mut end_ns = ingress_end_ns.max(extend_queue(&mut sender.interface.egress_end_ns));
+        end_ns = end_ns.max(extend_queue(&mut sender.interface.egress_end_ns, egress_ns));
         if matches!(key.channel, Channel::Control | Channel::ControlCopy) {
-            end_ns = end_ns.min(
-                extend_queue(&mut sender.interface.control_egress_end_ns)
-                    + self.hardware.max_queueing_ms * MILLISECOND_NS,
-            );
+            let control_end_ns =
+                extend_queue(&mut sender.interface.control_egress_end_ns, egress_ns);
+            end_ns = end_ns.min(control_end_ns + self.hardware.max_queueing_ms * MILLISECOND_NS);
         }
         end_ns / MILLISECOND_NS
     }
@@ -99,8 +119,11 @@ impl Cluster<'_> {
         let has_copy = channel == Channel::Control && message.is_urgent();
         let added_bytes =
             count_payload_bytes(message, bytes.len()) * (self.meter.request_weight as usize - 1);
+        let scaled_byte_count = bytes.len() + added_bytes;
         let frame = Frame {
-            scaled_byte_count: bytes.len() + added_bytes,
+            scaled_byte_count,
+            packet_count: scaled_byte_count
+                .div_ceil(self.get_resources().hardware.packet_payload_bytes),
             bytes,
             is_delivered: has_copy.then(Rc::<Cell<bool>>::default),
         };
@@ -137,12 +160,13 @@ impl Cluster<'_> {
             return;
         };
         let hardware = resources.hardware;
+        let packet_ns = self.meter.scale_to_reference(hardware.packet_ns);
         while let Some(frame) = resources.get_link(key).try_take_frame(now_ms) {
             resources.hosts[key.sender]
                 .uncharged_frames
                 .push(frame.scaled_byte_count);
             let path = Path {
-                arrival_ms: resources.reserve_interfaces(now_ms, key, &frame)
+                arrival_ms: resources.reserve_interfaces(now_ms, key, &frame, packet_ns)
                     + delay_ms
                     + self.rng.random_range(0..=hardware.jitter_ms),
                 round_trip_ms: 2 * delay_ms + hardware.jitter_ms,
