@@ -99,10 +99,9 @@ fn keep_rounds_short_under_packet_loss() {
 
 #[test]
 fn keep_votes_ahead_of_batches_on_the_links_of_hot_operators() {
-    let runs = Runs::run_case("degraded-hot", |test| {
-        test.hardware.megabits_per_second = 120
-    });
-    runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+    let runs = Runs::run_case("degraded-hot", |_| ());
+    runs.assert_proof_latency(MAX_PROOF_MS);
+    assert!(runs.compute_median(|report| report.compute_acknowledgment_ms(.., 99)) <= 2_400);
 }
 
 #[test]
