@@ -94,14 +94,17 @@ impl Latency {
     }
 
     /// Returns the duration of a round in which every link is as slow as it recently was once. A
-    /// round waits for its slowest link, so under loss or load that is typical. It is at most a third
-    /// of the timeout, because a faulty successor can use all the time that an honest one gets.
+    /// round waits for its slowest link, so under loss or load that is typical. It has a limit,
+    /// because a faulty successor can use all the time that an honest one gets.
     pub fn estimate_slow_round_ms(&self, context: &Context, now_ms: u64) -> u64 {
         let round_trip_ms = self
             .find_quorum_percentile_ms(context, now_ms, 99)
             .unwrap_or(0);
         let write_ms = self.writes.find_percentile_ms(90).unwrap_or(0);
-        (round_trip_ms + write_ms).min(context.timing.timeout_ms / 3)
+        let (round_ms, timing) = (round_trip_ms + write_ms, &context.timing);
+        // What a successor's term does not allow for counts twice: load also delays verification.
+        let excess_ms = round_ms.saturating_sub(timing.timeout_ms * 55 / 300);
+        (round_ms + excess_ms).min(timing.round_trip_ms.end)
     }
 
     fn find_quorum_percentile_ms(

@@ -51,8 +51,7 @@ impl Obligation {
     fn count_takeover_rounds(self) -> u64 {
         match self {
             Self::Respond => 0,
-            Self::OpenView => 2,
-            Self::ClosePeriod => ROUNDS_UNTIL_COMMIT,
+            Self::OpenView | Self::ClosePeriod => ROUNDS_UNTIL_COMMIT,
             _ => ROUNDS_UNTIL_COMMIT + 1,
         }
     }
@@ -82,14 +81,14 @@ pub(crate) struct Observations {
     pub has_honest_complaint: bool,
     /// See `Latency::compute_round_excess_ms`.
     pub round_excess_ms: u64,
+    /// See `Latency::estimate_slow_round_ms`.
+    pub slow_round_ms: u64,
 }
 
 pub(crate) struct LeaderMonitor {
     timing: Timing,
     backoff: Backoff,
     view_start_ms: u64,
-    /// The result of `Latency::estimate_slow_round_ms` at the last view change.
-    slow_round_ms: u64,
     /// The start of the view, then the times of the latest fresh commits.
     progress_ms: VecDeque<u64>,
     /// The `highest_ms` of the latest fresh commit of this view, or 0.
@@ -111,7 +110,6 @@ impl LeaderMonitor {
             timing,
             backoff: Backoff::default(),
             view_start_ms: now_ms,
-            slow_round_ms: 0,
             progress_ms: VecDeque::from([now_ms]),
             progress_timestamp_ms: 0,
             commit_intervals: Durations::default(),
@@ -179,7 +177,10 @@ impl LeaderMonitor {
                 .max(self.view_start_ms + term_ms)
         };
         let takeover_ms = timeout_ms * 55 / 100 + extension_ms;
-        let deadline_ms = compute_deadline_ms(timeout_ms + extension_ms, takeover_ms);
+        // The leader may have just begun a round at the end of the period.
+        let closing_ms = (ROUNDS_UNTIL_COMMIT + 1) * observed.slow_round_ms;
+        let deadline_ms =
+            compute_deadline_ms(closing_ms.max(timeout_ms + extension_ms), takeover_ms);
         let can_successor_close =
             lag_ms + deadline_ms + takeover_ms <= now_ms + MAX_CHECKPOINT_LAG_MS;
         // A leader that has committed cannot keep an increased timeout to delay periods: only a
@@ -203,7 +204,7 @@ impl LeaderMonitor {
     pub fn find_next_obligation(&self, observed: &Observations) -> (Obligation, u64) {
         (Obligation::ALL.into_iter())
             .filter_map(|obligation| {
-                let takeover_ms = obligation.count_takeover_rounds() * self.slow_round_ms;
+                let takeover_ms = obligation.count_takeover_rounds() * observed.slow_round_ms;
                 let deadline_ms = self.find_deadline_ms(obligation, observed)?;
                 Some((
                     obligation,
@@ -261,7 +262,7 @@ impl LeaderMonitor {
 
     /// Ends the view of which `observed` describes the last moment, and starts the next. A view
     /// has not failed if it ended early, or if it committed within an increased timeout.
-    pub fn change_view(&mut self, mut observed: Observations, slow_round_ms: u64) {
+    pub fn change_view(&mut self, mut observed: Observations) {
         observed.has_honest_complaint = false;
         let (obligation, deadline_ms) = self.find_next_obligation(&observed);
         let has_term_ended = obligation == Obligation::ClosePeriod && self.has_used_backoff();
@@ -279,7 +280,7 @@ impl LeaderMonitor {
             self.silent_leaders.insert(observed.leader);
         }
         self.restart_deadlines(observed.now_ms);
-        (self.is_proposal_awaited, self.slow_round_ms) = (true, slow_round_ms);
+        self.is_proposal_awaited = true;
     }
 
     fn has_used_backoff(&self) -> bool {

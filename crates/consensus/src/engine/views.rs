@@ -75,9 +75,7 @@ impl Consensus {
 
     fn enter_view(&mut self, now: Now, certificate: ComplaintCertificate) {
         let now_ms = now.monotonic_ms;
-        let slow_round_ms = self.latency.estimate_slow_round_ms(&self.context, now_ms);
-        self.monitor
-            .change_view(self.observe_leader(now), slow_round_ms);
+        self.monitor.change_view(self.observe_leader(now));
         let has_voted = self.safety.last_vote.round.view == self.get_view();
         self.spread_view_certificate(certificate);
         self.safety.view_certificate = certificate;
@@ -154,6 +152,7 @@ impl Consensus {
                 self.monitor.get_timeout_ms(),
             ),
             has_honest_complaint: self.pacemaker.has_honest_complaint(context, now_ms) && may_join,
+            slow_round_ms: self.latency.estimate_slow_round_ms(context, now_ms),
             round_excess_ms: self.latency.compute_round_excess_ms(context, now_ms),
         }
     }

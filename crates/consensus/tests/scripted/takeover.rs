@@ -67,7 +67,7 @@ fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
 #[test]
 fn give_successor_three_of_the_slowest_recent_rounds_of_a_quorum() {
     for (round_trips_ms, expected_timeout_ms) in
-        [([10, 180, 180], 540), ([10, 10, 900], 330), ([900; 3], 600)]
+        [([10, 150, 150], 570), ([10, 10, 900], 330), ([900; 3], 720)]
     {
         let mut harness = Harness::start_fresh(3);
         let parent = harness.extend_chain(None, 3, 10);
