@@ -135,7 +135,7 @@ first still verified with pairings; a review showed that one repeated share forc
 
 On 100 saturated machines each new leader searched 67 votes for the same forgers in 200 to 240 ms, and was
 replaced for it. It now prefers the signers of the last quorum certificate. With votes in bursts of 10 that takes 6
-pairing checks and no search. If the forgers have changed, it takes one check more than the search. These are
+verifications instead of 69. If the forgers have changed, it takes 73. These are
 operation counts from `tests/share_set.rs`; no time was measured.
 
 - Waiting for the preferred members until a timeout would let one of them, by withholding, make the round slower than
@@ -147,6 +147,15 @@ operation counts from `tests/share_set.rs`; no time was measured.
 A second cost came from reading the code: every round or block that reached its timeout verified all 33 suspects again, so
 a slow 67th member cost 33 pairings for each message. After one such futile search, the next takes three timeouts. A
 repaired suspect that is the 67th then waits that long once.
+
+The simulator ran these changes together with the collectors and the rarer version reports of `acknowledgment-path.md`,
+before it had a cost per packet: 100 saturated operators at 30,000 requests a second for 10 s, of which 33 forge votes
+and shares and do not propose. The cells list seeds 0 to 3.
+
+| | Replaced honest leaders | Acknowledgment p50, ms | Proof p99, ms |
+|---|---|---|---|
+| Before | 2, 0, 0, 1 | 1,317, 796, 883, 1,170 | 3,962, 3,112, 3,425, 4,077 |
+| After | 0, 0, 0, 0 | 746, 808, 742, 912 | 3,631, 3,169, 2,971, 4,323 |
 
 ## Distribution of shares
 
