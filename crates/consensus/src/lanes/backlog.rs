@@ -9,7 +9,15 @@ use borsh::BorshDeserialize;
 use vidalia_types::{Now, PublicKey, RawRequest, Signer, append_request};
 
 use super::{Lanes, recent::SharedRequests};
-use crate::{context::Context, limits::compute_request_weight};
+use crate::{
+    context::Context,
+    limits::{TRANSFER_BYTES, compute_request_weight},
+};
+
+/// The virtual time advances by at least this much while the waiting requests are sent once.
+const CYCLE_BYTES: u64 = TRANSFER_BYTES as u64;
+/// Cycles after its last request for which a key is not new.
+const REMEMBERED_CYCLES: u64 = 4;
 
 /// What an owner does with an admitted request.
 enum Disposition {
@@ -26,7 +34,8 @@ struct QueuedRequest {
     expires_at_ms: u64,
 }
 
-/// Shares the lane among signing keys by start-time fair queueing.
+/// Shares the lane among signing keys by start-time fair queueing. A new key starts one cycle earlier,
+/// so it does not wait for many keys that each keep a single request in the backlog.
 pub(crate) struct Backlog {
     pub recent: SharedRequests,
     /// The requests that wait for room, by virtual start time and arrival index.
@@ -53,7 +62,7 @@ impl Backlog {
             deferred: Vec::new(),
             encodings: BTreeSet::new(),
             virtual_finishes: BTreeMap::new(),
-            virtual_time: 0,
+            virtual_time: CYCLE_BYTES,
             arrival_count: 0,
             waiting_bytes: 0,
             total_bytes: 0,
@@ -156,9 +165,14 @@ impl Backlog {
             return;
         };
         let weight = compute_request_weight(&request.bytes);
-        let virtual_finish = self.virtual_finishes.entry(request.key).or_default();
-        let virtual_start = self.virtual_time.max(*virtual_finish);
-        *virtual_finish = virtual_start + weight as u64;
+        let previous_finish = self.virtual_finishes.get(&request.key);
+        let virtual_start = previous_finish.map_or(self.virtual_time - CYCLE_BYTES, |finish| {
+            self.virtual_time.max(*finish)
+        });
+        (self.virtual_finishes).insert(
+            request.key,
+            virtual_start.max(self.virtual_time) + weight as u64,
+        );
         self.waiting_bytes += weight;
         (self.waiting).insert((virtual_start, request.arrival_index), request);
     }
@@ -166,8 +180,15 @@ impl Backlog {
     /// Drops the deferred requests that have committed, and schedules those whose deferral has ended.
     pub fn review_deferred_requests(&mut self, state: (&Context, &Lanes), now: Now) {
         // Without a backlog, no key has delayed another.
-        (self.virtual_finishes)
-            .retain(|_, finish| !self.waiting.is_empty() && *finish > self.virtual_time);
+        let max_finish = if self.waiting.is_empty() {
+            self.virtual_time
+        } else {
+            u64::MAX
+        };
+        self.virtual_finishes.retain(|_, finish| {
+            *finish = max_finish.min(*finish);
+            *finish + REMEMBERED_CYCLES * CYCLE_BYTES > self.virtual_time
+        });
         for request in std::mem::take(&mut self.deferred) {
             self.schedule_request(state, now, request);
         }
@@ -196,7 +217,8 @@ impl Backlog {
             }
         }
         // The time advances even if every request has a new key, so that no earlier one starves.
-        let service_bytes = byte_count.div_ceil(self.virtual_finishes.len().max(1));
+        let service_bytes = (TRANSFER_BYTES * requests.len())
+            .div_ceil((requests.len() + self.waiting.len()).max(1));
         self.virtual_time = self.virtual_time.max(previous_time + service_bytes as u64);
         requests.sort_unstable_by_key(|request| request.arrival_index);
         let mut payload = Vec::with_capacity(byte_count);

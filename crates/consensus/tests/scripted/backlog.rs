@@ -5,13 +5,17 @@ use vidalia_types::*;
 
 use crate::harness::*;
 
+fn take_batches(harness: &mut Harness) -> Vec<Batch> {
+    harness.take_sent(|body| match body {
+        Body::Batch(batch) => Some(batch),
+        _ => None,
+    })
+}
+
 /// Returns the requests that the operator sends until `duration_ms` from now.
 fn collect_sent_requests(harness: &mut Harness, duration_ms: u64) -> Vec<Vec<u8>> {
     harness.advance_time(duration_ms);
-    let batches = harness.take_sent(|body| match body {
-        Body::Batch(batch) => Some(batch),
-        _ => None,
-    });
+    let batches = take_batches(harness);
     let requests = batches
         .iter()
         .flat_map(|batch| split_payload(&batch.payload).flatten());
@@ -142,4 +146,25 @@ fn drop_request_that_expires_before_a_block_can_order_it() {
     }
     commit_batches(&mut harness, &[batch]);
     assert_eq!(collect_sent_requests(&mut harness, 300), requests[1..]);
+}
+
+#[test]
+fn send_request_of_quiet_account_before_those_of_many_steady_accounts() {
+    let mut harness = Harness::start_with_rate(3, 400);
+    let submit_requests = |harness: &mut Harness, nonce| {
+        for account in (1..=100).map(AccountId) {
+            harness
+                .consensus
+                .submit_request(&build_account_request(account, u64::MAX, nonce, 0));
+        }
+    };
+    submit_requests(&mut harness, 0);
+    harness.consensus.submit_request(&build_request(0, 150_000));
+    harness.advance_time(200);
+    let batches = take_batches(&mut harness);
+    submit_requests(&mut harness, 1);
+    let quiet = build_account_request(AccountId(101), u64::MAX, 0, 0);
+    harness.consensus.submit_request(&quiet);
+    commit_batches(&mut harness, &batches);
+    assert!(collect_sent_requests(&mut harness, 300)[..20].contains(&quiet));
 }

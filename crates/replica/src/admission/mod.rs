@@ -164,6 +164,23 @@ fn compute_entry_bytes(request: &RawRequest) -> usize {
     size_of::<u32>() + size_of::<PublicKey>() + size_of::<Signature>() + request.get_body().len()
 }
 
+/// Refuses all `candidates` that need room if one has found none. A client learns of a partial refusal
+/// only once the admitted requests commit, but takes a whole call to another operator at once.
+fn extend_refusal(candidates: &mut [Result<Candidate<'_>, Refusal>]) {
+    if (candidates.iter())
+        .any(|result| matches!(result, Err(Refusal::Overloaded | Refusal::SignerRate)))
+    {
+        for result in candidates {
+            if result
+                .as_ref()
+                .is_ok_and(|candidate| candidate.charge.is_some())
+            {
+                *result = Err(Refusal::Overloaded);
+            }
+        }
+    }
+}
+
 fn has_valid_signature(id: &RequestId, request: &RawRequest) -> bool {
     verify_signature(
         &request.get_public_key(),
@@ -258,10 +275,14 @@ impl Admission {
         };
         let (mut free_bytes, capacity) = (self.get_free_bytes(), self.get_capacity());
         self.quotas.lock().advance_time(now.monotonic_ms, capacity);
-        let candidates: Vec<_> = requests
+        let has_backlog = free_bytes < capacity.backlog_bytes;
+        let mut candidates: Vec<_> = requests
             .iter()
             .map(|bytes| self.check_request(now, bytes, state, &mut free_bytes))
             .collect();
+        if has_backlog {
+            extend_refusal(&mut candidates);
+        }
         let mut signatures = SignatureBatch::new();
         for Candidate { id, request, .. } in candidates.iter().flatten() {
             signatures.add(

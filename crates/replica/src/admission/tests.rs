@@ -249,3 +249,10 @@ fn refuse_no_trader_that_loses_half_of_its_races_or_whose_requests_others_repeat
     }
     assert_eq!(count_admitted(&admission, 0, &build_request(0), 1), 1);
 }
+
+#[test]
+fn refuse_whole_call_that_does_not_fit_behind_a_backlog() {
+    let admission = create_admission(LANE_CAPACITY / 2);
+    let counts = [600, 100].map(|count| count_admitted(&admission, 0, &build_request(0), count));
+    assert_eq!(counts, [0, 100]);
+}
