@@ -31,6 +31,20 @@ have scripted tests only.
 | Complain when most ready batches outlast eight commits with spare room | Not built. A leader whose jobs took up to 400, 800 or 1,200 ms was already replaced in 8 of 9 runs, and p99 was at most 1.5 s, so the simulator could show no gain. |
 | A complaint names its period | Not built. The signed statement is part of the logged view certificate, so it needs a migration. Faulty operators can therefore still collect stray complaints over a long view. |
 
+## Notices instead of periods
+
+A complaint that names its period changes a stored certificate, and needs a rule for quorums that straddle a
+boundary. Unsigned notices reach the same end without either: nothing can be collected, because an operator
+signs only while a quorum complains. The extra message delay is hidden by sending the notice 40 ms early. Early
+notices in a young view made two tests of successors' deadlines fail, and are useless there, so there are none.
+
+The second broadcast costs what the view certificate's broadcast did, which now goes to 16 peers. Complaints used
+to repeat every 250 ms, which was 200 messages a second at each of 100 machines.
+
+Three healthy leaders were replaced for omissions at 70,000 requests/s, because a quorum verified faster than they
+did. A commit of a busy registry now passes only over batches that were due before its own, or 2 s ago. A
+faulty leader gains those 2 s. Under the simulator's `overload`, 4 honest leaders are still replaced in 3 runs of 15 s.
+
 ## Not done
 
 The backoff is one module, but it keeps its decay and its reset when a member returns. Successors are still

@@ -1,7 +1,7 @@
 # Backoff resets and replayed fork evidence
 
 A [review](seam-review-of-messages.md#limits-that-remain) left two ways for faulty members to stop
-progress. Both are narrowed, and neither is closed. All numbers are from single simulated runs.
+progress. Both were first narrowed; the last two sections have the later fixes. All numbers are from single simulated runs.
 
 ## Backoff resets
 
@@ -51,7 +51,7 @@ the first row, and failed before the change. Its first bound, 1 s, was a wrong g
 | Every second, once all sequences have been reused | 6.0, 48.0 s | 1.2, 0 s |
 | Once, within 200 ms of each reuse | 3.0, 15.8 s | the same |
 
-**The second row is open.** Such evidence equals that of a faulty owner. By calculation, a member
+**The second row stayed open.** Such evidence equals that of a faulty owner. By calculation, a member
 that times each of 32 lost batches well closes a lane for about 8 minutes.
 
 | Rejected on paper | Reason |
@@ -62,3 +62,23 @@ that times each of 32 lost batches well closes a lane for about 8 minutes.
 
 To close it, an honest owner must never sign two batches for one position. That needs a restart counter
 in `BatchHeader`, which is a stored format, or a sync of each batch before it is sent.
+
+## Syncing each batch before it is sent
+
+In `fork_no_honest_lane_after_a_joint_restart`, stalls of 0.6 and 3.2 s gave 9 and 25 forks, and lanes refused requests for
+6.6 and 19.2 s of 20 s. With the sync there is neither. It costs one more `fsync` in each round, and about 9 ms of the
+simulated acknowledgment p50. Its cost for 100 operators on one disk was not measured.
+
+A restart counter was rejected on paper. It needs a second signature on each batch, and a faulty owner can raise it for
+every fork. Since honest owners no longer fork, the penalty starts at 16 s instead of 1 s. Batches that
+release 0.1.0 sent just before the upgrade are not in its log, so that one restart can still fork a lane.
+
+## Slow rounds and long delays
+
+With votes delayed by 800 ms and short round trips, resets kept 4, 7 and 10 operators without a checkpoint for
+21.5, 57.0 and 113.8 s. One reset operator and the faulty ones are `f + 1`, which all others joined. They now join only in
+the first 20 views after a commit, and all three gaps are below 20 s. Removing the rule would bring back the failure of
+[seed 42015](simulator.md). By reading, `f + 1` simultaneous resets still end views, which faulty members can cause about `2 f` times.
+
+Four of five cases with one-way delays of 1.7 to 4 s had no checkpoint in 400 s. All five sign now that the timeout can reach 128 times
+the configured one. That needs a long measured round trip, so an outage on a quick network still leaves at most 16 times.

@@ -186,13 +186,24 @@ fn report_active_segment_that_an_older_one_has_overwritten() {
 
 #[test]
 fn ignore_frame_within_request_behind_damage() {
+    check_frame_within_request(|batches| Record::Voted {
+        block: build_block_of(77, 0, &batches),
+        batches,
+    });
+    check_frame_within_request(|batches| Record::Batches {
+        batches,
+        is_own: false,
+    });
+}
+
+fn check_frame_within_request(
+    build_record: fn(Vec<std::sync::Arc<vidalia_types::ParsedBatch>>) -> Record,
+) {
     let body = [&[4], &encode(&build_safety(77))[..]].concat();
     let write_vote = |request: &[u8]| {
         let (disks, batches) = (Disks::default(), vec![build_batch_of(0, 1, request)]);
-        let block = build_block_of(77, 0, &batches);
         let (mut log, _) = disks.open_log().unwrap();
-        log.append(&[Record::Voted { block, batches }], true)
-            .unwrap();
+        log.append(&[build_record(batches)], true).unwrap();
         (list_segments(&disks, ".active").remove(0).0, disks)
     };
     let marker = vec![0xa5; 8 + body.len()];

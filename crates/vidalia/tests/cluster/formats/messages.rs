@@ -165,6 +165,7 @@ fn encode_consensus_messages() -> Samples {
             last_vote: Some((VOTE, signature)),
         })),
         Body::Report(progress),
+        Body::ComplaintNotice(View(3)),
     ];
     encode_values("consensus", &bodies)
 }
