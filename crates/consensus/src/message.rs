@@ -1,14 +1,15 @@
 //! Peer messages of lanes and consensus.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Batch, BatchDigest, BatchHeader, Block, BlockHash, BlsSignature, ComplaintCertificate, Epoch,
     OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData, encode,
+    limits::MAX_OPERATORS,
 };
 
-use crate::Proposal;
+use crate::{Proposal, limits::MAX_LANE_BATCHES};
 
 use crate::Progress;
 
@@ -58,11 +59,28 @@ pub struct ProbeReply {
     pub last_vote: Option<(VoteData, BlsSignature)>,
 }
 
+/// Most queries in one request: every uncommitted sequence of every lane.
+const MAX_QUERIES: usize = MAX_OPERATORS * MAX_LANE_BATCHES as usize;
+
+/// Decodes a list of at most `MAX_LENGTH` items, for items that are much larger than their encoding.
+pub(crate) fn read_bounded_list<T: BorshDeserialize, R: io::Read, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        let message = format!("expected a list of at most {MAX_LENGTH} items, got {length}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 /// The content of a `Message`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     Batch(Batch),
-    BatchRequest(Vec<BatchQuery>),
+    BatchRequest(
+        #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_QUERIES>")] Vec<BatchQuery>,
+    ),
     ForkEvidence(Box<ForkEvidence>),
     Progress(Progress),
     Proposal(Proposal),

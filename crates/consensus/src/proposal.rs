@@ -7,10 +7,14 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    BatchDigest, BatchReference, Block, BlockHash, ComplaintCertificate, Multisignature, OperatorId,
+    BatchDigest, BatchReference, Block, BlockHash, ComplaintCertificate, Multisignature,
+    OperatorId, limits::MAX_BLOCK_BATCHES,
 };
 
-use crate::{Body, context::Context, lanes::Lanes, limits::MAX_LANE_BATCHES, peers::Peers};
+use crate::{
+    Body, context::Context, lanes::Lanes, limits::MAX_LANE_BATCHES, message::read_bounded_list,
+    peers::Peers,
+};
 
 const _: () = assert!(MAX_LANE_BATCHES <= u8::MAX as u64);
 
@@ -121,6 +125,7 @@ enum BatchName {
 struct EncodedProposal {
     /// The block without its batches.
     header: Block,
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_BLOCK_BATCHES>")]
     batches: Vec<(OperatorId, BatchName)>,
     block_hash: Option<BlockHash>,
     opening: Option<Box<Opening>>,

@@ -69,6 +69,11 @@ impl<F: Frame, T: Ord> SendQueue<F, T> {
         self.frames.front().map(|(frame, _)| frame)
     }
 
+    /// Returns when the first frame was queued.
+    pub fn get_first_time(&self) -> Option<&T> {
+        self.frames.front().map(|(_, time)| time)
+    }
+
     /// Marks the next `byte_count` bytes as consumed.
     pub fn consume_bytes(&mut self, byte_count: usize) {
         self.offset += byte_count;

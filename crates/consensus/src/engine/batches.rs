@@ -148,7 +148,7 @@ impl Consensus {
         self.append_batches(&verified);
         for (lane, batch) in verified {
             if let Some(evidence) = self.lanes.insert_batch(now_ms, lane, batch) {
-                self.handle_fork_evidence(now_ms, &evidence, true);
+                self.handle_verified_fork(now_ms, &evidence);
             }
         }
         let superseded = self.scheduler.extract_waiting(|received| {

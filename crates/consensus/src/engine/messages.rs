@@ -151,13 +151,31 @@ impl Consensus {
         if !self.lanes.record_fork(&self.context, now_ms, evidence) {
             return false;
         }
-        let body = Body::ForkEvidence(Box::new(*evidence));
         if self.leader.is_some() {
-            self.context.broadcast_message(body);
+            self.context
+                .broadcast_message(Body::ForkEvidence(Box::new(*evidence)));
         } else if is_own_discovery {
-            self.context.send_message(self.get_leader_member(), body);
+            self.report_fork(now_ms, evidence);
         }
         true
+    }
+
+    /// Reports the `evidence` of two verified batches even if it is not new. Their owner may have sent
+    /// earlier evidence to this operator alone, so that the leader keeps ordering the other version.
+    pub(super) fn handle_verified_fork(&mut self, now_ms: u64, evidence: &ForkEvidence) {
+        if !self.handle_fork_evidence(now_ms, evidence, true)
+            && self.leader.is_none()
+            && self.next_fork_reports_ms.get(&evidence.0[0].0.lane) <= Some(&now_ms)
+        {
+            self.report_fork(now_ms, evidence);
+        }
+    }
+
+    fn report_fork(&mut self, now_ms: u64, evidence: &ForkEvidence) {
+        let next_ms = now_ms + self.context.timing.fork_report_ms;
+        (self.next_fork_reports_ms).insert(evidence.0[0].0.lane, next_ms);
+        let body = Body::ForkEvidence(Box::new(*evidence));
+        self.context.send_message(self.get_leader_member(), body);
     }
 
     /// Justifies the lanes that a new leader throttles, so that no peer reports them as omitted.

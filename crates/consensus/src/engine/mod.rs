@@ -6,7 +6,10 @@ mod messages;
 mod takeover;
 mod views;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
@@ -98,6 +101,8 @@ pub struct Consensus {
     request_budgets: RateLimiter<usize>,
     /// Newcomers probe too.
     probe_budgets: RateLimiter<OperatorId>,
+    /// For each lane's owner, when a fork whose evidence is not new may be reported again.
+    next_fork_reports_ms: BTreeMap<OperatorId, u64>,
     executed_height: Height,
     /// When each block after `executed_height` committed.
     unexecuted_ms: VecDeque<u64>,
@@ -164,6 +169,7 @@ impl Consensus {
             new_views: vec![None; member_count],
             request_budgets: RateLimiter::new(request_rate, request_rate),
             probe_budgets: RateLimiter::new(request_rate, request_rate),
+            next_fork_reports_ms: BTreeMap::new(),
             unexecuted_ms: VecDeque::new(),
             is_lagging: false,
             executed_height: start.position.height,

@@ -200,7 +200,7 @@ impl Repair {
                 ),
                 None => 0,
             };
-            if room == 0 || lane.is_forked(now_ms) || !lane.is_vacant(lane.held_sequence + 1) {
+            if room == 0 || !lane.is_vacant(lane.held_sequence + 1) {
                 self.gaps.remove(&index);
                 self.fetcher.remove_item(&index);
                 continue;

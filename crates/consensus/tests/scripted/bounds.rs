@@ -3,7 +3,7 @@
 use vidalia_consensus::*;
 use vidalia_types::*;
 
-use crate::harness::*;
+use crate::{harness::*, lanes::take_queries};
 
 fn build_fork_evidence(lane: u16, sequence: u64) -> Body {
     let batches = [0, 1].map(|nonce| build_batch(lane, sequence, &build_request(nonce, 0)));
@@ -39,6 +39,83 @@ fn broadcast_fork_evidence_on_becoming_leader() {
     harness.deliver_message(2, Body::ViewCertificate(build_opening(1).view_certificate));
     let sent = harness.take_sent(|body| (body == evidence).then_some(()));
     assert_eq!(sent.len(), 1);
+}
+
+#[test]
+fn report_ordered_fork_although_its_owner_sent_the_evidence_first() {
+    for evidence_sequence in [1, 100] {
+        let mut harness = Harness::start_fresh(3);
+        let [held, ordered] = [0, 1].map(|nonce| {
+            Vec::from_iter(
+                (1..=8).map(|sequence| build_batch(1, sequence, &build_request(nonce, 0))),
+            )
+        });
+        for batch in held {
+            harness.deliver_message(1, Body::Batch(batch));
+        }
+        harness.deliver_message(1, build_fork_evidence(1, evidence_sequence));
+        let block = Block {
+            batches: ordered.iter().map(build_reference).collect(),
+            ..harness.build_block(None, 0, 1)
+        };
+        harness.deliver_block(&block, None);
+        harness.advance_time(100);
+        for batch in ordered {
+            harness.deliver_message(0, Body::Batch(batch));
+        }
+        let reports = harness.take_sent(|body| matches!(body, Body::ForkEvidence(_)).then_some(()));
+        assert_eq!(reports.len(), 1, "{evidence_sequence}");
+    }
+}
+
+#[test]
+fn fetch_reported_batch_of_lane_with_fork_evidence() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_message(1, build_fork_evidence(1, 100));
+    harness.deliver_reports(&[0, 2], [0, 1, 0, 0]);
+    harness.advance_time(300);
+    let queries = take_queries(&mut harness);
+    let first = queries.first().map(|query| (query.lane, query.sequence));
+    assert_eq!(first, Some((OperatorId(1), 1)));
+}
+
+#[test]
+fn refuse_to_decode_proposal_above_the_batch_limit() {
+    let mut block = Harness::start_fresh(3).build_block(None, 0, 1);
+    let reference = build_reference(&build_batch(1, 1, &build_request(0, 0)));
+    for (batch_count, is_valid) in [(512, true), (513, false), (260_000, false)] {
+        block.batches = vec![reference; batch_count];
+        let abbreviation = Abbreviation {
+            block_hash: BlockHash::default(),
+            sequences: vec![Some(1); batch_count],
+        };
+        let bytes = encode(&Proposal {
+            block: block.clone().into(),
+            abbreviation: Some(abbreviation.into()),
+            opening: None,
+            batch_delay_ms: 0,
+            needs_report: false,
+        });
+        assert!(bytes.len() < Channel::Control.get_max_message_bytes());
+        assert_eq!(
+            decode::<Proposal>(&bytes).is_ok(),
+            is_valid,
+            "{batch_count}"
+        );
+    }
+}
+
+#[test]
+fn refuse_to_decode_more_queries_than_all_lanes_hold() {
+    let query = BatchQuery {
+        lane: OperatorId(0),
+        sequence: 1,
+        digest: None,
+    };
+    for (query_count, is_valid) in [(128 * 64, true), (128 * 64 + 1, false)] {
+        let bytes = encode(&Body::BatchRequest(vec![query; query_count]));
+        assert_eq!(decode::<Body>(&bytes).is_ok(), is_valid, "{query_count}");
+    }
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub enum ConnectionError {
     Closed,
     #[error("no bytes received within the receive timeout")]
     Timeout,
+    #[error("a frame for a former member was not sent within the send timeout")]
+    SendTimeout,
     #[error("over {MAX_EXCESS_BYTES} received bytes were not application data")]
     ExcessBytes,
     #[error(transparent)]
@@ -127,6 +129,11 @@ impl Connection {
             last_read_at: now,
             last_write_at: now,
         })
+    }
+
+    /// Discards each further frame whose payload exceeds `byte_count`, including a partial one.
+    pub fn set_max_delivered_bytes(&mut self, byte_count: usize) {
+        self.frames.max_delivered_bytes = byte_count;
     }
 
     /// Records the readiness in `event`, and returns whether there is something to read.

@@ -30,6 +30,9 @@ use super::{
 const READ_BYTES: usize = 64 * 1024;
 /// Exceeds the number of connections to a current and a next committee on three channels.
 const MAX_EVENTS: usize = 1_024;
+/// Former members are outside the fault limit, and the core handles only their requests and progress
+/// reports, which are shorter than this.
+const MAX_FORMER_MESSAGE_BYTES: usize = 8 * 1024;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Identifies a link. `Control` sorts first, so it is read and written before `Lane`.
@@ -366,6 +369,10 @@ fn read_link<M: PeerMessage>(
     let Some(connection) = &mut link.connection else {
         return false;
     };
+    connection.set_max_delivered_bytes(match link.peer.is_former {
+        true => MAX_FORMER_MESSAGE_BYTES,
+        false => usize::MAX,
+    });
     let counters = statistics.get_counters(link.channel);
     let result = connection.read_frames(buffer, now, &mut |mut payload| {
         let mut channel = link.channel;

@@ -48,6 +48,10 @@ pub fn encode_frame<M: BorshSerialize>(
 /// declared length, and is bypassed by a frame that arrives in one piece.
 pub struct FrameReader {
     limit: usize,
+    /// A frame with a longer payload, within `limit`, is discarded without being buffered.
+    pub max_delivered_bytes: usize,
+    /// The bytes of a discarded frame that have not arrived yet.
+    remaining_discarded_bytes: usize,
     partial_frame: Vec<u8>,
 }
 
@@ -55,6 +59,8 @@ impl FrameReader {
     pub fn new(limit: usize) -> Self {
         Self {
             limit,
+            max_delivered_bytes: limit,
+            remaining_discarded_bytes: 0,
             partial_frame: Vec::new(),
         }
     }
@@ -66,11 +72,18 @@ impl FrameReader {
         mut input: &[u8],
         handle_payload: &mut impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
+        let max_delivered_bytes = self.max_delivered_bytes;
         let mut handle_frame = |frame: &[u8]| match &frame[HEADER_BYTES..] {
-            [] => Ok(()),
+            payload if payload.is_empty() || payload.len() > max_delivered_bytes => Ok(()),
             payload => handle_payload(payload),
         };
         while !input.is_empty() {
+            if self.remaining_discarded_bytes > 0 {
+                let byte_count = self.remaining_discarded_bytes.min(input.len());
+                self.remaining_discarded_bytes -= byte_count;
+                input = &input[byte_count..];
+                continue;
+            }
             if self.partial_frame.is_empty()
                 && let Some((frame, rest)) = input.split_at_checked(self.get_frame_length(input)?)
             {
@@ -83,9 +96,12 @@ impl FrameReader {
             let (piece, rest) = input.split_at(missing.min(input.len()));
             self.partial_frame.extend_from_slice(piece);
             input = rest;
-            if self.partial_frame.len() == self.get_frame_length(&self.partial_frame)? {
+            let frame_bytes = self.get_frame_length(&self.partial_frame)?;
+            if frame_bytes - HEADER_BYTES > max_delivered_bytes {
+                self.remaining_discarded_bytes = frame_bytes - self.partial_frame.len();
+                self.partial_frame = Vec::new();
+            } else if self.partial_frame.len() == frame_bytes {
                 handle_frame(&self.partial_frame)?;
-                let frame_bytes = self.partial_frame.len();
                 self.partial_frame.clear();
                 self.partial_frame
                     .shrink_to(MAX_RETAINED_BYTES.max(2 * frame_bytes));
@@ -155,6 +171,24 @@ mod tests {
         ) {
             let expected = messages.iter().map(encode).collect();
             prop_assert_eq!(read_in_pieces(&build_stream(&messages), piece_bytes), Ok(expected));
+        }
+
+        #[test]
+        fn discard_long_frames_without_buffering_them(
+            messages in vec(vec(any::<u8>(), 0..LIMIT - 4), 0..8),
+            piece_bytes in 1..700usize,
+        ) {
+            let (mut reader, mut payloads) = (FrameReader::new(LIMIT), Vec::new());
+            reader.max_delivered_bytes = LIMIT / 2;
+            for piece in build_stream(&messages).chunks(piece_bytes) {
+                reader.read_frames::<FrameLengthError>(piece, &mut |payload| {
+                    payloads.push(payload.to_vec());
+                    Ok(())
+                })?;
+                prop_assert!(reader.partial_frame.len() < HEADER_BYTES + LIMIT / 2);
+            }
+            let expected = messages.iter().map(encode).filter(|payload| payload.len() <= LIMIT / 2);
+            prop_assert_eq!(payloads, Vec::from_iter(expected));
         }
 
         #[test]

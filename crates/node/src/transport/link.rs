@@ -34,6 +34,9 @@ pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
 /// once more for each `FORMER_BYTES_PER_MESSAGE`: 100 messages or 128 KB a second.
 const FORMER_MESSAGE_COST: usize = 40;
 const FORMER_BYTES_PER_MESSAGE: usize = 32;
+/// A connection to a former member is closed once a frame has been queued for this long. Former members
+/// share one serving rate, so this bounds the sum of their queues.
+const FORMER_SEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// The `excess_bytes` of an ended connection that count as one message. An incomplete record then
 /// costs about the burst of a link.
 const EXCESS_BYTES_PER_MESSAGE: usize = 4;
@@ -231,6 +234,10 @@ impl Link {
         };
         if now > connection.last_read_at.max(self.paused_until) + RECEIVE_TIMEOUT {
             self.close_connection(&ConnectionError::Timeout, now);
+        } else if self.peer.is_former
+            && (self.queue.get_first_time()).is_some_and(|time| now > *time + FORMER_SEND_TIMEOUT)
+        {
+            self.close_connection(&ConnectionError::SendTimeout, now);
         } else if self.channel == Channel::Bulk && now > self.last_message_at + BULK_IDLE_TIMEOUT {
             self.close_connection(&ConnectionError::Closed, now);
         } else if now > connection.last_write_at + HEARTBEAT_INTERVAL && self.queue.is_empty() {

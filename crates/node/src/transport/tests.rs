@@ -495,12 +495,64 @@ fn answer_former_member_without_broadcasts_and_read_it_slowly() {
             .contains(&(OperatorId(0), broadcast))
     );
 
-    let (started_at, message) = (Instant::now(), TestMessage(Channel::Lane, vec![0; 500_000]));
+    let (started_at, message) = (Instant::now(), TestMessage(Channel::Lane, vec![1]));
     let transport = &mut network.endpoints[1].transport;
+    transport.queue_message(Recipient::All, TestMessage(Channel::Lane, vec![0; 500_000]));
     transport.queue_message(Recipient::All, message.clone());
     let expected = (OperatorId(1), message);
     network.run_until(|network| network.endpoints[0].inbox.contains(&expected));
     assert!(started_at.elapsed() > Duration::from_secs(2));
+}
+
+#[test]
+fn discard_large_messages_of_former_member() {
+    let mut network = Network::start(2);
+    network.check_delivery(1, 0);
+    network.run_for(SETTLING_TIME);
+    let mut table = network.table.clone();
+    table.get_mut(&OperatorId(1)).unwrap().is_former = true;
+    network.endpoints[0].transport.set_peers(table);
+    for channel in CHANNELS {
+        network.endpoints[0].inbox.clear();
+        let transport = &mut network.endpoints[1].transport;
+        for byte_count in [20_000, 4_096] {
+            transport.queue_message(Recipient::All, TestMessage(channel, vec![0; byte_count]));
+        }
+        let expected = (OperatorId(1), TestMessage(channel, vec![0; 4_096]));
+        network.run_until(|network| network.endpoints[0].inbox.contains(&expected));
+        let lengths = (network.endpoints[0].inbox.iter()).map(|(_, message)| message.1.len());
+        assert_eq!(lengths.max(), Some(4_096), "{channel:?}");
+    }
+}
+
+#[test]
+fn drop_responses_that_former_member_reads_slowly() {
+    let mut network = Network::start(2);
+    network.endpoints.truncate(1);
+    let mut table = network.table.clone();
+    table.get_mut(&OperatorId(1)).unwrap().is_former = true;
+    network.endpoints[0].transport.set_peers(table);
+    let Session {
+        mut socket,
+        mut tls,
+        ..
+    } = (network.dial_directly(1, REGISTRY_ID, Channel::Bulk)).unwrap();
+    for _ in 0..20 {
+        let message = TestMessage(Channel::Bulk, vec![0; 1_000_000]);
+        (network.endpoints[0].transport).queue_message(Recipient::Operator(OperatorId(1)), message);
+    }
+    network.run_until(|network| {
+        thread::sleep(Duration::from_millis(100));
+        // These calls fail once operator 0 has closed the connection.
+        _ = socket.read(&mut [0; 40_000]);
+        _ = tls.writer().write_all(&frame::HEARTBEAT_FRAME);
+        _ = tls.write_tls(&mut socket);
+        network
+            .get_counters(0, Channel::Bulk)
+            .dropped_messages
+            .get()
+            > 0
+    });
 }
 
 #[test]
