@@ -173,3 +173,55 @@ The budget counts open hedges. In a stall, a write that timed out therefore pass
 one, which was about to time out too. `limit_duplicates_while_the_registry_stalls` showed it on a loaded
 machine, with 16 hedges for a budget of 8. The Rust driver now starts no such hedge. The JavaScript and
 Python drivers were not changed.
+
+## Fourth design: budgets that a backlog does not enlarge
+
+On a saturated cluster the third design made 4.7 times the hedges of 0.1.0. A model of operators with
+queues, in `crates/client/tests/policy.rs`, reproduced that only once the backlog exceeded 5 s.
+
+| Cause | Correction |
+|---|---|
+| A write that was pending after 5 s was copied outside any budget. | Writes wait 10 s. |
+| The budget was a third of the open calls, so it grew with the backlog. | It is scaled by the deadline, and a hedge counts for 4 s after its end, which replaces the rule for expiring writes. Only a silent operator is exempt. |
+| A copy that was answered at once overtook honest calls. | It counts as having taken the median latency. |
+| Stalled writes used up the hedges of checkpoint reads: 7.1 s for one in the model. | One budget for each kind of traffic. |
+| One lost packet opened a circuit breaker. | An operator that sends other heads gets the answer deadline. |
+| After `Retry-After`, every waiting write called the operator. | A window of the calls that it admitted. |
+| After an outage, refusing operators were the only connected ones, and kept a write until it expired (3 of 2,000 simulator seeds). | After five failures, an exchange chooses among all operators. |
+
+Except for the window, the corrections were measured together.
+
+| Model: 100 operators, 30,000 writes | Before | After |
+|---|---|---|
+| Saturated: copies; submit-to-proof p99, s | 17,335; 28.7 | 250; 9.0 |
+| 33 drop writes, 1.5 times the capacity, the window alone: extra calls | 73,807 | 16,707 |
+| 33 drop writes from 5 s: p99, s | 2.50 | 2.50 |
+| 33 serve two thirds; a third of their load: p99, s | 3.10; 2.93 | 3.00; 2.91 |
+
+With half the budget, the last row was 3.10 and 3.03 s. That smaller budget, without the window, ran on
+real processes: 19 operators on 2 shared cores, 600,000 receipts with 10-byte terms, 9,000 writes/s for
+12 s, alternately.
+
+| Driver | Hedges | Committed per second | Proof p99, s |
+|---|---|---|---|
+| 0.1.0 | 4,592; 2,965; 2,973 | 5,013; 6,620; 6,770 | 16.6; 9.8; 8.7 |
+| Third design | 27,132; 19,194; 8,437 | 5,438; 6,072; 7,120 | 12.7; 8.8; 5.9 |
+| Fourth | 3,435; 2,178; 1,164 | 5,509; 7,019; 5,969 | 13.8; 5.8; 12.7 |
+
+Rates and latencies followed the machine's other load, so only the fall in hedges is shown. At 2,000
+writes/s with 6 of 19 operators faulty from 4 s of 20, proof p99 was 2,222 and 2,257 ms (paused), 2,192 and
+2,227 ms (acknowledge and drop), and 2,211 and 2,196 ms (no response). No run had an unknown outcome.
+
+### Cold jobs over HTTPS
+
+A handshake and a call take three round trips, which left 60 ms of the first deadline of 300 ms. Each of
+three late calls then got two hedges. The deadline is now 500 ms. Node.js also opened a second connection
+when a call followed a response in the same turn of the event loop, and another after each abort.
+
+### Open
+
+In the simulator's compound scenario with a packet tunnel, proof p99 is 9.3 s. Operators that drop writes
+look responsive there, because copies elsewhere commit two thirds of their calls, and the budget covers
+5% of the writes where 11% need it. A deadline of the median plus at most 500 ms, a margin of at most
+400 ms and a budget of all open calls together gave 6.7 s, but doubled the calls under overload, and four
+times as many requests expired. Applying them only while no refusal is recent is untried.
