@@ -9,12 +9,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Exceeds a rebuild of 40 GB over a link of 1 Gbit/s.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(900);
 
+/// Runs `command` to its end. The error of a failure has its output.
 pub fn run_program(command: &mut Command) -> Result<()> {
-    read_program_output(command).map(drop)
-}
-
-/// Runs `command` and returns its standard output. The error of a failure has all of its output.
-pub fn read_program_output(command: &mut Command) -> Result<String> {
     let output = command
         .output()
         .with_context(|| format!("cannot start {command:?}"))?;
@@ -25,7 +21,7 @@ pub fn read_program_output(command: &mut Command) -> Result<String> {
         "{command:?} ended with {}: {stdout}{stderr}",
         output.status
     );
-    Ok(stdout.into_owned())
+    Ok(())
 }
 
 pub async fn wait_until(

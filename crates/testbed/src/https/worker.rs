@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place};
 use vidalia_node::files::read_json;
-use vidalia_types::{AccountId, Acknowledgment, ByteString, Period, ReceiptId};
+use vidalia_types::{AccountId, ByteString, ReceiptId};
 
 use crate::{
     load::{DEFAULT_TIMEOUT_MS, cold_job::ColdClientSettings},
-    programs::read_program_output,
+    programs::run_program,
 };
 
 pub const READY_LINE: &str = "ready";
@@ -34,14 +34,9 @@ pub struct JobOutcome {
     pub error: Option<String>,
 }
 
-#[derive(Deserialize)]
-struct TransferOutput {
-    acknowledgment: Acknowledgment,
-}
-
 #[derive(clap::Args)]
 pub struct WorkerArguments {
-    /// Run `transfer` and `prove` of this executable instead of the Rust client.
+    /// Run `transfer --proof` of this executable instead of the Rust client.
     #[arg(long, value_name = "FILE")]
     vidalia: Option<PathBuf>,
     registry_file: PathBuf,
@@ -58,19 +53,14 @@ impl WorkerArguments {
         let key =
             serde_json::json!({"format_version": 1, "account": job.account, "seed": job.seed});
         std::fs::write(directory.path().join("key"), key.to_string())?;
-        let run_command = |arguments: String| {
-            let mut command = Command::new(std::path::absolute(executable)?);
-            command.current_dir(&directory).args(arguments.split(' '));
-            command
-                .arg(format!("--receipt={}", job.receipt))
-                .arg("--registry");
-            command.arg(std::path::absolute(&self.registry_file)?);
-            block_in_place(|| read_program_output(&mut command))
-        };
-        let output = run_command(format!("transfer --json --key key --to {}", job.to))?;
-        let TransferOutput { acknowledgment } = serde_json::from_str(&output)?;
-        let period = Period::from_timestamp(acknowledgment.block.record.timestamp_ms);
-        run_command(format!("prove --output proof --period {period}")).map(drop)
+        let mut command = Command::new(std::path::absolute(executable)?);
+        let arguments = format!(
+            "transfer --key key --proof proof --receipt {} --to {} --registry",
+            job.receipt, job.to
+        );
+        command.current_dir(&directory).args(arguments.split(' '));
+        command.arg(std::path::absolute(&self.registry_file)?);
+        block_in_place(|| run_program(&mut command))
     }
 }
 
