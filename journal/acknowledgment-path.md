@@ -66,4 +66,27 @@ That task and admission still take the read lock of the result window, which exe
 
 The acknowledgments of a batch repeat the block, its signature and most of the path. A shared-path format would
 need a parser in every client. gzip needs none: 32 binary acknowledgments of one block shrank from 14,724 to 3,824
-bytes. Its CPU cost was not measured; only the operator that a client asks pays it.
+bytes. Only the operator that a client asks pays for it. In an optimized build, on synthetic acknowledgments with paths of 12:
+
+| Results | 2 | 4 | 8 | 32 | 256 |
+|---|---|---|---|---|---|
+| Bytes saved | 530 | 1,640 | 3,970 | 17,700 | 145,600 |
+| Median time, us | 20 | 24 | 28 | 54 | 434 |
+
+The reference machines' tunnel spends an estimated 40 us on a packet of 1,500 bytes, so gzip pays from 4 results on, as before.
+
+## CPU time of the HTTP threads
+
+Release build, four operators with 300 requests/s each, shared machine, one run each. Idle work is included.
+
+| Requests in a call | us for a request | Signatures | Kernel | hyper, axum, tokio | gzip |
+|---|---|---|---|---|---|
+| 1.8 | 237 | 26% | 16% | 27% | 0% |
+| 7 | 106 | 49% | 11% | 15% | 3% |
+
+That is about 330 us for a call, with no function outside signatures above 1.5%; each call probably runs with cold caches. The
+guess that gzip was the cost was wrong. The cost follows the number of calls, not of transfers, and was not reduced.
+
+Under twice the ordering rate, the same threads spent over half of their time on signatures, including those of requests that a
+signer's rate then refused. Admission now refuses first. A call that is refused as a whole is charged to the read budget, which paces
+retries; its effect on the committed rate was not measured.

@@ -14,4 +14,13 @@ Two first attempts failed:
 - `openapi-python-client` refused the empty schemas of binary bodies. With those filled in, the client that it
   generates read a proof that `vidalia verify` accepted.
 
-Not solved: event streams and long polls are never idle, so four addresses can still hold all connections.
+## Long polls and proxies
+
+Event streams and long polls are never idle, so four addresses could still hold all connections: beside 16,400 long polls,
+`vidalia transfer` got no answer in 5 s. A full server now closes its oldest call while calls hold over three quarters of the
+connections, and the same transfer took 0.17 s. A separate limit for reads was rejected: a refused client that asks again at
+once is never idle either, and the oldest call needs no classification.
+
+Behind a proxy, all clients shared one address limit and one position in the read queue. The server now takes the last address
+of `X-Forwarded-For` on loopback connections. Cleanup counted connections, and would then have reset each rate every 4,096
+requests, so it counts new addresses.

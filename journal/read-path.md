@@ -47,3 +47,34 @@ With the first version at 80 million receipts, the HTTP thread had 52% of the sa
 ## Mirror
 
 The mirror now caches encoded responses and shares every proved route with the operator. A miss is one more HTTP call and a verification, so its rate of distinct proofs is no higher than an operator's. Coalescing misses into batch calls was not tried.
+
+## One budget for all reads
+
+This replaces the scheduler above. **Problem.** On 100 machines, 2,400 single calls a second to each operator took acknowledgments to 16 s. The tunnel, the kernel and the host spent about 400 us on a call, outside any thread that a priority could restrain, and checkpoints had no limit.
+
+| Option | Decision |
+|---|---|
+| Refuse the excess at once | Rejected without a run: a 429 is as many packets as a checkpoint, and frees the client for its next call. |
+| Charge the CPU time of the reading threads | Rejected without a run: it misses most of the cost. |
+| A fixed rate | Kept as the minimum and the maximum. |
+| **Delay the excess, at a rate that leaves 30% of the cores idle** | Chosen. 3,000 verifiers with one connection each and a wait of 4 s send at most 750 calls a second. |
+| A list of routes with priority | Rejected: fair queuing among routes protects version reads without a list, and covers new routes. |
+| Prefer proofs that wait for a checkpoint | Rejected: every client's proof does that by default. |
+| The writer sends its request id with the proof | Rejected: a bank does not have it, and released clients do not send it. |
+| **Prefer the first proof of a receipt that the undo log shows as changed** | Chosen. The rate of writes bounds that class. |
+
+Two operators of 2 cores at 30,000 writes/s, one run a cell, on cores that other jobs shared. The first row is commit a1b678e.
+
+| p99 of acknowledgment; submit to proof | 15,000 checkpoints and 9,000 proofs/s each | 1,500 and 900, live |
+|---|---|---|
+| Before (1.3 cores; 80% served) | 864; 2,577 ms | not run |
+| Writers' proofs have 8 times the weight (0.7 cores) | 813; **3,582** ms | 443; **3,517** ms |
+| Writers' proofs have their own bucket (0.7 to 0.8 cores) | 440; 2,401 ms | 576; 2,703 ms |
+
+The weight was a wrong guess, and made writers slower than no budget. Their proofs all arrive with a checkpoint, and a flood keeps the common bucket empty, so 1,800 proofs waited for income. Loopback does not reproduce the collapse of the 100 machines, so the first row is no failure, and the budget serves far fewer reads there: 6% at ten times the target, on cores without idle time.
+
+Time of low-priority threads first counted as busy. It now counts as idle, because writes preempt it.
+
+One later live run had 11 s. Its driver started 4.5 s late, and an HTTPS benchmark on other cores took 5.4 s in the same seconds, so a stall of the machine is the likely cause. Three repetitions took 2.5 to 2.8 s.
+
+Not bounded: accepting connections and parsing requests. Nothing distinguishes a writer's new connection from a reader's.
