@@ -47,11 +47,11 @@ impl Obligation {
     ];
 
     /// Returns the rounds from the start of a view until a voter sees an honest leader meet this
-    /// obligation. A late period leaves no spare round.
+    /// obligation, if its deadline must leave them.
     fn count_takeover_rounds(self) -> u64 {
         match self {
-            Self::Respond => 0,
-            Self::OpenView | Self::ClosePeriod => ROUNDS_UNTIL_COMMIT,
+            Self::Respond | Self::ClosePeriod => 0,
+            Self::OpenView => ROUNDS_UNTIL_COMMIT,
             _ => ROUNDS_UNTIL_COMMIT + 1,
         }
     }
@@ -177,10 +177,12 @@ impl LeaderMonitor {
                 .max(self.view_start_ms + term_ms)
         };
         let takeover_ms = timeout_ms * 55 / 100 + extension_ms;
-        // The leader may have just begun a round at the end of the period.
-        let closing_ms = (ROUNDS_UNTIL_COMMIT + 1) * observed.slow_round_ms;
-        let deadline_ms =
-            compute_deadline_ms(closing_ms.max(timeout_ms + extension_ms), takeover_ms);
+        // Slow rounds may use the first half of the period's time, so that faulty successors cannot
+        // each use them. The leader may have just begun a round at the end of the period.
+        let commit_ms = ROUNDS_UNTIL_COMMIT * observed.slow_round_ms;
+        let deadline_ms = compute_deadline_ms(commit_ms + observed.slow_round_ms, commit_ms)
+            .min(compute_deadline_ms(MAX_CHECKPOINT_LAG_MS / 2, 0))
+            .max(compute_deadline_ms(timeout_ms + extension_ms, takeover_ms));
         let can_successor_close =
             lag_ms + deadline_ms + takeover_ms <= now_ms + MAX_CHECKPOINT_LAG_MS;
         // A leader that has committed cannot keep an increased timeout to delay periods: only a

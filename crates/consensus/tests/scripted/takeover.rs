@@ -65,18 +65,22 @@ fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
 }
 
 #[test]
-fn give_successor_three_of_the_slowest_recent_rounds_of_a_quorum() {
-    for (round_trips_ms, expected_timeout_ms) in
-        [([10, 150, 150], 570), ([10, 10, 900], 330), ([900; 3], 720)]
-    {
+fn give_successor_three_of_the_slowest_recent_rounds_until_half_of_the_lag_is_used() {
+    for (start_ms, round_trips_ms, expected_timeout_ms) in [
+        (2_700, [10, 150, 150], 570),
+        (2_700, [10, 10, 900], 330),
+        (2_700, [900; 3], 720),
+        (3_000, [900; 3], 500),
+        (3_500, [900; 3], 330),
+    ] {
         let mut harness = Harness::start_fresh(3);
         let parent = harness.extend_chain(None, 3, 10);
-        advance_to(&mut harness, 2_700);
+        advance_to(&mut harness, start_ms);
         for samples_ms in [[10; 3], round_trips_ms, [10; 3]] {
             for (operator, round_trip_ms) in (0..).zip(samples_ms) {
                 let progress = Progress {
                     is_voting: true,
-                    echoes_ms: vec![Some(2_700 - round_trip_ms); 4],
+                    echoes_ms: vec![Some(start_ms as u16 - round_trip_ms); 4],
                     ..Progress::default()
                 };
                 harness.deliver_message(operator, Body::Progress(progress));
@@ -85,9 +89,9 @@ fn give_successor_three_of_the_slowest_recent_rounds_of_a_quorum() {
         let opening = harness.build_block(Some(&parent), 1, 1);
         harness.deliver_block(&opening, Some(build_opening(1)));
         assert_eq!(harness.take_votes().last(), Some(&build_vote(&opening)));
-        advance_to(&mut harness, 2_700 + expected_timeout_ms - 10);
+        advance_to(&mut harness, start_ms + expected_timeout_ms - 10);
         assert!(!harness.has_complained(), "{round_trips_ms:?}");
-        advance_to(&mut harness, 2_700 + expected_timeout_ms);
+        advance_to(&mut harness, start_ms + expected_timeout_ms);
         assert!(harness.has_complained(), "{round_trips_ms:?}");
     }
 }
