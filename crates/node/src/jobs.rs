@@ -12,8 +12,11 @@ use prometheus_client::{
 };
 use vidalia_types::{Job, Queue};
 
-/// The niceness of `Background` and `Transfer` threads: about a tenth of a normal thread's CPU share.
-const BACKGROUND_NICENESS: i32 = 10;
+/// The niceness of `Verify` and `Execute` threads, which are always runnable on a saturated machine.
+/// A vote passes through the core and the log several times, and would wait for them each time.
+const WORKER_NICENESS: i32 = 4;
+/// The niceness of `Background` and `Transfer` threads: about a tenth of a worker's CPU share.
+const BACKGROUND_NICENESS: i32 = WORKER_NICENESS + 10;
 
 type JobHistograms = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 
@@ -96,8 +99,10 @@ impl<T: 'static> JobPools<T> {
                 thread::Builder::new()
                     .name(name.to_owned())
                     .spawn(move || {
-                        if matches!(queue, Queue::Background | Queue::Transfer) {
-                            lower_thread_priority();
+                        match queue {
+                            Queue::Background | Queue::Transfer => lower_thread_priority(),
+                            Queue::Verify | Queue::Execute => add_niceness(WORKER_NICENESS),
+                            Queue::Log | Queue::SignedBlock => {}
                         }
                         while let Some((job, submitted_at)) = jobs.take_job() {
                             run_job(job, submitted_at);
@@ -127,10 +132,15 @@ impl<T> Drop for JobPools<T> {
     }
 }
 
-/// On Linux, niceness belongs to the calling thread and not to its process.
+/// Gives the calling thread the priority of background work.
 pub fn lower_thread_priority() {
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    add_niceness(BACKGROUND_NICENESS);
+}
+
+/// On Linux, niceness belongs to the calling thread and not to its process.
+fn add_niceness(increment: i32) {
+    if let Err(error) = rustix::process::nice(increment) {
+        tracing::warn!(%error, increment, "cannot lower the priority of a thread");
     }
 }
 
@@ -169,14 +179,15 @@ mod tests {
     }
 
     #[test]
-    fn lower_priority_of_background_threads_only() {
+    fn give_the_log_priority_over_workers_and_background_threads() {
         let (pools, results) = start_pools();
         let get_niceness = || rustix::process::nice(0).unwrap();
         let normal = get_niceness();
         for (queue, expected) in [
             (Queue::Background, (normal + BACKGROUND_NICENESS).min(19)),
             (Queue::Transfer, (normal + BACKGROUND_NICENESS).min(19)),
-            (Queue::Verify, normal),
+            (Queue::Verify, (normal + WORKER_NICENESS).min(19)),
+            (Queue::Log, normal),
         ] {
             pools.submit_job(Job::new(queue, "niceness", get_niceness));
             assert_eq!(results.recv_timeout(TIMEOUT), Ok(expected));
