@@ -98,11 +98,16 @@ impl<'a> Loader<'a> {
 
     fn load_ledger(&self, first_terms_segment: u64, redo: Option<&Redo>) -> LedgerResult<Ledger> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
-        let timestamp_ms = redo.map_or(summary.timestamp_ms, |redo| redo.timestamp_ms);
+        let timestamp_ms = redo.map(|redo| redo.timestamp_ms);
         let mut parts = self.read_parts(first_terms_segment, timestamp_ms)?;
         tracing::debug!(height = %summary.height, "read a snapshot");
         if let Some(redo) = redo {
             redo.apply_blocks(&mut parts)?;
+            // The root has only the window's length, and block time can be reset.
+            let recent = parts.window.get_recent_blocks();
+            let first_height = (recent.blocks.front()).map(|block| block.digest.record.height.0);
+            let expected_height = parts.system.position.height.0 + 1 - recent.blocks.len() as u64;
+            check_snapshot_part("the result window", first_height == Some(expected_height))?;
             tracing::debug!(height = %parts.system.position.height, "applied the log");
         }
         parts.tables.accounts.commit();
@@ -124,9 +129,13 @@ impl<'a> Loader<'a> {
         Ok(Ledger::from_parts(self.context, parts, origin))
     }
 
-    /// Returns the snapshot's state with uncommitted and unverified receipts and accounts, and
-    /// with only those results that are in the window at `timestamp_ms`.
-    fn read_parts(&self, first_terms_segment: u64, timestamp_ms: u64) -> LedgerResult<StateParts> {
+    /// Returns the snapshot's state with uncommitted and unverified receipts and accounts. It
+    /// omits the results that have left the window at a later `timestamp_ms`.
+    fn read_parts(
+        &self,
+        first_terms_segment: u64,
+        timestamp_ms: Option<u64>,
+    ) -> LedgerResult<StateParts> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
         let mut terms_store =
             TermsStore::open_from_segment(self.context.bulk.clone(), first_terms_segment)?;
@@ -221,7 +230,7 @@ impl<'a> Loader<'a> {
     fn load_window(
         &self,
         earlier_blocks: Frontier,
-        timestamp_ms: u64,
+        timestamp_ms: Option<u64>,
     ) -> LedgerResult<ResultWindow> {
         let (records, summary) = (&self.manifest.window_blocks, &self.manifest.summary);
         let later_roots = records.iter().skip(1).map(|next| next.parent_state_root);
@@ -242,7 +251,8 @@ impl<'a> Loader<'a> {
                 >= MIN_PARALLEL_RESULTS,
             digests,
             |digest| {
-                let results = is_in_window(&digest.record, timestamp_ms)
+                let results = timestamp_ms
+                    .is_none_or(|timestamp_ms| is_in_window(&digest.record, timestamp_ms))
                     .then(|| self.load_results(&digest.record));
                 LedgerResult::Ok((digest, results.transpose()?))
             },
