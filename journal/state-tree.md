@@ -84,3 +84,24 @@ Three simultaneous pairs of the ledger benchmark on one thread, at 80 million re
 Execution takes about a fifth less, and loading 4 to 14 s more, probably because this virtual machine first touches host memory for each huge page. Execution is the main job, so they are on. Loading with small pages and collapsing them afterwards was not tried.
 
 `hash_strided` was tried again for inner nodes, without link-time optimization: 3.61, 3.92 and 3.73 us became 2.87, 5.52 and 3.58. The newer commonware crates add about 100 packages to `Cargo.lock`, so it was not adopted on that evidence.
+
+## Execution at 70,000 a second
+
+A profile of one operator at 80 million receipts, on the shared machine at a load average of 75, gave 3.8 us a transfer for execution, 0.74 for the history index and 0.21 for the log. Of execution, the hash kernel was 55%, the code around it 15%, the request loop 9% and the holdings index about 6%. The kernel alone is thus the roofline, at 1.8 times today's rate, and all of execution is an eighth of an operator among 100.
+
+Each change was added to the previous one. The ledger benchmark ran all variants at once, with the holdings index and blocks of 7,000, on an idle machine without AVX-512:
+
+| Variant | Uniform transfer, us | Decision |
+|---|---|---|
+| before | 5.22, 4.25, 5.37 | |
+| `hash_strided`, levels hashed in place | 4.97, 4.43, 5.47 | see below |
+| **a duplicate table with linear probing, prefetched during decoding** | 4.88, 4.12, 5.37 | kept: 2 to 7% in each pair |
+| one sort of the changes instead of three | 5.06, 4.54, 5.35 | dropped; a wrong guess |
+
+`hashbrown` cannot prefetch a slot, so the table is now 60 lines of our own. Presizing it was not built: growth was 0.5% of execution.
+
+With AVX-512, seven simultaneous pairs of the tree benchmark from level 3 gave 687, 674, 745, 846, 623, 516 and 689 thousand updates a second before, and 832, 844, 795, 638, 633, 615 and 671 with `hash_strided`: a median gain of 7%, or under 1% of an operator. It needs commonware 2026.12, for which our signature verifier is not released, and a port of `benchmarks/peers`. Only one of its 110 further locked packages is compiled. Commit 2f7c3fc has it, and the next one removes it.
+
+Not built, because each is under 1% of an operator by the profiles: 16-lane request ids (0.12 us in a prototype), passing ids and decoded requests to the history index (0.1 us), and snapshots of changed records (a snapshot takes 19 ms of CPU time a second). The snapshot writer holds the read lock for the copy of 1 MiB; its effect on a saturated machine is still not measured.
+
+The ledger now never builds level 2 at full size, which the holdings index freed anyway. Operators therefore run at the tree benchmark's second line.

@@ -1,0 +1,46 @@
+# Restart
+
+**Problem.** The slowest of 100 operators took 44 to 51 s to sign again; 20 s are required. It hashed the snapshot, and then executed and hashed each block of up to 175 s: a snapshot interval and the 55 s in which the next snapshot is written.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Execute the blocks in full and hash the receipts once | An earlier prototype: 10.7 to 15.3 s for 3.3 million transfers. At 70,000 a second there are 12 million. |
+| **Apply the logged outcomes, and hash once** | Chosen. No duplicate check, key check or payload hash, and request ids only for the last 60 s. |
+| Compare the result with the logged root | That trusts the log. The newest logged checkpoint is at most a few periods older and is signed, so the state is as trustworthy as a snapshot, and the replica treats it as one. The blocks after it replay as before. |
+| Snapshots of changed records every 20 s | Not built. Applying the whole log took at most 3.4 s. |
+| Store the tree's levels in the snapshot | Not built. 12 million uniform changes touch 70% of the groups of 8 receipts, and the others would go unverified. |
+
+If the root differs, either the snapshot or the log is damaged. The operator then verifies the snapshot by itself and replays in full, so the fast path decides nothing about repair. In 89 simulator tests it was taken 2,465 times and never fell back.
+
+The restored state skips a snapshot that the killed process was writing. The operator writes the restored state instead, or restarts within every 175 s would let the log to apply grow for ever.
+
+## Measurements
+
+One operator on 2 cores of a shared 32-core machine (load average 50 to 90), 80 million receipts, a snapshot outside the page cache, and 11.9 million transfers in the log, which was cached. Seconds until consensus starts, alternately:
+
+| Variant | Runs | Peak memory |
+|---|---|---|
+| Full replay | 39.3, 37.7, 52.8 | 5.1 GB |
+| Logged outcomes | 10.7, 9.6, 11.6 | 4.4 GB |
+| The same without the lowest tree level, and evicting the snapshot's pages | 10.7, 13.2, 16.4, 16.3 | 3.8 GB |
+
+In the second row, reading took 1.3 to 2.8 s, the log 2.4 to 2.8 s, hashing 5.2 to 6.2 s and the indexes 0.5 s.
+
+The third row shows no gain in time, and is not comparable: that build also rebuilt the history index, whose format had changed (4 s of CPU time), and its last two runs did not directly follow another process's exit, so they read for 7 s into cold memory. It was kept for its memory. That it saves time on a machine of 8 GiB, where the page cache is cold too, is an inference.
+
+## Huge pages
+
+Loading had become slower with huge pages. The cause is free page reporting: these virtual machines return free blocks of 2 MB to the host after about 2 s. Touching 2 GiB, three times each:
+
+| | 6 s after the memory was freed | At once |
+|---|---|---|
+| Huge pages | 8.0, 7.7, 6.7 s | 0.09, 0.07, 0.07 s |
+| Small pages | 0.99, 0.98, 1.14 s | 1.01, 0.96, 0.93 s |
+
+Small pages presumably came from fragments that are too small to report, of which a large, busy machine has many. The delay is the host's, so huge pages stay on. A restart that follows the exit at once reuses the old process's memory.
+
+## What bounds the time
+
+Applying the log costs about 0.25 us of wall time a transfer on 2 cores, which is under 2% of the time that it covers at 70,000 a second. Hashing is constant. A slow disk dominates both: the snapshot and the log are 4.6 GB, or 35 s at 125 MiB a second if neither is cached. An operator whose log has no checkpoint after its snapshot replays in full.
