@@ -9,7 +9,7 @@ use vidalia_types::{AccountId, Hash, REQUEST_NAMESPACE};
 
 const SAMPLE_COUNT: usize = 7;
 const SIGNATURE_COUNT: u32 = 256;
-const NODE_COUNT: u32 = 4_096;
+const HASH_COUNT: u32 = 4_096;
 /// An operator's time for one signature, relative to the measured one.
 const SIGNATURE_FACTOR: f64 = 1.5;
 /// The tree updates of one transfer take as long as hashing this many nodes.
@@ -51,10 +51,10 @@ impl CpuCosts {
             }
             assert!(batch.verify([1; 32]), "valid signatures must verify");
         };
-        let hash_nodes = || _ = black_box(compute_root(vec![Hash::default(); NODE_COUNT as usize]));
+        let hash_nodes = || _ = black_box(compute_root(vec![Hash::default(); HASH_COUNT as usize]));
         Self {
             signature_us: measure_minimum_us(SIGNATURE_COUNT, verify_signatures),
-            node_us: measure_minimum_us(NODE_COUNT, hash_nodes),
+            node_us: measure_minimum_us(HASH_COUNT, hash_nodes),
         }
     }
 
