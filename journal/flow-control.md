@@ -102,6 +102,7 @@ rounds grew to 500 ms. The simulator never showed the slow drain of the real mac
 | Batches in every second round from 33%, 50% or no load | `copies` took 2.58, 2.63 and 2.55 s (mean of 8 seeds) before packets had their real price. On real machines a packet costs 80 us, so it applies from 40%. |
 | A backlog of 200 ms, not 600, for a lane that its link limits | `degraded-hot` 3.22 to 3.07 s, `degraded-compound` 3.81 to 3.44 s (mean of 8). Adopted. |
 | A lagging operator refuses clients | `slow` 3.76 to 3.68 s (mean of 4), which is noise. Simulated slow operators keep up, because they skip signatures. Kept for real ones. |
+| It also refuses while round trips spend 200 or 300 ms in queues | `slow` 3.72 s without, 3.27 and 3.37 s with (mean of 6). 200 ms left half as many writes again unknown under overload, so 300 was adopted, later limited to 2.5 s: a slower network would otherwise close every lane for minutes. |
 | Writing batches when they are verified | Measured only with other changes. It moves the checksum and the write off the voting path; the next sync still flushes the bytes. |
 
 ## Fairness among accounts

@@ -20,6 +20,10 @@ pub(crate) struct Pacer {
     /// The times and sizes of the batches within `Timing::timeout_ms`.
     sent: VecDeque<(u64, u64)>,
     next_update_ms: u64,
+    /// Whether the link or the core is so far behind that clients are served sooner elsewhere.
+    is_congested: bool,
+    /// When the queue was last short.
+    uncongested_ms: u64,
 }
 
 impl Pacer {
@@ -48,7 +52,7 @@ impl Pacer {
             };
             rate.saturating_mul(duration_ms).div_ceil(1_000).max(1) as usize
         };
-        self.bytes_per_second.map_or(usize::MAX, compute_bytes)
+        usize::from(!self.is_congested) * self.bytes_per_second.map_or(usize::MAX, compute_bytes)
     }
 
     /// Adapts the rate, once in a round interval, to the result of `find_queue_delay_ms`.
@@ -67,6 +71,11 @@ impl Pacer {
             .retain(|(sent_ms, _)| now_ms < sent_ms + timing.timeout_ms);
         let sent_bytes: u64 = self.sent.iter().map(|(_, byte_count)| byte_count).sum();
         let (delay_ms, share) = (find_queue_delay_ms(), limits.share_bytes_per_second);
+        if delay_ms <= timing.timeout_ms / 2 {
+            self.uncongested_ms = now_ms;
+        }
+        // A lasting delay may be the whole network's, and shows in the age of the own batches otherwise.
+        self.is_congested = (1..timing.max_waiting_ms).contains(&(now_ms - self.uncongested_ms));
         let is_above_share = sent_bytes * 1_000 / timing.timeout_ms > share;
         let rate = self.bytes_per_second.unwrap_or(limits.bytes_per_second);
         let rate = if delay_ms <= timing.round_ms {

@@ -168,3 +168,46 @@ fn send_request_of_quiet_account_before_those_of_many_steady_accounts() {
     commit_batches(&mut harness, &batches);
     assert!(collect_sent_requests(&mut harness, 300)[..20].contains(&quiet));
 }
+
+#[test]
+fn refuse_requests_for_a_limited_time_when_round_trips_jump() {
+    let mut harness = Harness::start_fresh(3);
+    for (round_trip_ms, report_count, expected_budget) in [
+        (20, 5, true),
+        (300, 5, true),
+        (800, 5, false),
+        (800, 10, true),
+    ] {
+        for _ in 0..report_count {
+            let echo_ms = (harness.now.monotonic_ms as u16).wrapping_sub(round_trip_ms);
+            let progress = Progress {
+                echoes_ms: vec![Some(echo_ms); 4],
+                ..Progress::default()
+            };
+            for operator in 0..3 {
+                harness.deliver_message(operator, Body::Progress(progress.clone()));
+            }
+            harness.advance_time(200);
+        }
+        let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
+        assert_eq!(has_budget, expected_budget, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn refuse_requests_while_an_honest_member_is_far_ahead() {
+    let mut harness = Harness::start_fresh(3);
+    for (operator, expected_budget) in [(0, true), (1, false)] {
+        let progress = Progress {
+            committed_height: Height(7),
+            held_sequences: vec![0; 4],
+            ..Progress::default()
+        };
+        harness.deliver_message(operator, Body::Progress(progress));
+        harness.advance_time(100);
+        assert_eq!(
+            harness.consensus.compute_admission_budget(harness.now) > 0,
+            expected_budget
+        );
+    }
+}
