@@ -12,18 +12,13 @@ use vidalia_types::DecodeError;
 use super::{
     frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
     handshake::Session,
+    memory::QueuedFrame,
 };
 
-pub type SendQueue = vidalia_peers::SendQueue<bytes::Bytes, Instant>;
+pub type SendQueue = vidalia_peers::SendQueue<QueuedFrame, Instant>;
 
 /// Most ciphertext that waits for the socket; one system call writes up to this much.
 const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
-/// `TCP_NOTSENT_LOWAT`, so that megabytes are not encrypted into the socket of a paused lane.
-const MAX_UNSENT_LANE_BYTES: u32 = 128 * 1024;
-/// `SO_RCVBUF` of all lanes together. The kernel would let each paused lane queue up to 32 MiB.
-const LANE_RECEIVE_BUFFER_BYTES: usize = 12 * 1024 * 1024;
-/// With fewer peers, a lane needs a larger buffer than the usual `net.core.rmem_max` allows.
-const MIN_PEERS_FOR_FIXED_BUFFER: usize = 48;
 /// Most frames that one TLS call encrypts together.
 const MAX_GATHERED_FRAMES: usize = 32;
 /// Header, content type and authentication tag of a TLS 1.3 record without padding.
@@ -41,8 +36,10 @@ pub enum ConnectionError {
     Closed,
     #[error("no bytes received within the receive timeout")]
     Timeout,
-    #[error("a frame for a former member was not sent within the send timeout")]
+    #[error("a frame was not sent within the send timeout")]
     SendTimeout,
+    #[error("the buffers of all peers exceeded the memory budget")]
+    MemoryBudget,
     #[error("over {MAX_EXCESS_BYTES} received bytes were not application data")]
     ExcessBytes,
     #[error(transparent)]
@@ -100,18 +97,10 @@ impl Connection {
         session: Session,
         registry: &Registry,
         token: Token,
-        peer_count: usize,
         now: Instant,
     ) -> io::Result<Self> {
         // `doctor` reports a kernel without BBR.
         select_bbr(&session.socket).ok();
-        if session.channel == vidalia_types::Channel::Lane {
-            let socket = socket2::SockRef::from(&session.socket);
-            socket.set_tcp_notsent_lowat(MAX_UNSENT_LANE_BYTES)?;
-            if peer_count >= MIN_PEERS_FOR_FIXED_BUFFER {
-                socket.set_recv_buffer_size(LANE_RECEIVE_BUFFER_BYTES / peer_count)?;
-            }
-        }
         let (mut socket, mut tls) = (TcpStream::from_std(session.socket), session.tls);
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
@@ -134,6 +123,10 @@ impl Connection {
     /// Discards each further frame whose payload exceeds `byte_count`, including a partial one.
     pub fn set_max_delivered_bytes(&mut self, byte_count: usize) {
         self.frames.max_delivered_bytes = byte_count;
+    }
+
+    pub fn get_reassembly_bytes(&self) -> usize {
+        self.frames.get_reassembly_bytes()
     }
 
     /// Records the readiness in `event`, and returns whether there is something to read.

@@ -23,7 +23,9 @@ use super::{
     handshake::{HandshakeError, Handshaker, Session},
     link::Link,
     mailbox::{MailSender, Mailbox, Notifier, WAKE_TOKEN},
+    memory::select_evictions,
     peers::PeerWatch,
+    socket_buffers::limit_socket_buffers,
     statistics::TransportStatistics,
 };
 
@@ -91,6 +93,8 @@ pub struct EventLoop {
     unflushed_links: Vec<LinkKey>,
     read_buffer: Vec<u8>,
     next_maintenance_at: Instant,
+    memory_budget_bytes: usize,
+    memory_sampled_at: Instant,
 }
 
 impl EventLoop {
@@ -98,6 +102,7 @@ impl EventLoop {
         context: LoopContext,
         channels: &'static [Channel],
         shard: (usize, usize),
+        memory_budget_bytes: usize,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let notifier = Notifier::new(poll.registry())?;
@@ -119,6 +124,8 @@ impl EventLoop {
             unflushed_links: Vec::new(),
             read_buffer: vec![0; READ_BYTES],
             next_maintenance_at: Instant::now(),
+            memory_budget_bytes,
+            memory_sampled_at: Instant::now(),
         })
     }
 
@@ -176,7 +183,7 @@ impl EventLoop {
             for (key, link) in links.filter(|(_, link)| versions.contains(&link.version)) {
                 if !link.peer.is_former || (to != Recipient::All && channel != Channel::ControlCopy)
                 {
-                    link.push_frame(&frame, now);
+                    link.push_frame(&frame, to, now);
                     self.unflushed_links.push(*key);
                 }
             }
@@ -233,12 +240,22 @@ impl EventLoop {
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
             self.readable_links.append(&mut self.throttled_links);
+            self.enforce_memory_budget(now);
             for link in self.links.values_mut() {
                 link.check_timeouts(now);
                 dial_if_due(link, &self.context, &self.handshake_sender, now);
             }
         }
         Ok(())
+    }
+
+    fn enforce_memory_budget(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.memory_sampled_at, now);
+        (self.links.values_mut()).for_each(|link| link.sample_memory(elapsed));
+        let usages = self.links.iter().map(|(key, link)| (*key, &link.memory));
+        for key in select_evictions(usages, self.memory_budget_bytes) {
+            (self.links.entry(key)).and_modify(|link| link.evict_buffers(now));
+        }
     }
 
     fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
@@ -343,10 +360,13 @@ impl EventLoop {
                     && link.should_adopt(session.is_outbound, now)
                 {
                     let (registry, token) = (self.poll.registry(), encode_token(key));
-                    let peer_count = self.context.peers.borrow().len();
+                    let (socket, table) = (
+                        (&session.socket).into(),
+                        self.context.peers.borrow().clone(),
+                    );
+                    limit_socket_buffers(&socket, key.0, &link.peer, &table)?;
                     link.set_version(session.version);
-                    let connection =
-                        Connection::register_session(*session, registry, token, peer_count, now)?;
+                    let connection = Connection::register_session(*session, registry, token, now)?;
                     link.adopt_connection(connection, now);
                     self.readable_links.insert(key);
                     self.unflushed_links.push(key);

@@ -9,6 +9,9 @@ const HEADER_BYTES: usize = 4;
 /// kept between large frames, because page faults would cost more than decryption.
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
 
+/// The least allocation of an encoded frame.
+pub const MIN_FRAME_CAPACITY: usize = 256;
+
 /// The frame that keeps an idle connection open.
 pub const HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
 
@@ -37,7 +40,7 @@ pub fn encode_frame<M: BorshSerialize>(
     message: &M,
     limit: usize,
 ) -> Result<Bytes, FrameLengthError> {
-    let mut frame = Vec::with_capacity(256);
+    let mut frame = Vec::with_capacity(MIN_FRAME_CAPACITY);
     BorshSerialize::serialize(&(0u32, message), &mut frame).expect("writing to a Vec cannot fail");
     let length = check_length(frame.len() - HEADER_BYTES, limit)?;
     frame[..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
@@ -63,6 +66,11 @@ impl FrameReader {
             remaining_discarded_bytes: 0,
             partial_frame: Vec::new(),
         }
+    }
+
+    /// Returns the size of the reassembly buffer beyond `MAX_RETAINED_BYTES`.
+    pub fn get_reassembly_bytes(&self) -> usize {
+        (self.partial_frame.capacity()).saturating_sub(MAX_RETAINED_BYTES)
     }
 
     /// Consumes `input` and passes the payload of each completed frame, except heartbeats, to
@@ -94,6 +102,11 @@ impl FrameReader {
             }
             let missing = self.get_frame_length(&self.partial_frame)? - self.partial_frame.len();
             let (piece, rest) = input.split_at(missing.min(input.len()));
+            let length = self.partial_frame.len();
+            if length + piece.len() > self.partial_frame.capacity() {
+                // Doubles the capacity, but not beyond the end of the frame.
+                (self.partial_frame).reserve_exact(length.clamp(piece.len(), missing));
+            }
             self.partial_frame.extend_from_slice(piece);
             input = rest;
             let frame_bytes = self.get_frame_length(&self.partial_frame)?;

@@ -7,12 +7,13 @@ use std::{
 
 use bytes::Bytes;
 use vidalia_peers::{FRAME_LIFETIME, RECEIVE_TIMEOUT};
-use vidalia_types::{Channel, OperatorId, TokenBucket};
+use vidalia_types::{Channel, OperatorId, Recipient, TokenBucket};
 
 use super::{
     connection::{Connection, ConnectionError, SendQueue},
     frame::HEARTBEAT_FRAME,
     hello::PEER_VERSIONS,
+    memory::{MemoryUsage, QueuedFrame},
     peers::Peer,
     statistics::TransportStatistics,
 };
@@ -34,8 +35,10 @@ pub const MAX_UNDELIVERED_BYTES: usize = 8 * 1024 * 1024;
 /// once more for each `FORMER_BYTES_PER_MESSAGE`: 100 messages or 128 KB a second.
 const FORMER_MESSAGE_COST: usize = 40;
 const FORMER_BYTES_PER_MESSAGE: usize = 32;
-/// A connection to a former member is closed once a frame has been queued for this long. Former members
-/// share one serving rate, so this bounds the sum of their queues.
+/// A connection is closed once a frame has been queued for this long, which is the longest timeout of
+/// a request. This bounds the broadcasts that slow readers retain, which are outside the memory budget.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for former members. They share one serving rate, so they cannot fill the memory budget.
 const FORMER_SEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// The `excess_bytes` of an ended connection that count as one message. An incomplete record then
 /// costs about the burst of a link.
@@ -58,6 +61,7 @@ pub struct Link {
     pub paused_until: Instant,
     /// The size of the messages that were read and that the core may not have taken yet.
     pub undelivered_bytes: usize,
+    pub memory: MemoryUsage,
     queue: SendQueue,
     message_budget: TokenBucket,
     messages_per_second: u64,
@@ -85,6 +89,7 @@ impl Link {
             connection: None,
             version: *PEER_VERSIONS.end(),
             last_message_at: now,
+            memory: MemoryUsage::default(),
             queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
             messages_per_second: MESSAGES_PER_SECOND,
@@ -98,11 +103,15 @@ impl Link {
         }
     }
 
-    /// Queues `frame`, or drops it if the queue is full.
-    pub fn push_frame(&mut self, frame: &Bytes, now: Instant) {
+    /// Queues `frame` of a message for `to`, or drops it if the queue is full.
+    pub fn push_frame(&mut self, frame: &Bytes, to: Recipient, now: Instant) {
         self.last_message_at = now;
         let counters = self.statistics.get_counters(self.channel);
-        if self.queue.try_push_frame(frame.clone(), now) {
+        let entry = match to {
+            Recipient::All => QueuedFrame::from_shared(frame.clone()),
+            Recipient::Operator(_) => self.memory.charge_frame(frame.clone()),
+        };
+        if self.queue.try_push_frame(entry, now) {
             counters.sent_messages.inc();
             counters.sent_bytes.inc_by(frame.len() as u64);
         } else {
@@ -203,6 +212,20 @@ impl Link {
         }
     }
 
+    /// Samples `memory`, `elapsed` after the previous sample.
+    pub fn sample_memory(&mut self, elapsed: Duration) {
+        let byte_count = (self.connection.as_ref()).map_or(0, Connection::get_reassembly_bytes);
+        self.memory.record_sample(byte_count, elapsed);
+    }
+
+    /// Frees the partial frame and all queued frames, which closes the connection.
+    pub fn evict_buffers(&mut self, now: Instant) {
+        if self.connection.is_some() {
+            self.close_connection(&ConnectionError::MemoryBudget, now);
+        }
+        self.drop_frames_before(now + Duration::from_nanos(1));
+    }
+
     /// Returns whether a dial is due, and if so marks it as in progress.
     pub fn try_begin_dial(&mut self, now: Instant) -> bool {
         let is_permanent = self.channel != Channel::Bulk && !self.peer.is_former;
@@ -232,22 +255,28 @@ impl Link {
         let Some(connection) = &self.connection else {
             return self.drop_expired_frames(now);
         };
+        let send_timeout = match self.peer.is_former {
+            true => FORMER_SEND_TIMEOUT,
+            false => SEND_TIMEOUT,
+        };
         if now > connection.last_read_at.max(self.paused_until) + RECEIVE_TIMEOUT {
             self.close_connection(&ConnectionError::Timeout, now);
-        } else if self.peer.is_former
-            && (self.queue.get_first_time()).is_some_and(|time| now > *time + FORMER_SEND_TIMEOUT)
-        {
+        } else if (self.queue.get_first_time()).is_some_and(|time| now > *time + send_timeout) {
             self.close_connection(&ConnectionError::SendTimeout, now);
         } else if self.channel == Channel::Bulk && now > self.last_message_at + BULK_IDLE_TIMEOUT {
             self.close_connection(&ConnectionError::Closed, now);
         } else if now > connection.last_write_at + HEARTBEAT_INTERVAL && self.queue.is_empty() {
-            self.queue.try_push_frame(HEARTBEAT_FRAME, now);
+            self.queue
+                .try_push_frame(QueuedFrame::from_shared(HEARTBEAT_FRAME), now);
             self.flush_frames(now);
         }
     }
 
     fn drop_expired_frames(&mut self, now: Instant) {
-        let cutoff = now.checked_sub(FRAME_LIFETIME).unwrap_or(now);
+        self.drop_frames_before(now.checked_sub(FRAME_LIFETIME).unwrap_or(now));
+    }
+
+    fn drop_frames_before(&mut self, cutoff: Instant) {
         let dropped_count = self.queue.drop_frames_before(cutoff) as u64;
         let counters = self.statistics.get_counters(self.channel);
         counters.dropped_messages.inc_by(dropped_count);

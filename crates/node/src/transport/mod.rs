@@ -15,7 +15,9 @@ mod handshake_limit;
 mod hello;
 mod link;
 mod mailbox;
+mod memory;
 mod peers;
+mod socket_buffers;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -127,13 +129,18 @@ impl<M: PeerMessage> Transport<M> {
             context.clone(),
             &[Channel::Control, Channel::Lane, Channel::ControlCopy],
             (0, 1),
+            memory::CORE_BUDGET_BYTES,
         )?;
         let thread_count = settings.bulk_thread_count;
         let mut bulk_inboxes = Vec::new();
         let (mut senders, mut bulk_senders) = (vec![event_loop.get_handshake_sender()], Vec::new());
         for index in 0..thread_count {
-            let bulk_loop =
-                EventLoop::new(context.clone(), &[Channel::Bulk], (index, thread_count))?;
+            let bulk_loop = EventLoop::new(
+                context.clone(),
+                &[Channel::Bulk],
+                (index, thread_count),
+                memory::compute_bulk_budget(thread_count),
+            )?;
             let (bulk_sender, outbound) = bulk_loop
                 .get_notifier()
                 .create_mailbox(MAX_OUTBOUND_BULK_MESSAGES);

@@ -1,5 +1,7 @@
 //! Transports that talk to each other over loopback sockets.
 
+mod buffers;
+
 use std::io::{Read, Write};
 
 use tokio::runtime::Runtime;
@@ -149,6 +151,32 @@ impl Network {
         let handshaker = Handshaker::new(registry_id, &[seed; 32], peers, Arc::default()).unwrap();
         self.runtime
             .block_on(handshaker.dial_peer(&self.table[&OperatorId(0)], channel))
+    }
+}
+
+/// Returns a network in which operator 0 runs alone and knows the peers `1..=peer_count`.
+fn start_alone(peer_count: u8) -> (Network, tokio::net::TcpSocket) {
+    let mut network = Network::start(1);
+    // Bound but not listening, so that each dial is refused.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    for id in 1..=peer_count {
+        let peer = Peer {
+            address: socket.local_addr().unwrap().to_string(),
+            identity_key: SigningKey::from_seed(&[id; 32]).get_public_key(),
+            is_former: false,
+        };
+        network.table.insert(OperatorId(id.into()), peer);
+    }
+    (network.endpoints[0].transport).set_peers(network.table.clone());
+    (network, socket)
+}
+
+/// Discards some input of the non-blocking `socket`, and returns whether its peer has closed it.
+fn is_closed(socket: &mut impl Read) -> bool {
+    match socket.read(&mut [0; 1_024]) {
+        Ok(byte_count) => byte_count == 0,
+        Err(error) => error.kind() != io::ErrorKind::WouldBlock,
     }
 }
 
@@ -603,11 +631,7 @@ fn measure_delay_after_records(
     let (started_at, mut offset) = (Instant::now(), 0);
     network.run_until(|network| {
         offset += socket.write(&ciphertext[offset..]).unwrap_or(0);
-        let is_closed = match socket.read(&mut [0; 1_024]) {
-            Ok(byte_count) => byte_count == 0,
-            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
-        };
-        is_closed || !network.endpoints[0].inbox.is_empty()
+        is_closed(&mut socket) || !network.endpoints[0].inbox.is_empty()
     });
     (!network.endpoints[0].inbox.is_empty()).then(|| started_at.elapsed())
 }
@@ -655,20 +679,7 @@ fn limit_rate_of_key_updates_across_connections() {
 
 #[test]
 fn divide_one_message_rate_among_many_peers() {
-    let mut network = Network::start(2);
-    // Bound but not listening, so that each dial is refused.
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let mut table = network.table.clone();
-    for id in 2..100 {
-        let peer = Peer {
-            address: socket.local_addr().unwrap().to_string(),
-            identity_key: SigningKey::from_seed(&[id; 32]).get_public_key(),
-            is_former: false,
-        };
-        table.insert(OperatorId(id.into()), peer);
-    }
-    network.endpoints[0].transport.set_peers(table);
+    let (mut network, _socket) = start_alone(99);
     let delay = measure_delay_after_records(&mut network, |tls| {
         for _ in 0..link::MESSAGES_PER_SECOND * 9 / 4 {
             tls.writer().write_all(&[0]).unwrap();

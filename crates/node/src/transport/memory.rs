@@ -1,0 +1,141 @@
+//! One memory budget for the partial frames and queued unicast frames of all links of an event loop.
+//!
+//! Above the budget, the links with the highest average usage lose their buffers. Ranking by current
+//! usage would let many faulty peers with medium buffers evict every large honest frame.
+
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use super::frame::MIN_FRAME_CAPACITY;
+
+/// The budget of the `Control`, `ControlCopy` and `Lane` links.
+pub const CORE_BUDGET_BYTES: usize = 96 << 20;
+/// The budget of the `Bulk` links, which their threads divide.
+const BULK_BUDGET_BYTES: usize = 256 << 20;
+/// Holds the full send queues and largest partial frames of two `Bulk` links.
+const MIN_BULK_THREAD_BUDGET_BYTES: usize = 128 << 20;
+/// The time constant of `MemoryUsage::average_bytes`.
+const AVERAGING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Returns the budget of each of `thread_count` bulk threads.
+pub fn compute_bulk_budget(thread_count: usize) -> usize {
+    (BULK_BUDGET_BYTES / thread_count).max(MIN_BULK_THREAD_BUDGET_BYTES)
+}
+
+/// An entry of a send queue.
+pub struct QueuedFrame {
+    bytes: Bytes,
+    /// The `MemoryUsage::queued_bytes` that include this frame until it is dropped.
+    counter: Option<Arc<AtomicUsize>>,
+}
+
+impl QueuedFrame {
+    /// Returns an entry outside the budget, for `bytes` that all links share.
+    pub fn from_shared(bytes: Bytes) -> Self {
+        Self {
+            bytes,
+            counter: None,
+        }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len().max(MIN_FRAME_CAPACITY)
+    }
+}
+
+impl AsRef<[u8]> for QueuedFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for QueuedFrame {
+    fn drop(&mut self) {
+        if let Some(counter) = &self.counter {
+            counter.fetch_sub(self.get_memory_bytes(), Ordering::Relaxed);
+        }
+    }
+}
+
+/// The buffer usage of one link. It outlives connections, so reconnecting does not reset it.
+#[derive(Default)]
+pub struct MemoryUsage {
+    queued_bytes: Arc<AtomicUsize>,
+    sampled_bytes: usize,
+    /// The exponential moving average of `sampled_bytes`.
+    average_bytes: f64,
+}
+
+impl MemoryUsage {
+    /// Returns an entry for `bytes` that counts toward this usage.
+    pub fn charge_frame(&self, bytes: Bytes) -> QueuedFrame {
+        let counter = Some(self.queued_bytes.clone());
+        let frame = QueuedFrame { bytes, counter };
+        (self.queued_bytes).fetch_add(frame.get_memory_bytes(), Ordering::Relaxed);
+        frame
+    }
+
+    /// Samples the queued frames and `reassembly_bytes`, `elapsed` after the previous sample.
+    pub fn record_sample(&mut self, reassembly_bytes: usize, elapsed: Duration) {
+        self.sampled_bytes = reassembly_bytes + self.queued_bytes.load(Ordering::Relaxed);
+        let weight = elapsed.div_duration_f64(AVERAGING_INTERVAL).min(1.0);
+        self.average_bytes += weight * (self.sampled_bytes as f64 - self.average_bytes);
+    }
+}
+
+/// Returns the keys of the `usages` without which the others fit into `budget_bytes`.
+pub fn select_evictions<'a, K>(
+    usages: impl Iterator<Item = (K, &'a MemoryUsage)> + Clone,
+    budget_bytes: usize,
+) -> Vec<K> {
+    let mut total_bytes: usize = usages.clone().map(|(_, usage)| usage.sampled_bytes).sum();
+    if total_bytes <= budget_bytes {
+        return Vec::new();
+    }
+    let mut candidates = Vec::from_iter(usages.filter(|(_, usage)| usage.sampled_bytes > 0));
+    candidates.sort_by_key(|(_, usage)| Reverse(usage.average_bytes as u64));
+    let evictions = candidates.into_iter().map_while(|(key, usage)| {
+        let is_above_budget = total_bytes > budget_bytes;
+        total_bytes -= usage.sampled_bytes;
+        is_above_budget.then_some(key)
+    });
+    evictions.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn keep_largest_frame_while_many_links_fill_the_budget() {
+        let mut usages = Vec::from_iter((0..=75).map(|_| MemoryUsage::default()));
+        for usage in &mut usages[1..] {
+            (0..20).for_each(|_| usage.record_sample(BULK_BUDGET_BYTES / 75, SECOND));
+        }
+        assert!(select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES).is_empty());
+        usages[0].record_sample(16 << 20, 2 * SECOND);
+        let evictions = select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES);
+        assert_eq!(evictions, [1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn charge_frame_until_it_is_dropped() {
+        let mut usage = MemoryUsage::default();
+        let frame = usage.charge_frame(vec![0; 1_000].into());
+        usage.record_sample(0, SECOND);
+        assert!(usage.sampled_bytes > 1_000);
+        drop(frame);
+        usage.record_sample(0, SECOND);
+        assert_eq!(usage.sampled_bytes, 0);
+    }
+}
