@@ -7,9 +7,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Genesis, Hash, Height, LeaderSchedule,
-    OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing, RegistryId, Rules,
-    SiteDefinition, SiteId, SiteLimits, decode,
+    Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Exclusions, Genesis, Hash, Height,
+    LeaderSchedule, OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing, RegistryId,
+    Rules, SiteDefinition, SiteId, SiteLimits, decode,
 };
 
 use crate::{
@@ -56,7 +56,10 @@ pub(crate) struct ActiveSharing {
 
 /// The fields that protocol version 2 adds to `State`. Under version 1 they keep their defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct StateExtension {}
+pub(crate) struct StateExtension {
+    /// Must stay the last field of the first leaf.
+    pub exclusions: Exclusions,
+}
 
 /// The first leaf. It refers to dealings, proposals and reported sharings by their leaf hashes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -245,6 +248,7 @@ impl Governance {
     /// # Panics
     /// If `block` is final before `is_switch_ready`; no honest operator votes for such a block.
     pub fn finish_block(&mut self, block: &Block) {
+        self.apply_restart(block);
         self.record_view(block);
         self.expire_proposals(block.timestamp_ms);
         self.advance_epoch(block);

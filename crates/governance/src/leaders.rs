@@ -62,6 +62,11 @@ impl Leaders {
         );
     }
 
+    /// Lets the terms after `period` seed the schedule, although a later one has.
+    pub fn limit_seed_period(&mut self, period: Period) {
+        self.seed_period = self.seed_period.min(Some(period));
+    }
+
     /// Remembers at most `f` failures, so that an outage does not fix the order of everyone.
     fn record_failure(&mut self, committee: &Committee, leader: OperatorId) {
         self.failures.retain(|&(operator, _)| operator != leader);
@@ -111,7 +116,7 @@ impl Governance {
         let first_view = last_view
             .0
             .max(view.0.saturating_sub(state.committee.members.len() as u64));
-        for failed_view in first_view..view.0 {
+        for failed_view in (first_view..view.0).filter(|_| !block.round.is_restart()) {
             let leader = state.leaders.schedule.get_leader(View(failed_view));
             state.leaders.record_failure(&state.committee, leader);
         }

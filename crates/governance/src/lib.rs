@@ -24,6 +24,7 @@ mod leaves;
 mod operation;
 mod parameters;
 mod proposals;
+mod restart;
 mod roster;
 mod summary;
 #[cfg(any(test, feature = "testing"))]

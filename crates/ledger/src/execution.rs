@@ -79,7 +79,13 @@ impl Execution<'_> {
             return None;
         }
         let remaining_ms = body.expires_at_ms.saturating_sub(self.block.timestamp_ms);
-        if body.format_version != FORMAT_VERSION || !(1..=MAX_EXPIRY_MS).contains(&remaining_ms) {
+        if body.format_version != FORMAT_VERSION
+            || !(1..=MAX_EXPIRY_MS).contains(&remaining_ms)
+            || self
+                .governance
+                .get_exclusions()
+                .contains_expiry(body.expires_at_ms)
+        {
             return None;
         }
         self.window.prefetch_request(id, body.expires_at_ms);

@@ -157,16 +157,22 @@ impl Ledger {
         }
     }
 
-    /// Returns the periods that end between the last block and a block with `next_timestamp_ms`.
+    /// Returns the periods that end between the last block and a block with `next_timestamp_ms`,
+    /// except those that a restart has excluded.
     pub fn find_ended_periods(&self, next_timestamp_ms: u64) -> Option<SealedPeriods> {
         let first = Period::from_timestamp(self.summary.timestamp_ms);
         let next = Period::from_timestamp(next_timestamp_ms);
-        (self.summary.height > Height(0) && next > first).then(|| SealedPeriods {
+        let sealed = (self.summary.height > Height(0) && next > first).then(|| SealedPeriods {
             first,
             last: Period(next.0 - 1),
             height: self.summary.height,
             root: self.get_state_root(),
-        })
+        });
+        self.system
+            .governance
+            .state
+            .get_exclusions()
+            .restrict_periods(sealed?)
     }
 
     /// Returns `find_ended_periods`, and keeps a view of their state. Call it before executing the

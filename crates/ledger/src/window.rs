@@ -31,9 +31,10 @@ const MAX_RESULTS: u64 = 1 << 30;
 /// Fewest results that are loaded on several threads.
 pub(crate) const MIN_PARALLEL_RESULTS: u64 = 1 << 18;
 
-/// Returns whether the window of a state with `timestamp_ms` has the block of `record`.
+/// Returns whether the window of a state with `timestamp_ms` has the block of `record`. A reset of
+/// block time evicts the later blocks, whose requests its exclusion then covers.
 pub(crate) fn is_in_window(record: &BlockRecord, timestamp_ms: u64) -> bool {
-    timestamp_ms.saturating_sub(record.timestamp_ms) < MAX_EXPIRY_MS
+    (timestamp_ms.checked_sub(record.timestamp_ms)).is_some_and(|age_ms| age_ms < MAX_EXPIRY_MS)
 }
 
 pub(crate) fn hash_block_record(record: &BlockRecord) -> Hash {

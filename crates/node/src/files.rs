@@ -34,13 +34,18 @@ impl FileError {
 /// Returns the content of `path`, which is UTF-8 of at most `MAX_TEXT_BYTES`, without a
 /// byte-order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
+    read_limited_text(path, MAX_TEXT_BYTES)
+}
+
+/// Like `read_text`, for a file of at most `max_bytes`.
+pub fn read_limited_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {
     let mut text = String::new();
     let result =
-        File::open(path).and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_string(&mut text));
-    if result.map_err(|cause| FileError::new(path, cause))? as u64 > MAX_TEXT_BYTES {
+        File::open(path).and_then(|file| file.take(max_bytes + 1).read_to_string(&mut text));
+    if result.map_err(|cause| FileError::new(path, cause))? as u64 > max_bytes {
         return Err(FileError::new(
             path,
-            format!("expected at most {MAX_TEXT_BYTES} bytes"),
+            format!("expected at most {max_bytes} bytes"),
         ));
     }
     if text.starts_with('\u{feff}') {

@@ -36,4 +36,4 @@ pub mod preflight;
 pub mod shutdown;
 pub mod transport;
 
-pub use node::{NodeError, load_secrets, run_node};
+pub use node::{NodeError, load_secrets, prepare_storage, run_node};

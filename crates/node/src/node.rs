@@ -143,7 +143,7 @@ pub fn run_node<C: Core>(
 }
 
 /// Checks and prepares `directories`, and returns the archive.
-fn prepare_storage(
+pub fn prepare_storage(
     config: &Config,
     genesis: Arc<Genesis>,
     directories: &Directories,

@@ -106,8 +106,8 @@ impl Executor {
         let period = Period::from_timestamp(timestamp_ms);
         let mut ledger = self
             .ledger
-            .take_if(|_| period > self.open_period || !self.queue.is_empty())?;
-        if period > self.open_period {
+            .take_if(|_| period != self.open_period || !self.queue.is_empty())?;
+        if period != self.open_period {
             (self.open_period, self.is_creating_view) = (period, true);
             if let Some(sealed) = ledger.find_ended_periods(timestamp_ms) {
                 handle_sealed(sealed);
@@ -125,7 +125,7 @@ impl Executor {
             .queue
             .iter()
             .take(MAX_BLOCKS_PER_JOB)
-            .take_while(|next| next.block.timestamp_ms < period.get_end_ms())
+            .take_while(|next| Period::from_timestamp(next.block.timestamp_ms) == period)
             .count();
         let blocks: Vec<_> = self.queue.drain(..count).collect();
         let (admission, own_lane) = self.admission.clone();

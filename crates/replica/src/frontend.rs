@@ -13,8 +13,8 @@ use vidalia_governance::Governance;
 use vidalia_ledger::{LedgerError, LedgerReader, LedgerResult};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_types::{
-    Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Height, Now, Period, ReceiptId,
-    ReceiptProof, RegistryId, RequestId,
+    Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Exclusions, Height, Now, Period,
+    ReceiptId, ReceiptProof, RegistryId, RequestId,
     api::ErrorCode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
 };
@@ -316,6 +316,17 @@ impl Frontend {
         if published.old_signatures.len() > MAX_OLD_SIGNATURES {
             published.old_signatures.pop_front();
         }
+    }
+
+    /// Forgets the checkpoints and blocks of excluded periods.
+    pub(crate) fn remove_excluded(&self, exclusions: &Exclusions) {
+        let mut published = self.published.write();
+        published
+            .checkpoints
+            .retain(|period, _| !exclusions.contains_period(*period));
+        published
+            .blocks
+            .retain(|_, (digest, _)| !exclusions.is_ahead_of_reset(&digest.record));
     }
 
     /// Stops answering from a state that is about to be replaced.

@@ -9,7 +9,10 @@ use vidalia_consensus::LocalOperator;
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
 use vidalia_sync::SyncClient;
-use vidalia_types::{BlsPublicKey, Committee, Height, Job, Now, OperatorIdentity, Recipient};
+use vidalia_types::{
+    BlsPublicKey, Committee, Exclusions, Height, Job, Now, OperatorIdentity, Recipient,
+    RestartDocument,
+};
 
 use crate::{
     Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
@@ -28,6 +31,8 @@ pub(crate) struct Host {
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
     pub signed_block_file: SignedBlockFile,
+    /// The last document that this operator has endorsed or applied.
+    pub restart_record: Option<RestartDocument>,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     /// The operators with which the driver communicates.
@@ -45,6 +50,23 @@ impl Host {
         self.settings
             .pinned_group_key
             .or(known.map(|known| known.group_key))
+    }
+
+    /// Returns the exclusions of the latest state, and that of an applied document.
+    pub fn collect_exclusions(&self) -> Exclusions {
+        let governance = self.frontend.get_governance();
+        let mut exclusions = governance
+            .map(|governance| governance.get_exclusions().clone())
+            .unwrap_or_default();
+        let signed_id = self.signed_block_file.get_block().get_restart_id();
+        let applied = self
+            .restart_record
+            .as_ref()
+            .filter(|document| document.get_id() == signed_id);
+        exclusions
+            .0
+            .extend(applied.and_then(|document| document.build_block().find_exclusion()));
+        exclusions
     }
 
     pub fn send_message(&mut self, to: Recipient, message: Message) {

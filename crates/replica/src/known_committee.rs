@@ -106,6 +106,7 @@ impl CommitteeFile {
         };
         if self.is_writing
             || self.get_content().is_some_and(is_stored)
+            || self.find_later_epoch(epoch.committee.epoch).is_some()
             || governance.get_committee().epoch != epoch.committee.epoch
         {
             return None;
@@ -131,6 +132,20 @@ impl CommitteeFile {
                 write_atomic_file(&*directory, FILE_NAME, FORMAT_VERSION, &content)
             })
         })
+    }
+
+    /// Durably names a restart block, because the stored block and revision may be lost ones.
+    pub fn replace_block(self, height: Height, block_hash: BlockHash) -> StorageResult<()> {
+        let Some(mut content) = self.content else {
+            return Ok(());
+        };
+        content.revision = 0;
+        content.epoch = content.epoch.map(|epoch| KnownEpoch {
+            height,
+            block_hash,
+            ..epoch
+        });
+        write_atomic_file(&*self.directory, FILE_NAME, FORMAT_VERSION, &content)
     }
 
     pub fn finish_write(&mut self) {

@@ -17,8 +17,10 @@ use crate::{
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
+    lost_states::remove_lost_states,
     peer_server::{PeerServer, Request},
     protocol_clock::{ProtocolClock, TimeMessage},
+    restart::record::read_restart_record,
     running::{Rebuild, Running},
     serving_state::ServingConditions,
     signed_block::SignedBlockFile,
@@ -139,7 +141,8 @@ impl Replica {
         }
     }
 
-    fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
+    fn handle_message(&mut self, now: Now, from: OperatorId, mut message: Message) {
+        remove_lost_states(&mut message, || self.host.collect_exclusions());
         let is_former = self.host.peers.is_former(from);
         match (message, &mut self.state, &mut self.host.sync_client) {
             (Message::CatchUp(catch_up::Message::Request(request)), ..) => self
@@ -310,6 +313,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     } = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+    let restart_record = read_restart_record(&*secrets, registry_id)?;
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     if let Some(store) = &settings.archive {
@@ -351,6 +355,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         ceremony,
         committee_file,
         signed_block_file,
+        restart_record,
     };
     Ok((host, recovered))
 }

@@ -64,6 +64,10 @@ pub enum Restriction {
     #[error("the operator is replaying its log")]
     Replaying,
     #[error(
+        "the operator waits for a restart document to take effect; if it has endorsed one, run `vidalia restart apply`"
+    )]
+    RestartPending,
+    #[error(
         "the operator has signed a later block than its data holds, as after a restore from a backup; it waits for an operator that has that block"
     )]
     BehindSignedBlock,
@@ -123,6 +127,10 @@ impl Restriction {
                     Sign | AdmitClients | AdmitGovernance | ReportReady
                 )
             }
+            Self::RestartPending => matches!(
+                capability,
+                Vote | Sign | AdmitClients | AdmitGovernance | ReportReady
+            ),
             Self::HistoryIncomplete => capability == ReportReady,
             Self::NoShare => capability == Sign,
             Self::NoCheckpoint => {

@@ -11,7 +11,8 @@ use vidalia_storage::{
     ignore_corruption, replace_file, strip_checksum,
 };
 use vidalia_types::{
-    BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, Round, View, decode, encode,
+    Block, BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, RestartId, Round, View,
+    decode, encode,
 };
 
 const FILE_NAME: &str = "signed-block.public";
@@ -33,6 +34,20 @@ pub struct SignedBlock {
 }
 
 impl SignedBlock {
+    pub(crate) fn new(block: &Block, hash: BlockHash) -> Self {
+        Self {
+            height: block.height,
+            hash,
+            period: Period::from_timestamp(block.timestamp_ms),
+            epoch: block.epoch,
+            round: block.round,
+        }
+    }
+
+    pub(crate) fn get_restart_id(&self) -> RestartId {
+        RestartId::from_view(self.epoch, self.round.view)
+    }
+
     /// Returns the lowest round of `epoch` whose certificates all extend this block.
     pub fn get_min_parent_round(&self, epoch: Epoch) -> Round {
         match epoch.cmp(&self.epoch) {
@@ -97,6 +112,16 @@ impl SignedBlockFile {
 
     pub fn get_block(&self) -> SignedBlock {
         self.block
+    }
+
+    /// Durably replaces both slots with the restart `block`, which may be lower than they are.
+    pub(crate) fn replace_block(self, block: SignedBlock) -> StorageResult<()> {
+        let bytes = encode_slot(self.registry_id, block);
+        replace_file(&*self.directory, FILE_NAME, |file| {
+            SLOT_OFFSETS
+                .into_iter()
+                .try_for_each(|offset| file.write_at(offset, &bytes))
+        })
     }
 
     /// Returns the job that stores `block` and returns it. The previous job must have ended.

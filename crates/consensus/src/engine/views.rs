@@ -9,7 +9,7 @@ use crate::{
 };
 
 impl Consensus {
-    pub(super) fn get_view(&self) -> View {
+    pub fn get_view(&self) -> View {
         self.safety.view_certificate.view
     }
 

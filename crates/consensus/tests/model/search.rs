@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashSet, VecDeque},
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
 };
 
 use crate::{
@@ -28,7 +28,6 @@ struct Edge {
 /// Visits every state that is reachable within the bounds of `model`, and returns their number.
 /// States are compared by a 64-bit hash.
 pub fn search_states(model: &Model) -> Result<usize, Counterexample> {
-    let hasher = BuildHasherDefault::<DefaultHasher>::default();
     let mut visited = HashSet::new();
     let mut edges = Vec::new();
     let mut frontier = VecDeque::from([(State::default(), None)]);
@@ -38,7 +37,7 @@ pub fn search_states(model: &Model) -> Result<usize, Counterexample> {
                 let Some(next) = model.apply_step(&state, index, step) else {
                     continue;
                 };
-                if !visited.insert(hasher.hash_one(&next)) {
+                if !visited.insert(hash_state(&next)) {
                     continue;
                 }
                 edges.push(Edge {
@@ -57,6 +56,10 @@ pub fn search_states(model: &Model) -> Result<usize, Counterexample> {
         }
     }
     Ok(visited.len())
+}
+
+pub fn hash_state(state: &impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(state)
 }
 
 /// Returns the steps that lead to the last of `edges`.

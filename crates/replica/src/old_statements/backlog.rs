@@ -8,7 +8,7 @@ use std::ops::Range;
 use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
 use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
 use vidalia_types::{
-    Height, Job, Now, Parameters, Period, Queue,
+    Exclusions, Height, Job, Now, Parameters, Period, Queue,
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
 };
 
@@ -34,7 +34,11 @@ pub(crate) struct BacklogPage {
     has_gap: bool,
 }
 
-fn read_page(log: &LogReader, periods: Range<Period>) -> StorageResult<BacklogPage> {
+fn read_page(
+    log: &LogReader,
+    exclusions: &Exclusions,
+    periods: Range<Period>,
+) -> StorageResult<BacklogPage> {
     let mut has_gap = log.get_history_range().start > Height(1);
     let signed = log.list_signed_periods(periods.clone(), MAX_SIGNED_PER_PAGE)?;
     let first = signed
@@ -48,12 +52,12 @@ fn read_page(log: &LogReader, periods: Range<Period>) -> StorageResult<BacklogPa
         let block = if hole.is_empty() {
             None
         } else {
-            let block = ignore_corruption(find_last_block(log, hole))?;
+            let block = ignore_corruption(find_last_block(log, exclusions, hole))?;
             has_gap |= block.is_none();
             block.flatten()
         };
         let period = block.map(|(_, period)| period);
-        unsigned.extend(period);
+        unsigned.extend(period.filter(|period| !exclusions.contains_period(*period)));
         end = period.or(previous).unwrap_or(first);
     }
     Ok(BacklogPage {
@@ -130,7 +134,7 @@ impl BacklogScan {
     pub fn try_start_read(
         &mut self,
         now_ms: u64,
-        log: &LogReader,
+        (log, exclusions): (&LogReader, &Exclusions),
         signer: &ThresholdSigner,
         (latest_period, certified_height): (Period, Height),
     ) -> Option<Job<StorageResult<BacklogPage>>> {
@@ -173,11 +177,11 @@ impl BacklogScan {
             return None;
         }
         self.is_reading = true;
-        let (log, periods) = (log.clone(), pass.remaining.clone());
+        let (log, exclusions, periods) = (log.clone(), exclusions.clone(), pass.remaining.clone());
         Some(Job::new(
             Queue::Transfer,
             "find_unsigned_periods",
-            move || read_page(&log, periods),
+            move || read_page(&log, &exclusions, periods),
         ))
     }
 

@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use vidalia_checkpoint::{Statement, StoredStatement, Subject};
 use vidalia_storage::{LogReader, StorageError, StorageResult, ignore_corruption};
-use vidalia_types::{Height, Period};
+use vidalia_types::{Exclusions, Height, Period};
 
 /// Returns the statement about `subject`, or `None` if the log lacks it. A period has a statement
 /// only if it has a checkpoint or a block.
 pub(crate) fn read_statement(
     log: &LogReader,
+    exclusions: &Exclusions,
     subject: Subject,
 ) -> StorageResult<Option<StoredStatement>> {
     let height = match subject {
@@ -22,7 +23,7 @@ pub(crate) fn read_statement(
                     signature: Some(checkpoint.signature),
                 }));
             }
-            ignore_corruption(find_last_block(log, period..period.get_next()))?
+            ignore_corruption(find_last_block(log, exclusions, period..period.get_next()))?
                 .flatten()
                 .map(|(height, _)| height)
         }
@@ -48,6 +49,7 @@ pub(crate) fn read_statement(
 /// next block, which proves that this period has ended. It needs the archive only for old periods.
 pub(super) fn find_last_block(
     log: &LogReader,
+    exclusions: &Exclusions,
     periods: Range<Period>,
 ) -> StorageResult<Option<(Height, Period)>> {
     let heights = log.get_history_range();
@@ -62,7 +64,7 @@ pub(super) fn find_last_block(
         let Some((block, _)) = ignore_corruption(result)?.flatten() else {
             return Ok(None);
         };
-        let period = Period::from_timestamp(block.timestamp_ms);
+        let period = Period::from_timestamp(exclusions.clamp_timestamp(height, block.timestamp_ms));
         if period < periods.end {
             (low, last) = (height.0 + 1, Ok(Some((height, period))));
         } else {
@@ -139,8 +141,13 @@ mod tests {
         log.get_maintenance().move_below(Height(85))?;
         while log.get_maintenance().archive_oldest_segment()?.is_some() {}
         store.lock_state().is_unavailable = true;
-        let find_block =
-            |period| find_last_block(&log.get_reader(), Period(period)..Period(period + 1));
+        let find_block = |period| {
+            find_last_block(
+                &log.get_reader(),
+                &Exclusions::default(),
+                Period(period)..Period(period + 1),
+            )
+        };
         assert_eq!(find_block(81)?, Some((Height(81), Period(81))));
         assert!(matches!(
             find_block(40),

@@ -3,7 +3,9 @@
 use rand::RngExt;
 use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
 use vidalia_sync::catch_up::{self, CatchUpClient};
-use vidalia_types::{ChainPosition, Committee, Height, Now, OperatorId, Recipient};
+use vidalia_types::{
+    ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
+};
 
 use super::{Running, RunningCompletion};
 use crate::{Message, host::Host, known_committee::KnownEpoch};
@@ -29,6 +31,13 @@ impl Running {
         self.catch_up.set_committee(committee);
         if let Some(later) = host.committee_file.find_later_epoch(committee.epoch) {
             self.catch_up.require_block(later.height, later.block_hash);
+        }
+        let signed = host.signed_block_file.get_block();
+        if signed.round.is_restart()
+            && signed.epoch == committee.epoch
+            && !self.is_epoch_outdated(host)
+        {
+            self.catch_up.require_block(signed.height, signed.hash);
         }
         let group_key = (host.get_trusted_group_key()).or(self.governance.get_group_key());
         self.survey.set_committee(committee, group_key);
@@ -110,7 +119,12 @@ impl Running {
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
             catch_up::Message::Blocks { last, page } => {
-                let verify = |certificate: &_| consensus.verify_commit(now, certificate);
+                // A certificate from before a restart may commit a block that the restart abandoned.
+                let min_id = self.signed_chain.restart_id;
+                let verify = |certificate: &QuorumCertificate| {
+                    RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
+                        && consensus.verify_commit(now, certificate)
+                };
                 if let Some(page) =
                     (self.catch_up).handle_page(now_ms, (from, last), *page, committed, verify)
                     && !consensus.commit_verified_blocks(now, page.blocks, page.certificate)

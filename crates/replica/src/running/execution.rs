@@ -75,7 +75,11 @@ impl Running {
         let start_position = (has_replay_ended || is_new_epoch).then(|| ledger.get_position());
         let is_new_governance =
             self.consensus.is_some() && governance.get_revision() != self.governance.get_revision();
+        let has_new_exclusion = governance.get_exclusions() != self.governance.get_exclusions();
         (self.summary, self.governance) = (*ledger.get_summary(), governance);
+        if has_new_exclusion {
+            self.handle_new_exclusion(host, now);
+        }
         self.repair.record_execution(self.summary.timestamp_ms);
         self.update_parameters(host);
         for event in events {
@@ -95,8 +99,10 @@ impl Running {
                         return self.abandon_diverged_state(host, self.summary.height);
                     }
                     self.executed_request_count += record.digest.record.results.size;
-                    self.signer.handle_executed(now, record.digest);
-                    host.frontend.publish_block(record.digest);
+                    if !self.governance.get_exclusions().is_ahead_of_reset(&block) {
+                        self.signer.handle_executed(now, record.digest);
+                        host.frontend.publish_block(record.digest);
+                    }
                     host.log.append_record(Record::Executed(*record));
                 }
                 Event::InvalidFinalBlock(height) => {

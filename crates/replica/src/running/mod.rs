@@ -6,6 +6,7 @@ mod execution;
 mod forwarding;
 mod old_statements;
 mod repair;
+mod restarts;
 mod restrictions;
 mod signed_chain;
 mod signing;
@@ -281,7 +282,11 @@ impl Running {
                     consensus.handle_durable_batch(now, batch);
                 }
             }
-            Effect::SignPeriods(sealed) => self.signer.handle_sealed(now, sealed),
+            Effect::SignPeriods(sealed) => {
+                if let Some(sealed) = self.governance.get_exclusions().restrict_periods(sealed) {
+                    self.signer.handle_sealed(now, sealed);
+                }
+            }
             Effect::ApplyGovernance(governance) => self.durable_governance = Some(governance),
         }
     }

@@ -37,10 +37,12 @@ impl Running {
             host.frontend.get_log(),
             (latest.period, self.snapshot_height),
         );
-        if let Some(job) = self
-            .backlog
-            .try_start_read(now.monotonic_ms, &log, &self.signer, signed)
-        {
+        if let Some(job) = self.backlog.try_start_read(
+            now.monotonic_ms,
+            (&log, self.governance.get_exclusions()),
+            &self.signer,
+            signed,
+        ) {
             self.run_job(host, job, RunningCompletion::BacklogPage);
         }
     }
@@ -55,9 +57,12 @@ impl Running {
             return;
         }
         self.next_load_ms = u64::MAX;
-        let log = host.frontend.get_log();
+        let (log, exclusions) = (
+            host.frontend.get_log(),
+            self.governance.get_exclusions().clone(),
+        );
         let job = Job::new(Queue::Transfer, "read_statements", move || {
-            let read = |subject| Ok((subject, read_statement(&log, subject)?));
+            let read = |subject| Ok((subject, read_statement(&log, &exclusions, subject)?));
             let statements = subjects
                 .into_iter()
                 .map(read)
@@ -75,7 +80,9 @@ impl Running {
         self.next_load_ms =
             now.monotonic_ms + MIN_LOAD_PAUSE_MS.max(LOAD_PAUSE_FACTOR * duration_ms);
         for (subject, stored) in loaded.statements {
-            self.signer.handle_loaded(now, subject, stored);
+            let is_excluded = matches!(subject, Subject::Period(period) if self.governance.get_exclusions().contains_period(period));
+            self.signer
+                .handle_loaded(now, subject, stored.filter(|_| !is_excluded));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Computes the serving state of a running operator, once at the start of each poll.
 
-use vidalia_types::{Now, Period};
+use vidalia_types::{Now, Period, RestartId};
 
 use super::Running;
 use crate::{
@@ -72,6 +72,7 @@ impl Running {
             .is_some_and(|ceremony| self.governance.is_membership_change(ceremony));
         #[rustfmt::skip]
         let observations = [
+            (Restriction::RestartPending, self.is_restart_pending(host, RestartId::from_view(committee.epoch, consensus.get_view()))),
             (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),

@@ -1,7 +1,7 @@
 //! Keeps the operator on the chain that it has signed, also after its data was restored.
 
 use vidalia_checkpoint::SigningLimit;
-use vidalia_types::{Block, BlockHash, ChainPosition, Height, Period};
+use vidalia_types::{Block, BlockHash, ChainPosition, Height, Period, RestartId};
 
 use super::{Running, RunningCompletion};
 use crate::{Capability, host::Host, signed_block::SignedBlock};
@@ -9,8 +9,11 @@ use crate::{Capability, host::Host, signed_block::SignedBlock};
 pub(super) struct SignedChain {
     /// The block in the file.
     durable: SignedBlock,
-    /// The last committed block that has requests or ends a period. No share needs a later one.
+    /// The last committed block that has requests, ends a period or is a restart block. No share
+    /// needs a later one.
     latest: SignedBlock,
+    /// The consensus epoch of the last committed block.
+    pub restart_id: RestartId,
     /// Whether the chain has reached the height that the file had when the state was loaded.
     pub has_reached_signed_block: bool,
     /// The chain has another block at that height, or a quorum has committed a conflicting one.
@@ -25,6 +28,7 @@ impl SignedChain {
         Self {
             durable,
             latest: SignedBlock::default(),
+            restart_id: RestartId::default(),
             has_reached_signed_block: snapshot_height >= durable.height,
             has_conflict: false,
             uncertified_height: None,
@@ -40,18 +44,14 @@ impl SignedChain {
     pub fn handle_commit(&mut self, block: &Block, hash: BlockHash) {
         self.has_conflict |= !self.check_block(block.height, hash);
         let period = Period::from_timestamp(block.timestamp_ms);
-        if !block.batches.is_empty() || period > self.latest.period {
-            self.latest = SignedBlock {
-                height: block.height,
-                hash,
-                period,
-                epoch: block.epoch,
-                round: block.round,
-            };
+        if !block.batches.is_empty() || period > self.latest.period || block.round.is_restart() {
+            self.latest = SignedBlock::new(block, hash);
         }
+        self.restart_id = block.get_restart_id();
     }
 
     pub fn handle_epoch_start(&mut self, position: &ChainPosition) {
+        self.restart_id = RestartId::from_view(position.epoch, position.round.view);
         // A final block that has just committed keeps its own epoch, because it may not be durable.
         // An uncertified block is stored only through a committed descendant.
         if self.latest.height == Height(0) && self.uncertified_height != Some(position.height) {
@@ -63,6 +63,11 @@ impl SignedChain {
                 round: position.round,
             };
         }
+    }
+
+    /// Returns whether the file has a block from restart `id` on, or `id` names no restart.
+    pub fn has_recorded_restart(&self, id: RestartId) -> bool {
+        id.number == 0 || id <= self.durable.get_restart_id()
     }
 
     pub fn get_signed_height(&self) -> Height {
@@ -83,7 +88,17 @@ impl Running {
             has_conflict,
             ..
         } = self.signed_chain;
-        if has_conflict || !self.serving_state.has_capability(Capability::Sign) {
+        let may_sign = self.serving_state.has_capability(Capability::Sign);
+        // Votes after a restart wait for this write. Until then, applying its document ends amnesia.
+        let has_new_restart = self.signed_chain.has_reached_signed_block
+            && self
+                .consensus
+                .as_ref()
+                .is_some_and(|consensus| consensus.is_vote_log_confirmed())
+            && !self
+                .signed_chain
+                .has_recorded_restart(latest.get_restart_id());
+        if has_conflict || !(may_sign || has_new_restart) {
             return None;
         }
         let is_writing = host.signed_block_file.get_block() != durable;
@@ -91,7 +106,10 @@ impl Running {
             let job = host.signed_block_file.start_write(latest);
             self.run_job(host, job, RunningCompletion::SignedBlock);
         }
-        Some(SigningLimit {
+        // The period of a block before a reset of block time covers none after it.
+        let last_exclusion = self.governance.get_exclusions().0.last();
+        let is_current = last_exclusion.is_none_or(|exclusion| exclusion.height <= durable.height);
+        (may_sign && is_current).then_some(SigningLimit {
             last_height: durable.height,
             open_period: durable.period,
         })

@@ -10,6 +10,11 @@ use vidalia_types::Now;
 use super::Running;
 use crate::{Action, Capability, CompletionKind, Message, host::Host};
 
+pub(super) fn create_signer(host: &mut Host) -> ThresholdSigner {
+    let entropy = EntropySource::Seeded(host.rng.random());
+    ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy)
+}
+
 /// Returns a signer with the recent statements of `ledger` and the log, and publishes them.
 pub(super) fn restore_signer(
     host: &mut Host,
@@ -17,8 +22,8 @@ pub(super) fn restore_signer(
     ledger: &Ledger,
     recovered: &Recovered,
 ) -> ThresholdSigner {
-    let entropy = EntropySource::Seeded(host.rng.random());
-    let mut signer = ThresholdSigner::new(host.local.scheme.clone(), host.local.id, entropy);
+    let (mut signer, governance) = (create_signer(host), ledger.get_governance());
+    let exclusions = governance.get_exclusions();
     // Periods below the snapshot may still be unsigned, but their records are not trusted if
     // they can stem from a state that has diverged.
     let min_height = host.frontend.get_log().get_diverged_end();
@@ -27,6 +32,7 @@ pub(super) fn restore_signer(
         .iter()
         .copied()
         .filter(|sealed| sealed.height >= min_height)
+        .filter_map(|sealed| exclusions.restrict_periods(sealed))
     {
         signer.handle_sealed(now, sealed);
     }
@@ -35,6 +41,7 @@ pub(super) fn restore_signer(
         .iter()
         .copied()
         .chain(ledger.get_snapshot_checkpoint())
+        .filter(|checkpoint| !exclusions.contains_period(checkpoint.period))
     {
         signer.restore_checkpoint(checkpoint);
         host.frontend.publish_checkpoint(checkpoint);

@@ -6,8 +6,8 @@ use vidalia_checkpoint::Subject;
 use vidalia_crypto::verify_signature;
 use vidalia_storage::LogReader;
 use vidalia_types::{
-    BlockDigest, Height, Outcome, ParsedBatch, REQUEST_NAMESPACE, RegistryId, RequestBody,
-    RequestId, StateRoot, TestState,
+    BlockDigest, Height, Outcome, ParsedBatch, Period, REQUEST_NAMESPACE, RegistryId, RequestBody,
+    RequestId, RestartDocument, StateRoot, TestState,
 };
 
 use super::ledger_model::LedgerModel;
@@ -18,6 +18,7 @@ pub(super) struct Chain {
     pub model: LedgerModel,
     /// The last block that the model has executed.
     pub model_height: Height,
+    pub restarts: Vec<RestartDocument>,
     /// What clients have signed.
     pub requests: BTreeMap<RequestId, RequestBody>,
 }
@@ -28,8 +29,13 @@ impl Chain {
             digests: BTreeMap::new(),
             model: LedgerModel::new(state),
             model_height: Height(0),
+            restarts: Vec::new(),
             requests: BTreeMap::new(),
         }
+    }
+
+    pub fn is_period_excluded(&self, period: Period) -> bool {
+        (self.restarts.iter()).any(|restart| restart.excluded_periods.contains(&period))
     }
 
     /// Records `digest`; another one at its height breaks `property`.
@@ -108,8 +114,18 @@ impl Chain {
                 .digests
                 .get(&height)
                 .map(|digest| (height, digest.state_root)),
+            Subject::Period(period) if self.is_period_excluded(period) => None,
             Subject::Period(period) => {
-                let mut records = self.digests.values().map(|digest| digest.record);
+                let restart = self
+                    .restarts
+                    .iter()
+                    .rfind(|restart| restart.timestamp_ms < period.get_end_ms());
+                let first_height =
+                    restart.map_or(Height(0), |restart| restart.base_height.get_next());
+                let mut records = self
+                    .digests
+                    .range(first_height..)
+                    .map(|(_, digest)| digest.record);
                 let next = records.find(|record| record.timestamp_ms >= period.get_end_ms());
                 next.map(|record| (record.height, record.parent_state_root))
             }

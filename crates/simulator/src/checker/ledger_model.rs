@@ -1,10 +1,11 @@
 //! An independent model of the ledger, for the operations that simulated clients use.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use vidalia_types::{
-    AccountId, Block, Height, Operation, Receipt, ReceiptId, RequestBody, RequestId, Signer,
-    TestState, VersionedReceipt, limits::MAX_EXPIRY_MS,
+    AccountId, Block, Height, Operation, Period, Receipt, ReceiptId, RequestBody, RequestId,
+    Signer, TestState, VersionedReceipt,
+    limits::{MAX_EXPIRY_MS, PERIOD_MS},
 };
 
 /// The account that issues receipts in a test registry.
@@ -40,6 +41,7 @@ pub struct LedgerModel {
     /// For each receipt, its states and the heights from which they hold, oldest first.
     histories: Vec<Vec<(Height, Holding)>>,
     results: BTreeMap<RequestId, ModelResult>,
+    excluded_expiries_ms: Vec<Range<u64>>,
 }
 
 impl LedgerModel {
@@ -58,6 +60,7 @@ impl LedgerModel {
         Self {
             histories: (0..state.receipt_count).map(build_history).collect(),
             results: BTreeMap::new(),
+            excluded_expiries_ms: Vec::new(),
         }
     }
 
@@ -71,6 +74,20 @@ impl LedgerModel {
         let history = self.histories.get(receipt.0 as usize)?;
         let (_, holding) = history.iter().rfind(|(start, _)| *start <= height)?;
         Some(*holding)
+    }
+
+    /// Skips from now on each request that a block of `periods` could execute.
+    pub fn exclude_periods(&mut self, periods: &Range<Period>) {
+        self.excluded_expiries_ms
+            .push(periods.start.0 * PERIOD_MS..periods.end.0 * PERIOD_MS + MAX_EXPIRY_MS);
+    }
+
+    pub fn remove_blocks_above(&mut self, height: Height) {
+        self.results.retain(|_, result| result.height <= height);
+        self.histories.retain_mut(|history| {
+            history.retain(|(start, _)| *start <= height);
+            !history.is_empty()
+        });
     }
 
     pub fn get_result(&self, id: &RequestId) -> Option<ModelResult> {
@@ -89,6 +106,10 @@ impl LedgerModel {
         if let (Signer::Account(signer), [operation]) = (body.signer, &body.operations[..])
             && validity.contains(&body.expires_at_ms)
             && !self.results.contains_key(&id)
+            && !self
+                .excluded_expiries_ms
+                .iter()
+                .any(|expiries_ms| expiries_ms.contains(&body.expires_at_ms))
         {
             let change = self.compute_change(signer, operation, block.height);
             let result = ModelResult {

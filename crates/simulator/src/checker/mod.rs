@@ -21,7 +21,7 @@ use vidalia_replica::{Frontend, Message};
 use vidalia_storage::BlockLog;
 use vidalia_types::{
     Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId,
-    Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
+    Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId, RestartDocument,
 };
 use vidalia_verify::{
     Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
@@ -111,7 +111,7 @@ impl Checker {
     }
 
     pub fn get_latest_period(&self) -> Option<Period> {
-        self.checkpoints.keys().next_back().copied()
+        (self.checkpoints.keys().copied()).rfind(|period| !self.chain.is_period_excluded(*period))
     }
 
     pub fn find_digest(&self, height: Height) -> Option<&BlockDigest> {
@@ -148,6 +148,27 @@ impl Checker {
     /// Returns whether `message` belongs to an epoch for which `record_committee` is still due.
     pub fn is_committee_unknown(&self, message: &Message) -> bool {
         matches!(message, Message::Consensus(message) if !self.commits.lock().member_counts.contains_key(&message.epoch))
+    }
+
+    /// Forgets the blocks above the base of `document`, if it declares a loss. Shares on periods and
+    /// checkpoints stay, so a second root for a lost period still breaks a promise.
+    pub fn record_restart(&mut self, document: &RestartDocument) {
+        self.chain.restarts.push(document.clone());
+        self.chain.model.exclude_periods(&document.excluded_periods);
+        let base = document.base_height;
+        if document.lost_height > base {
+            let is_lost = |height| base < height && height <= document.lost_height;
+            self.acknowledgments
+                .retain(|_, acknowledgment| !is_lost(acknowledgment.block.record.height));
+            self.proofs.retain(|proof| !is_lost(proof.state.height));
+            self.statements
+                .first_shares
+                .retain(|subject, _| !matches!(subject, Subject::Height(height) if *height > base));
+            self.acknowledged_heights = AcknowledgedHeights::default();
+            self.chain.digests.retain(|height, _| *height <= base);
+            self.chain.model.remove_blocks_above(base);
+            self.chain.model_height = self.chain.model_height.min(base);
+        }
     }
 
     pub fn record_committee(&mut self, committee: &Committee) {

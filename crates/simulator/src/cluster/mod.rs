@@ -11,6 +11,7 @@ mod machine;
 mod membership;
 mod network;
 mod resources;
+mod restart;
 mod script;
 mod settling;
 mod verifiers;
@@ -129,6 +130,8 @@ pub struct Cluster<'a> {
     load_ms: u64,
     /// The largest forward step of a wall clock that was small enough for its operator to follow.
     followed_step_ms: u64,
+    /// A quorum has started with a future clock, and no restart has reset block time yet.
+    expects_future_periods: bool,
     live_fetch: Option<verifiers::LiveFetch>,
     writes: Writes,
     /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
@@ -169,6 +172,7 @@ impl<'a> Cluster<'a> {
             filter: None,
             load_ms: scenario.load_ms,
             followed_step_ms: 0,
+            expects_future_periods: false,
             live_fetch: None,
             trace: DefaultHasher::new(),
             report: RunReport::default(),

@@ -101,8 +101,10 @@ impl Cluster<'_> {
             + self.followed_step_ms
             + MAX_BLOCK_LEAD_MS;
         match self.checker.get_latest_period() {
-            Some(period) if period.get_end_ms() > max_end_ms => Err(Property::Freshness
-                .build_violation(format!("period {period} is signed before its end"))),
+            Some(period) if period.get_end_ms() > max_end_ms && !self.expects_future_periods => {
+                Err(Property::Freshness
+                    .build_violation(format!("period {period} is signed before its end")))
+            }
             _ => Ok(()),
         }
     }

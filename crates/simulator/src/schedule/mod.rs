@@ -5,6 +5,7 @@ mod events;
 mod interruption;
 mod policy;
 mod recovery;
+mod restart;
 mod substitution;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
@@ -58,8 +59,10 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
     match schedule
         .run_steps()
         .and_then(|()| schedule.check_recovery())
-        .and_then(|()| schedule.try_restore_many_backups())
-    {
+        .and_then(|()| match seed % 5 {
+            3 => schedule.check_restarts(),
+            _ => schedule.try_restore_many_backups(),
+        }) {
         Ok(()) => Ok(schedule.cluster.into_report()),
         Err(violation) => Err(build_error(schedule.cluster.get_elapsed_ms(), violation)),
     }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod forwarding;
+mod restarts;
 mod signing_outage;
 
 use vidalia_crypto::{derive_test_account_key, sign_request};
@@ -24,12 +25,8 @@ fn build_idle_scenario(seed: u64, operator_count: u16) -> Scenario {
     }
 }
 
-/// Submits the first transfer of receipt `index` at `operator`. Returns its id if it is admitted.
-fn submit_transfer(
-    cluster: &mut Cluster,
-    operator: OperatorId,
-    index: u32,
-) -> Result<Option<RequestId>, Violation> {
+/// Signs the first transfer of receipt `index`.
+fn sign_transfer(cluster: &Cluster, index: u32, expires_at_ms: u64) -> (RequestId, Vec<u8>) {
     let receipt = VersionedReceipt {
         id: ReceiptId(index.into()),
         version: 0,
@@ -37,7 +34,7 @@ fn submit_transfer(
     let body = RequestBody {
         format_version: FORMAT_VERSION,
         signer: Signer::Account(AccountId(index)),
-        expires_at_ms: cluster.get_unix_ms() + 30_000,
+        expires_at_ms,
         nonce: 0,
         operations: vec![Operation::Transfer {
             receipt,
@@ -45,11 +42,20 @@ fn submit_transfer(
         }],
     };
     let registry_id = cluster.get_genesis().compute_registry_id();
-    let (id, request) = sign_request(
+    sign_request(
         &registry_id,
         &derive_test_account_key(AccountId(index)),
         &body,
-    );
+    )
+}
+
+/// Submits the first transfer of receipt `index` at `operator`. Returns its id if it is admitted.
+fn submit_transfer(
+    cluster: &mut Cluster,
+    operator: OperatorId,
+    index: u32,
+) -> Result<Option<RequestId>, Violation> {
+    let (id, request) = sign_transfer(cluster, index, cluster.get_unix_ms() + 30_000);
     Ok(cluster
         .submit_request(operator.0.into(), &request)?
         .then_some(id))

@@ -94,6 +94,12 @@ impl Summary {
     pub(super) fn add_sealed(&mut self, sealed: SealedPeriods) -> bool {
         let is_new = !self.sealed.contains(&sealed);
         if is_new {
+            // After a reset of block time, the checkpoints ahead of it would evict every new one.
+            if (self.sealed.last())
+                .is_some_and(|last| last.height < sealed.height && last.last > sealed.last)
+            {
+                self.checkpoints.retain(|period, _| *period <= sealed.last);
+            }
             self.sealed.push(sealed);
             if self.sealed.len() > RECENT_RECORD_COUNT {
                 self.sealed.remove(0);

@@ -63,6 +63,8 @@ pub(crate) struct CheckpointBackfill {
     scanned_end: Period,
     /// A period below this one is a gap even if the log has no later checkpoint.
     required_end: Period,
+    /// The end of each scan. The log has later checkpoints only if block time was reset.
+    max_end: Period,
     unscanned: Option<Range<Period>>,
     /// The gaps for which the members have not been asked, each with its `gap_deadline_ms`.
     new_gaps: Vec<(Range<Period>, u64)>,
@@ -156,6 +158,7 @@ impl CheckpointBackfill {
             loss_count: None,
             scanned_end: Period(0),
             required_end: snapshot_period.get_next(),
+            max_end: Period(u64::MAX),
             unscanned: None,
             new_gaps: Vec::new(),
             overdue_gaps: Vec::new(),
@@ -177,6 +180,9 @@ impl CheckpointBackfill {
 
     /// Records the `period` of the last executed block.
     pub(crate) fn record_block_period(&mut self, period: Period) {
+        self.max_end = period.get_next();
+        self.scanned_end = self.scanned_end.min(self.max_end);
+        self.required_end = self.required_end.min(self.max_end);
         if period.0 > self.scanned_end.max(self.required_end).0 + MAX_UNSCANNED_PERIODS {
             self.required_end = period;
         }
@@ -266,7 +272,7 @@ impl CheckpointBackfill {
             self.remaining_gaps.clear();
             self.overdue_gaps.clear();
         }
-        self.unscanned = Some(self.scanned_end..Period(u64::MAX));
+        self.unscanned = Some(self.scanned_end..self.max_end);
         if context.now_ms >= self.next_retry_ms
             && let Some(periods) = self.remaining_gaps.pop_front()
         {

@@ -16,6 +16,7 @@ mod mirror;
 mod node;
 mod registry;
 mod request_proof_file;
+mod restart;
 mod status;
 mod trader;
 mod writes;
@@ -112,6 +113,9 @@ enum Command {
     /// Propose, approve and list changes of the operators and sites
     #[command(subcommand)]
     Governance(governance::GovernanceCommand),
+    /// Restart a registry that has lost over a third of its disks, or has signed future periods
+    #[command(subcommand)]
+    Restart(restart::RestartCommand),
     /// Run an operator
     Node(node::ConfigArguments),
     /// Show whether an operator signs, how far behind it is, and which peers fail
@@ -164,6 +168,7 @@ impl Arguments {
             Command::Genesis(arguments) => founding::write_genesis(arguments, output),
             Command::GenesisState(arguments) => founding::write_state(&arguments, output),
             Command::Governance(command) => block_on(governance::run_governance(command, output)),
+            Command::Restart(command) => restart::run_restart(command, output),
             Command::Node(arguments) => node::run_operator(&arguments, output),
             Command::Status(arguments) => block_on(status::show_status(arguments, output)),
             Command::Doctor(arguments) => block_on(doctor::run_checks(arguments, output)),

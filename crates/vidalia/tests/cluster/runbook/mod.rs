@@ -5,6 +5,7 @@
 //! `scripts/test upgrade`.
 
 mod mistakes;
+mod restart;
 
 use std::{fs, path::Path};
 

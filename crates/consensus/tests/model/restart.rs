@@ -1,0 +1,371 @@
+//! Exhaustive search of the restart rules (`docs/protocol/restart.md`).
+//!
+//! Any number of disks is lost or restored at any time: an operator remembers no vote, and may hold
+//! any committed chain. Only its signed block and its last document last. The Byzantine operator
+//! drafts every document, so a quorum is again two honest operators.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use vidalia_types::{Exclusions, Height, Period, RestartDocument, limits::PERIOD_MS};
+
+use crate::state::HONEST_COUNT;
+
+const HONEST_QUORUM: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Block {
+    period: u8,
+    restart_number: u8,
+    has_loss: bool,
+    excluded_periods: (u8, u8),
+}
+
+/// A block and its ancestors, from height 0. It also stands for the state root after it.
+type Chain = Vec<Block>;
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Operator {
+    signed: Chain,
+    recorded_number: u8,
+    endorsed: BTreeSet<Chain>,
+    /// Each is a share on the period of the chain's last block.
+    shares: BTreeSet<Chain>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct State {
+    committed: BTreeSet<Chain>,
+    block_count: usize,
+    operators: [Operator; HONEST_COUNT],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mutation {
+    IgnoreSignedBlock,
+    IgnoreExclusions,
+    ExcludeOnlyDeclaredPeriods,
+    SignAfterEndorsing,
+    EndorseNumberTwice,
+    ApplyTwice,
+}
+
+#[derive(Debug, PartialEq)]
+enum Violation {
+    TwoRoots,
+    TwoRestarts,
+}
+
+#[derive(Clone, Copy)]
+struct Model {
+    period_count: u8,
+    block_count: usize,
+    document_count: u8,
+    /// Documents declare no loss, and reset a chain that has jumped over period 1 to that period.
+    is_resetting: bool,
+    mutation: Option<Mutation>,
+}
+
+fn get_last_block(chain: &[Block]) -> Block {
+    chain.last().copied().unwrap_or_default()
+}
+
+fn extend_chain(chain: &[Block], block: Block) -> Chain {
+    [chain, &[block]].concat()
+}
+
+fn build_document(height: usize, block: Block) -> RestartDocument {
+    let (start, end) = block.excluded_periods;
+    RestartDocument {
+        number: block.restart_number.into(),
+        base_height: Height(height.saturating_sub(1) as u64),
+        timestamp_ms: u64::from(block.period) * PERIOD_MS,
+        lost_height: Height(if block.has_loss { u64::MAX } else { 0 }),
+        excluded_periods: Period(start.into())..Period(end.into()),
+        ..RestartDocument::default()
+    }
+}
+
+impl Model {
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn may_sign(&self, operator: &Operator, chain: &[Block]) -> bool {
+        chain.starts_with(&operator.signed)
+            && (operator.recorded_number <= get_last_block(chain).restart_number
+                || self.has_mutation(Mutation::SignAfterEndorsing))
+    }
+
+    fn sign_chain(&self, operator: &mut Operator, chain: &[Block]) {
+        let blocks = chain
+            .iter()
+            .enumerate()
+            .map(|(height, block)| build_document(height, *block).build_block());
+        let mut exclusions =
+            Exclusions(blocks.filter_map(|block| block.find_exclusion()).collect());
+        match self.mutation {
+            Some(Mutation::IgnoreExclusions) => exclusions.0.clear(),
+            Some(Mutation::ExcludeOnlyDeclaredPeriods) => exclusions
+                .0
+                .iter_mut()
+                .for_each(|exclusion| exclusion.timestamp_ms = 0),
+            _ => {}
+        }
+        operator.signed = chain.to_vec();
+        for (height, pair) in chain.windows(2).enumerate() {
+            if pair[0].period < pair[1].period
+                && !exclusions.contains_period(Period(pair[0].period.into()))
+            {
+                operator.shares.insert(chain[..=height].to_vec());
+            }
+        }
+    }
+
+    fn list_restart_blocks(&self, base: &[Block]) -> Vec<Block> {
+        let Block {
+            period,
+            restart_number,
+            ..
+        } = get_last_block(base);
+        let mut variants = vec![(period, false, (0, 0))];
+        if self.is_resetting {
+            let first_future = base
+                .iter()
+                .rev()
+                .take_while(|block| block.period > 0)
+                .last()
+                .filter(|first| first.period > 1);
+            variants =
+                Vec::from_iter(first_future.map(|first| (1, false, (first.period, period + 1))));
+        } else {
+            variants
+                .extend((period + 1..=self.period_count).map(|end| (period, true, (period, end))));
+        }
+        // With several documents, each declares a loss, which keeps the search small.
+        variants.retain(|(_, has_loss, _)| *has_loss || self.document_count == 1);
+        let build_blocks = |restart_number| {
+            variants
+                .iter()
+                .map(move |&(period, has_loss, excluded_periods)| Block {
+                    period,
+                    restart_number,
+                    has_loss,
+                    excluded_periods,
+                })
+        };
+        (restart_number + 1..=self.document_count)
+            .flat_map(build_blocks)
+            .collect()
+    }
+
+    fn may_endorse(&self, operator: &Operator, base: &[Block], block: Block) -> bool {
+        let [base_period, signed_period] =
+            [base, &operator.signed].map(|chain| Period(get_last_block(chain).period.into()));
+        let signed_height = Height(operator.signed.len().saturating_sub(1) as u64);
+        let is_covered = base.starts_with(&operator.signed)
+            || build_document(base.len(), block).covers_lost_block(
+                base_period,
+                signed_height,
+                signed_period,
+            );
+        (is_covered || self.has_mutation(Mutation::IgnoreSignedBlock))
+            && get_last_block(&operator.signed).restart_number
+                <= get_last_block(base).restart_number
+            && (operator.recorded_number < block.restart_number
+                || self.has_mutation(Mutation::EndorseNumberTwice))
+    }
+
+    /// Returns the states of `operator` after each step that it can take while it holds `chain`.
+    fn list_operator_steps(&self, operator: &Operator, chain: &Chain) -> Vec<Operator> {
+        let mut results = Vec::new();
+        if self.may_sign(operator, chain) {
+            results.push(operator.clone());
+            self.sign_chain(&mut results[0], chain);
+        }
+        let number = get_last_block(chain).restart_number;
+        if number > get_last_block(&chain[..chain.len() - 1]).restart_number
+            && number >= operator.recorded_number
+            && (number > get_last_block(&operator.signed).restart_number
+                || self.has_mutation(Mutation::ApplyTwice))
+        {
+            results.push(Operator {
+                signed: chain.clone(),
+                recorded_number: number,
+                ..operator.clone()
+            });
+        }
+        for block in self.list_restart_blocks(chain) {
+            if self.may_endorse(operator, chain, block) {
+                let mut endorser = operator.clone();
+                endorser.recorded_number = block.restart_number;
+                endorser.endorsed.insert(extend_chain(chain, block));
+                results.push(endorser);
+            }
+        }
+        results.retain(|result| result != operator);
+        results
+    }
+
+    fn list_successors(&self, state: &State) -> Vec<State> {
+        let mut successors = Vec::new();
+        for chain in &state.committed {
+            let voters = state
+                .operators
+                .iter()
+                .filter(|operator| self.may_sign(operator, chain));
+            if state.block_count < self.block_count && voters.count() >= HONEST_QUORUM {
+                let Block {
+                    period,
+                    restart_number,
+                    ..
+                } = get_last_block(chain);
+                for period in period..self.period_count {
+                    let (mut next, block) = (
+                        state.clone(),
+                        Block {
+                            period,
+                            restart_number,
+                            ..Block::default()
+                        },
+                    );
+                    next.block_count +=
+                        usize::from(next.committed.insert(extend_chain(chain, block)));
+                    successors.push(next);
+                }
+            }
+            for (index, operator) in state.operators.iter().enumerate() {
+                for result in self.list_operator_steps(operator, chain) {
+                    let mut next = state.clone();
+                    next.operators[index] = result;
+                    next.operators.sort();
+                    let documents = count_operators(&next, |operator| &operator.endorsed);
+                    if documents.len() <= self.document_count.into() {
+                        next.committed.extend(select_quorums(documents));
+                        successors.push(next);
+                    }
+                }
+            }
+        }
+        successors
+    }
+
+    /// Returns the number of reachable states.
+    fn search_states(&self) -> Result<usize, Violation> {
+        let committed = BTreeSet::from([vec![Block::default()]]);
+        let mut stack = vec![State {
+            committed,
+            block_count: 0,
+            operators: Default::default(),
+        }];
+        let mut visited = HashSet::new();
+        while let Some(state) = stack.pop() {
+            check_invariants(&state)?;
+            let successors = self.list_successors(&state).into_iter();
+            stack.extend(successors.filter(|next| visited.insert(crate::search::hash_state(next))));
+        }
+        Ok(visited.len())
+    }
+}
+
+fn count_operators(
+    state: &State,
+    get_chains: fn(&Operator) -> &BTreeSet<Chain>,
+) -> BTreeMap<Chain, usize> {
+    let mut counts = BTreeMap::new();
+    for chain in state.operators.iter().flat_map(get_chains) {
+        *counts.entry(chain.clone()).or_default() += 1;
+    }
+    counts
+}
+
+fn select_quorums(counts: BTreeMap<Chain, usize>) -> impl Iterator<Item = Chain> {
+    counts
+        .into_iter()
+        .filter_map(|(chain, count)| (count >= HONEST_QUORUM).then_some(chain))
+}
+
+fn check_invariants(state: &State) -> Result<(), Violation> {
+    let has_duplicate = |get_chains, get_key: fn(Block) -> u8| {
+        let mut keys = BTreeSet::new();
+        select_quorums(count_operators(state, get_chains))
+            .any(|chain| !keys.insert(get_key(get_last_block(&chain))))
+    };
+    if has_duplicate(|operator| &operator.shares, |block| block.period) {
+        Err(Violation::TwoRoots)
+    } else if has_duplicate(|operator| &operator.endorsed, |block| block.restart_number) {
+        Err(Violation::TwoRestarts)
+    } else {
+        Ok(())
+    }
+}
+
+fn check_model(model: Model, mutations: &[(Mutation, Violation)]) {
+    println!("{} states", model.search_states().unwrap());
+    for (mutation, expected) in mutations {
+        let mutant = Model {
+            mutation: Some(*mutation),
+            ..model
+        };
+        assert_eq!(
+            mutant.search_states().as_ref(),
+            Err(expected),
+            "{mutation:?}"
+        );
+    }
+}
+
+const LOSS_MODEL: Model = Model {
+    period_count: 3,
+    block_count: 3,
+    document_count: 1,
+    is_resetting: false,
+    mutation: None,
+};
+
+#[test]
+fn check_restart_with_declared_loss() {
+    use Mutation::*;
+    let mutations = [
+        IgnoreSignedBlock,
+        IgnoreExclusions,
+        ExcludeOnlyDeclaredPeriods,
+        SignAfterEndorsing,
+        ApplyTwice,
+    ];
+    check_model(
+        LOSS_MODEL,
+        &mutations.map(|mutation| (mutation, Violation::TwoRoots)),
+    );
+}
+
+#[test]
+fn check_competing_restart_documents() {
+    let model = Model {
+        period_count: 2,
+        block_count: 2,
+        document_count: 2,
+        ..LOSS_MODEL
+    };
+    println!("{} states", model.search_states().unwrap());
+    let mutation = Some(Mutation::EndorseNumberTwice);
+    assert_eq!(
+        Model {
+            block_count: 0,
+            mutation,
+            ..model
+        }
+        .search_states(),
+        Err(Violation::TwoRestarts)
+    );
+}
+
+#[test]
+fn check_restart_with_reset_of_block_time() {
+    let model = Model {
+        period_count: 4,
+        block_count: 4,
+        is_resetting: true,
+        ..LOSS_MODEL
+    };
+    check_model(model, &[(Mutation::IgnoreExclusions, Violation::TwoRoots)]);
+}

@@ -1,0 +1,35 @@
+//! Drops what peers send of the blocks that a restart has declared lost. Their group signatures stay
+//! valid, so one peer could otherwise make every operator distrust its state or install theirs.
+
+use vidalia_checkpoint::{Message as SigningMessage, Statement};
+use vidalia_types::{Exclusions, Period};
+
+use crate::Message;
+
+/// Removes from `message` the signatures and snapshots that `get_exclusions` rules out.
+pub(crate) fn remove_lost_states(
+    message: &mut Message,
+    get_exclusions: impl FnOnce() -> Exclusions,
+) {
+    match message {
+        Message::Signing(SigningMessage::Signatures(signatures)) => {
+            let exclusions = get_exclusions();
+            signatures.retain(|signed| match signed.statement {
+                Statement::Checkpoint { period, .. } => !exclusions.contains_period(period),
+                Statement::Block(digest) => !exclusions.is_lost_state(
+                    digest.record.height,
+                    Period::from_timestamp(digest.record.timestamp_ms),
+                ),
+            });
+        }
+        Message::Sync(vidalia_sync::Message::Offers(offers)) => {
+            let exclusions = get_exclusions();
+            offers.retain(|offer| {
+                (offer.checkpoint).is_none_or(|checkpoint| {
+                    !exclusions.is_lost_state(offer.summary.height, checkpoint.period)
+                })
+            });
+        }
+        _ => {}
+    }
+}

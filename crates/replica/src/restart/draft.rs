@@ -1,0 +1,63 @@
+//! Derives the document from the operators' reports.
+
+use vidalia_types::{ByteString, FileVersion, RestartDocument};
+
+use super::{
+    error::{RestartError, RestartResult},
+    files::{OperatorReport, RestartFile},
+};
+
+/// Returns the document that each honest author of `reports` can endorse.
+pub fn draft_restart(reports: &[OperatorReport]) -> RestartResult<RestartFile> {
+    let holder = (reports
+        .iter()
+        .max_by_key(|report| (report.certified, report.uncommitted_blocks.0.len())))
+    .filter(|holder| holder.certified.height.0 > 0)
+    .ok_or(RestartError::NoBlock)?;
+    // An uncommitted block may conflict with the lost ones, and would end periods with other roots.
+    let has_loss = (reports.iter()).any(|report| report.signed_height > holder.certified.height);
+    let (base, uncommitted_blocks) = if has_loss {
+        let committed = reports.iter().map(|report| report.committed);
+        (committed.max().unwrap_or_default(), ByteString::default())
+    } else {
+        (holder.certified, holder.uncommitted_blocks.clone())
+    };
+    let mut document = RestartDocument {
+        registry_id: holder.registry_id,
+        epoch: base.epoch,
+        base_height: base.height,
+        base_hash: base.hash,
+        timestamp_ms: base.timestamp_ms,
+        ..RestartDocument::default()
+    };
+    let mut periods = base.get_period()..base.get_period().get_next();
+    for report in reports {
+        if report.registry_id != document.registry_id {
+            let (expected, actual) = (document.registry_id, report.registry_id);
+            return Err(RestartError::OtherRegistry { expected, actual });
+        } else if report.epoch > base.epoch {
+            let (expected, actual) = (report.epoch, base.epoch);
+            return Err(RestartError::OtherEpoch { expected, actual });
+        } else if report.epoch == base.epoch {
+            document.number = document.number.max(report.restart_number.saturating_add(1));
+        }
+        if report.signed_height > base.height {
+            document.lost_height = document.lost_height.max(report.signed_height);
+            periods.end = periods.end.max(report.signed_period.get_next());
+        }
+    }
+    let reset = (reports.iter().filter_map(|report| report.time_reset))
+        .filter(|reset| reset.first_period < periods.start)
+        .min_by_key(|reset| reset.timestamp_ms);
+    if let Some(reset) = reset {
+        (document.timestamp_ms, periods.start) = (reset.timestamp_ms, reset.first_period);
+    }
+    if has_loss || reset.is_some() {
+        document.excluded_periods = periods;
+    }
+    Ok(RestartFile {
+        format_version: FileVersion,
+        document,
+        uncommitted_blocks,
+    })
+}

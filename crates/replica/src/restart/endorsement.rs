@@ -1,0 +1,132 @@
+//! An endorsement is a vote and a complaint. Those of a quorum are ordinary certificates, which
+//! consensus, catch-up and replay verify as they do any other.
+
+use std::collections::BTreeMap;
+
+use vidalia_ceremony::OperatorSecrets;
+use vidalia_consensus::{CONSENSUS_DST, Statement};
+use vidalia_crypto::{SignatureScheme, VerifyingKey};
+use vidalia_types::{
+    BlsSignature, Committee, ComplaintCertificate, FileVersion, Multisignature, QuorumCertificate,
+    RestartDocument, VoteData,
+};
+
+use super::{
+    error::{RestartError, RestartResult},
+    files::Endorsement,
+};
+
+/// Returns the vote that commits the restart block. Like one after a final block, it names it twice.
+fn build_vote(document: &RestartDocument) -> VoteData {
+    let (block, hash) = (document.build_block(), document.compute_hash());
+    VoteData {
+        round: block.round.get_next(),
+        height: block.height,
+        block_hash: hash,
+        parent_round: block.round,
+        parent_hash: hash,
+    }
+}
+
+fn build_messages(document: &RestartDocument) -> [Vec<u8>; 2] {
+    let vote = build_vote(document);
+    [Statement::Vote(vote), Statement::Complaint(vote.round.view)]
+        .map(|statement| statement.build_message(&document.registry_id, document.epoch))
+}
+
+pub(super) fn sign_endorsement(
+    scheme: &dyn SignatureScheme,
+    secrets: &OperatorSecrets,
+    document: &RestartDocument,
+) -> Endorsement {
+    let [vote, complaint] = build_messages(document)
+        .map(|message| scheme.sign(&secrets.vote_key, CONSENSUS_DST, &message));
+    Endorsement {
+        format_version: FileVersion,
+        operator: secrets.identity.id,
+        vote,
+        complaint,
+    }
+}
+
+/// Verifies `endorsements`, and returns their certificates if they are a quorum of `committee`.
+pub(super) fn combine_endorsements(
+    scheme: &dyn SignatureScheme,
+    committee: &Committee,
+    document: &RestartDocument,
+    endorsements: &[Endorsement],
+) -> RestartResult<(QuorumCertificate, ComplaintCertificate)> {
+    let (data, messages) = (build_vote(document), build_messages(document));
+    let mut verified = BTreeMap::new();
+    for endorsement @ &Endorsement {
+        operator,
+        vote,
+        complaint,
+        ..
+    } in endorsements
+    {
+        let index = (committee.find_index(operator)).ok_or(RestartError::NotMember(operator))?;
+        let is_valid = VerifyingKey::parse(&committee.members[index].vote_key).is_ok_and(|key| {
+            (messages.iter().zip([vote, complaint])).all(|(message, signature)| {
+                scheme.verify(&[&key], CONSENSUS_DST, message, &signature)
+            })
+        });
+        if !is_valid {
+            return Err(RestartError::InvalidEndorsement {
+                operator,
+                document_hash: data.block_hash,
+            });
+        }
+        verified.insert(index, endorsement);
+    }
+    if !committee
+        .count_members(verified.values().map(|endorsement| endorsement.operator))
+        .has_quorum()
+    {
+        let (expected, actual) = (committee.get_quorum(), verified.len());
+        return Err(RestartError::TooFewEndorsements { expected, actual });
+    }
+    let aggregate_signatures = |get_signature: fn(&Endorsement) -> BlsSignature| Multisignature {
+        signers: verified.keys().map(|index| 1 << index).sum(),
+        signature: (scheme.aggregate(&Vec::from_iter(
+            verified.values().copied().map(get_signature),
+        )))
+        .expect("verified signatures are well-formed"),
+    };
+    let votes = aggregate_signatures(|endorsement| endorsement.vote);
+    let complaints = aggregate_signatures(|endorsement| endorsement.complaint);
+    let view = data.round.view.get_next();
+    Ok((
+        QuorumCertificate { data, votes },
+        ComplaintCertificate { view, complaints },
+    ))
+}
+
+/// Returns whether a quorum of `committee` has signed `certificate`.
+pub(super) fn verify_certificate(
+    scheme: &dyn SignatureScheme,
+    committee: &Committee,
+    document: &RestartDocument,
+    certificate: &QuorumCertificate,
+) -> bool {
+    let signers = (committee.members.iter().enumerate()).filter_map(|(index, member)| {
+        (certificate.votes.signers >> index & 1 == 1).then_some(member)
+    });
+    let keys: Result<Vec<_>, _> = (signers
+        .clone()
+        .map(|member| VerifyingKey::parse(&member.vote_key)))
+    .collect();
+    let message =
+        Statement::Vote(certificate.data).build_message(&document.registry_id, committee.epoch);
+    committee
+        .count_members(signers.map(|member| member.id))
+        .has_quorum()
+        && keys.is_ok_and(|keys| {
+            scheme.verify(
+                &Vec::from_iter(&keys),
+                CONSENSUS_DST,
+                &message,
+                &certificate.votes.signature,
+            )
+        })
+}

@@ -1,0 +1,155 @@
+//! The committed blocks of one log, followed by certified blocks that it has not committed.
+
+use std::sync::Arc;
+
+use vidalia_consensus::VotedBlock;
+use vidalia_storage::{LogReader, Recovered, StorageResult, ignore_corruption};
+use vidalia_types::{
+    Batch, Block, ByteString, Height, ParsedBatch, Period, QuorumCertificate, RegistryId, decode,
+    encode,
+    limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
+};
+
+use super::{
+    error::{RestartError, RestartResult},
+    files::{BlockSummary, RestartFile, TimeReset},
+};
+
+pub(super) struct LocalChain {
+    registry_id: RegistryId,
+    log: LogReader,
+    pub committed: BlockSummary,
+    /// Consecutive from `committed`, and not final.
+    pub uncommitted: Vec<VotedBlock>,
+    /// Names the last of `uncommitted`. Its votes are not verified.
+    pub certificate: QuorumCertificate,
+}
+
+impl LocalChain {
+    pub fn read(registry_id: RegistryId, log: LogReader) -> StorageResult<Self> {
+        let mut chain = Self {
+            registry_id,
+            log,
+            committed: BlockSummary::default(),
+            uncommitted: Vec::new(),
+            certificate: QuorumCertificate::default(),
+        };
+        chain.committed = (chain.find_block(chain.log.get_last_height())?).unwrap_or_default();
+        Ok(chain)
+    }
+
+    pub fn get_last_block(&self) -> BlockSummary {
+        (self.uncommitted.last()).map_or(self.committed, |(block, _)| {
+            BlockSummary::new(&self.registry_id, block)
+        })
+    }
+
+    pub fn find_block(&self, height: Height) -> StorageResult<Option<BlockSummary>> {
+        let summarize_block = |block: &Block| BlockSummary::new(&self.registry_id, block);
+        if let Some((block, _)) = self
+            .uncommitted
+            .iter()
+            .find(|(block, _)| block.height == height)
+        {
+            return Ok(Some(summarize_block(block)));
+        }
+        let stored = ignore_corruption(self.log.read_block(height))?.flatten();
+        Ok(stored.map(|(block, _)| summarize_block(&block)))
+    }
+
+    /// Adds those of `blocks` that lead from `committed` to the block of `certificate`, or to the
+    /// parent of a final block on that path. It adds none unless the path is complete.
+    fn add_ancestry(&mut self, blocks: &[VotedBlock], mut certificate: QuorumCertificate) {
+        let (mut ancestry, mut hash) = (Vec::new(), certificate.data.block_hash);
+        for entry @ (block, _) in blocks.iter().rev() {
+            if hash != self.committed.hash && block.compute_hash(&self.registry_id) == hash {
+                hash = block.parent.data.block_hash;
+                ancestry.push(entry.clone());
+                if block.is_final {
+                    (ancestry, certificate) = (Vec::new(), block.parent);
+                }
+            }
+        }
+        if hash == self.committed.hash {
+            ancestry.reverse();
+            (self.uncommitted, self.certificate) = (ancestry, certificate);
+        }
+    }
+
+    /// Adds the blocks up to the operator's lock.
+    pub fn add_voted_blocks(&mut self, recovered: &Recovered) {
+        self.add_ancestry(&recovered.voted, recovered.safety.unwrap_or_default().lock);
+    }
+
+    /// Adds the blocks of `file`, and returns whether the chain then ends at its base.
+    pub fn try_extend_to_base(&mut self, file: &RestartFile) -> RestartResult<bool> {
+        if !file.uncommitted_blocks.0.is_empty() {
+            let (blocks, certificate) = (self.decode_blocks(&file.uncommitted_blocks.0))
+                .filter(|(_, certificate)| certificate.data.block_hash == file.document.base_hash)
+                .ok_or(RestartError::InvalidBlocks)?;
+            self.add_ancestry(&blocks, certificate);
+        }
+        let last = self.get_last_block();
+        Ok((last.height, last.hash) == (file.document.base_height, file.document.base_hash))
+    }
+
+    pub fn encode_blocks(&self) -> ByteString {
+        if self.uncommitted.is_empty() {
+            return ByteString::default();
+        }
+        let blocks = (self.uncommitted.iter()).map(|(block, batches)| {
+            (
+                block,
+                Vec::from_iter(batches.iter().map(|batch| batch.get_batch())),
+            )
+        });
+        ByteString(encode(&(Vec::from_iter(blocks), self.certificate)))
+    }
+
+    fn decode_blocks(&self, bytes: &[u8]) -> Option<(Vec<VotedBlock>, QuorumCertificate)> {
+        let (blocks, certificate): (Vec<(Block, Vec<Batch>)>, _) = decode(bytes).ok()?;
+        let parse_block = |(block, batches): (Block, Vec<Batch>)| {
+            let parse_batch = |batch| {
+                ParsedBatch::parse(&self.registry_id, batch)
+                    .ok()
+                    .map(Arc::new)
+            };
+            let batches: Vec<_> = batches
+                .into_iter()
+                .map(parse_batch)
+                .collect::<Option<_>>()?;
+            let digests = block.batches.iter().map(|reference| reference.digest);
+            (digests.eq(batches.iter().map(|batch| batch.get_digest())))
+                .then(|| (Arc::new(block), batches))
+        };
+        Some((
+            blocks.into_iter().map(parse_block).collect::<Option<_>>()?,
+            certificate,
+        ))
+    }
+
+    /// Returns the reset for a chain that has jumped over `now_ms`. There is none if the log lacks
+    /// the jump, or if no unsigned period remains before the signed ones.
+    pub fn find_time_reset(&self, now_ms: u64) -> StorageResult<Option<TimeReset>> {
+        let (mut block, mut first_future_ms) = (self.get_last_block(), None);
+        while block.timestamp_ms > now_ms {
+            first_future_ms = Some(block.timestamp_ms.min(first_future_ms.unwrap_or(u64::MAX)));
+            block = match self.find_block(Height(block.height.0 - 1))? {
+                Some(parent) => parent,
+                None if block.height == Height(1) => BlockSummary::default(),
+                None => return Ok(None),
+            };
+        }
+        let min_timestamp_ms = block.timestamp_ms + MAX_EXPIRY_MS;
+        let reset = first_future_ms.map(|future_ms| TimeReset {
+            min_timestamp_ms,
+            timestamp_ms: min_timestamp_ms.max(now_ms),
+            first_period: Period(
+                Period::from_timestamp(future_ms)
+                    .0
+                    .saturating_sub(MAX_BACKLOG_PERIODS),
+            ),
+        });
+        Ok(reset.filter(|reset| Period::from_timestamp(reset.timestamp_ms) < reset.first_period))
+    }
+}

@@ -1,0 +1,14 @@
+//! The restart of a halted registry by an endorsed document (`docs/protocol/restart.md`).
+
+mod draft;
+mod endorsement;
+mod error;
+mod files;
+mod local_chain;
+pub(crate) mod record;
+mod stopped_operator;
+
+pub use draft::draft_restart;
+pub use error::RestartError;
+pub use files::{BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset};
+pub use stopped_operator::StoppedOperator;

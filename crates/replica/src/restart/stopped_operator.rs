@@ -1,0 +1,335 @@
+//! Inspects the directories of an operator that does not run, and endorses and applies documents.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use vidalia_ceremony::OperatorSecrets;
+use vidalia_crypto::SignatureScheme;
+use vidalia_storage::{BlockLog, FileSystem, Record, Recovered};
+use vidalia_types::{
+    Committee, ComplaintCertificate, FileVersion, Period, QuorumCertificate, RegistryId,
+    RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
+};
+
+use super::{
+    endorsement::{combine_endorsements, sign_endorsement, verify_certificate},
+    error::{RestartError, RestartResult},
+    files::{Endorsement, OperatorReport, RestartFile},
+    local_chain::LocalChain,
+    record::{read_restart_record, write_restart_record},
+};
+use crate::{
+    known_committee::CommitteeFile,
+    signed_block::{SignedBlock, SignedBlockFile},
+};
+
+/// Most numbers that one document may use up. Those of documents without a quorum are skipped.
+const MAX_NUMBER_STEP: u64 = 16;
+
+/// An operator whose directories no process uses.
+pub struct StoppedOperator {
+    registry_id: RegistryId,
+    scheme: Arc<dyn SignatureScheme>,
+    secrets_directory: Arc<dyn FileSystem>,
+    secrets: OperatorSecrets,
+    log: BlockLog,
+    recovered: Recovered,
+    chain: LocalChain,
+    committee: Committee,
+    committee_file: CommitteeFile,
+    signed_block_file: SignedBlockFile,
+    record: Option<RestartDocument>,
+}
+
+fn check_range(field: &'static str, actual: u64, range: RangeInclusive<u64>) -> RestartResult<()> {
+    let (minimum, maximum) = (*range.start(), *range.end());
+    (range.contains(&actual).then_some(())).ok_or(RestartError::OutOfRange {
+        field,
+        minimum,
+        maximum,
+        actual,
+    })
+}
+
+impl StoppedOperator {
+    /// Opens the data, bulk and secrets directories.
+    pub fn open(
+        registry_id: RegistryId,
+        scheme: Arc<dyn SignatureScheme>,
+        [data, bulk, secrets]: [Arc<dyn FileSystem>; 3],
+    ) -> RestartResult<Self> {
+        let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
+        let known = committee_file
+            .get_content()
+            .and_then(|known| known.epoch.as_ref());
+        let committee = known
+            .ok_or(RestartError::UnknownCommittee)?
+            .committee
+            .clone();
+        let (log, recovered) = BlockLog::open(data, bulk, registry_id)?;
+        Ok(Self {
+            secrets: OperatorSecrets::load(&*secrets)?,
+            chain: LocalChain::read(registry_id, log.get_reader())?,
+            signed_block_file: SignedBlockFile::open(secrets.clone(), registry_id)?,
+            record: read_restart_record(&*secrets, registry_id)?,
+            secrets_directory: secrets,
+            registry_id,
+            scheme,
+            log,
+            recovered,
+            committee,
+            committee_file,
+        })
+    }
+
+    /// Lets the search for a jump of block time read archived blocks.
+    pub fn set_archive_store(&self, store: Arc<dyn vidalia_storage::ArchiveStore>) {
+        self.log.get_maintenance().set_archive_store(store);
+    }
+
+    /// Returns the latest consensus epoch that this operator has endorsed or reached.
+    fn get_latest_id(&self) -> RestartId {
+        let epoch_start = RestartId {
+            epoch: self.committee.epoch,
+            number: 0,
+        };
+        let reached = [
+            self.chain.committed.get_restart_id(),
+            self.signed_block_file.get_block().get_restart_id(),
+        ];
+        (self
+            .record
+            .iter()
+            .map(RestartDocument::get_id)
+            .chain(reached))
+        .fold(epoch_start, RestartId::max)
+    }
+
+    /// Reports what the operator holds at Unix time `now_ms`.
+    pub fn build_report(mut self, now_ms: u64) -> RestartResult<OperatorReport> {
+        self.chain.add_voted_blocks(&self.recovered);
+        let (id, signed) = (self.get_latest_id(), self.signed_block_file.get_block());
+        Ok(OperatorReport {
+            format_version: FileVersion,
+            registry_id: self.registry_id,
+            operator: self.secrets.identity.id,
+            epoch: id.epoch,
+            restart_number: id.number,
+            is_vote_log_incomplete: (self.recovered.safety)
+                .is_none_or(|safety| safety.is_vote_log_incomplete),
+            signed_height: signed.height,
+            signed_period: signed.period,
+            committed: self.chain.committed,
+            certified: self.chain.get_last_block(),
+            time_reset: self.chain.find_time_reset(now_ms)?,
+            uncommitted_blocks: self.chain.encode_blocks(),
+        })
+    }
+
+    /// Durably ends the operator's votes and shares before the restart of `file`, and endorses it.
+    /// For the same document, it returns the same endorsement again.
+    pub fn endorse_document(
+        mut self,
+        file: &RestartFile,
+        now_ms: u64,
+    ) -> RestartResult<Endorsement> {
+        let document = &file.document;
+        if self.record.as_ref() != Some(document) {
+            self.check_committee(document)?;
+            let (latest, operator) = (self.get_latest_id(), self.secrets.identity.id);
+            (self.committee.find_index(operator)).ok_or(RestartError::NotMember(operator))?;
+            if document.get_id() <= latest {
+                return Err(RestartError::Superseded(latest));
+            }
+            check_range(
+                "number",
+                document.number.into(),
+                1..=u64::from(latest.number) + MAX_NUMBER_STEP,
+            )?;
+            self.check_base(file)?;
+            self.check_signed_block(document)?;
+            self.check_times(document, now_ms)?;
+        }
+        write_restart_record(&*self.secrets_directory, document)?;
+        Ok(sign_endorsement(&*self.scheme, &self.secrets, document))
+    }
+
+    fn check_committee(&self, document: &RestartDocument) -> RestartResult<()> {
+        if document.registry_id != self.registry_id {
+            let (expected, actual) = (self.registry_id, document.registry_id);
+            return Err(RestartError::OtherRegistry { expected, actual });
+        }
+        let (expected, actual) = (self.committee.epoch, document.epoch);
+        ((expected == actual).then_some(())).ok_or(RestartError::OtherEpoch { expected, actual })
+    }
+
+    /// Extends `chain` to the base, which must be certified and no older than this operator's blocks.
+    fn check_base(&mut self, file: &RestartFile) -> RestartResult<()> {
+        let (document, chain) = (&file.document, &mut self.chain);
+        chain.add_voted_blocks(&self.recovered);
+        let (certified, height) = (chain.get_last_block(), chain.committed.height);
+        chain.uncommitted.clear();
+        if !chain.try_extend_to_base(file)? {
+            return Err(match height < document.base_height {
+                true => RestartError::MissingBase { height },
+                false => RestartError::OmittedBlock { height },
+            });
+        }
+        let base = chain.get_last_block();
+        if base.epoch != document.epoch {
+            let (expected, actual) = (document.epoch, base.epoch);
+            Err(RestartError::OtherEpoch { expected, actual })
+        } else if !chain.uncommitted.is_empty()
+            && !verify_certificate(&*self.scheme, &self.committee, document, &chain.certificate)
+        {
+            Err(RestartError::InvalidBlocks)
+        } else if base < certified && document.lost_height <= base.height {
+            Err(RestartError::OmittedBlock {
+                height: certified.height,
+            })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A signed block below a gap of the log counts as kept: a quorum signed the snapshot above it.
+    /// One after a restart that the chain lacks cannot be declared lost with its excluded periods.
+    fn check_signed_block(&self, document: &RestartDocument) -> RestartResult<()> {
+        let (signed, base) = (
+            self.signed_block_file.get_block(),
+            self.chain.get_last_block(),
+        );
+        let is_kept = signed.height <= base.height
+            && (self.chain.find_block(signed.height)?)
+                .is_none_or(|block| block.hash == signed.hash);
+        let is_lost = document.covers_lost_block(
+            self.chain.committed.get_period(),
+            signed.height,
+            signed.period,
+        );
+        if (is_kept || is_lost) && signed.get_restart_id() <= base.get_restart_id() {
+            return Ok(());
+        }
+        Err(RestartError::OmittedBlock {
+            height: signed.height,
+        })
+    }
+
+    /// Bounds the excluded periods on both sides, so that the drafter cannot stop signing with them.
+    fn check_times(&self, document: &RestartDocument, now_ms: u64) -> RestartResult<()> {
+        let base = self.chain.get_last_block();
+        let (mut first_period, mut last_lost_ms) =
+            (base.get_period(), now_ms.max(base.timestamp_ms));
+        let mut timestamps_ms = base.timestamp_ms..=base.timestamp_ms;
+        let is_reset = document.timestamp_ms < base.timestamp_ms;
+        if is_reset {
+            let reset = (self.chain.find_time_reset(now_ms)?)
+                .ok_or(RestartError::NoTimeJump(first_period))?;
+            (first_period, timestamps_ms) = (
+                reset.first_period,
+                reset.min_timestamp_ms..=reset.timestamp_ms,
+            );
+            last_lost_ms += reset.timestamp_ms - reset.min_timestamp_ms;
+        }
+        check_range("timestamp_ms", document.timestamp_ms, timestamps_ms)?;
+        let min_end = base.get_period().0 + 1;
+        let (start, ends) = if document.lost_height > base.height {
+            (
+                first_period.0,
+                min_end..=Period::from_timestamp(last_lost_ms + MAX_EXPIRY_MS).0,
+            )
+        } else {
+            check_range("lost_height", document.lost_height.0, 0..=0)?;
+            if is_reset {
+                (first_period.0, min_end..=min_end)
+            } else {
+                (0, 0..=0)
+            }
+        };
+        check_range(
+            "excluded_periods.start",
+            document.excluded_periods.start.0,
+            start..=start,
+        )?;
+        check_range(
+            "excluded_periods.end",
+            document.excluded_periods.end.0,
+            ends,
+        )
+    }
+
+    /// Commits the restart of `file` if `endorsements` are a quorum's. It may be repeated, and only
+    /// the first time lets an operator that has lost its votes vote again. Returns whether the log
+    /// has the restart block; otherwise the operator fetches it.
+    pub fn apply_document(
+        mut self,
+        file: &RestartFile,
+        endorsements: &[Endorsement],
+    ) -> RestartResult<bool> {
+        let (document, id) = (&file.document, file.document.get_id());
+        self.check_committee(document)?;
+        let (certificate, view_certificate) =
+            combine_endorsements(&*self.scheme, &self.committee, document, endorsements)?;
+        if id < self.get_latest_id() {
+            return Err(RestartError::Superseded(self.get_latest_id()));
+        }
+        let (block, height) = (
+            Arc::new(document.build_block()),
+            self.chain.committed.height,
+        );
+        let was_logged = self.chain.committed.get_restart_id() == id;
+        let has_base = self.chain.try_extend_to_base(file)?;
+        let mut records = Vec::new();
+        if has_base {
+            let blocks = self.chain.uncommitted.drain(..).map(|entry| (entry, None));
+            let blocks = blocks.chain([((block.clone(), Vec::new()), Some(certificate))]);
+            records.extend(
+                blocks.map(|((block, batches), certificate)| Record::Committed {
+                    block,
+                    batches,
+                    certificate,
+                }),
+            );
+        } else if height >= document.base_height && !was_logged {
+            return Err(RestartError::AbandonedBlock { height });
+        }
+        // No vote follows a restart until the signed block does, so the operator has cast none.
+        let is_first_time = self.signed_block_file.get_block().get_restart_id() < id;
+        if is_first_time {
+            records.push(Record::Safety(
+                self.build_safety_state(certificate, view_certificate),
+            ));
+        }
+        write_restart_record(&*self.secrets_directory, document)?;
+        self.log.append(&records, true)?;
+        if is_first_time {
+            let signed = SignedBlock::new(&block, certificate.data.block_hash);
+            self.committee_file
+                .replace_block(signed.height, signed.hash)?;
+            self.signed_block_file.replace_block(signed)?;
+        }
+        Ok(has_base || was_logged)
+    }
+
+    /// The operator may already have followed its peers into later views.
+    fn build_safety_state(
+        &self,
+        lock: QuorumCertificate,
+        view_certificate: ComplaintCertificate,
+    ) -> SafetyState {
+        let epoch = self.committee.epoch;
+        let previous =
+            (self.recovered.safety.filter(|safety| safety.epoch == epoch)).unwrap_or_default();
+        let mut safety = SafetyState {
+            epoch,
+            view_certificate: std::cmp::max_by_key(
+                previous.view_certificate,
+                view_certificate,
+                |certificate| certificate.view,
+            ),
+            lock: std::cmp::max_by_key(previous.lock, lock, |certificate| certificate.data.round),
+            ..SafetyState::default()
+        };
+        safety.last_vote.round = lock.data.round;
+        safety
+    }
+}

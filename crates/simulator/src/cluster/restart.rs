@@ -1,0 +1,118 @@
+//! Administrators who restart the registry.
+
+use std::sync::Arc;
+
+use vidalia_replica::{Endorsement, RestartError, RestartFile, StoppedOperator, draft_restart};
+use vidalia_types::OperatorId;
+
+use super::Cluster;
+use crate::{OperatorSet, Property, Violation};
+
+impl From<RestartError> for Violation {
+    fn from(error: RestartError) -> Self {
+        Property::Recovery.build_violation(format!("the restart fails: {error}"))
+    }
+}
+
+impl Cluster<'_> {
+    /// Opens the directories of the stopped `operator`, as the restart commands do.
+    pub fn open_stopped_operator(
+        &self,
+        operator: OperatorId,
+    ) -> Result<StoppedOperator, RestartError> {
+        let disks = &self.machines[usize::from(operator.0)].disks;
+        let directories = [
+            disks.get_data(),
+            disks.get_bulk(),
+            Arc::new(disks.secrets.clone()),
+        ];
+        StoppedOperator::open(
+            self.checker.registry_id,
+            self.checker.scheme.clone(),
+            directories,
+        )
+    }
+
+    /// Returns the document for the reports of the stopped `operators`.
+    pub fn draft_restart(&self, operators: &OperatorSet) -> Result<RestartFile, RestartError> {
+        let build_report = |id: &OperatorId| {
+            self.open_stopped_operator(*id)?
+                .build_report(self.queue.now_ms)
+        };
+        draft_restart(
+            &operators
+                .iter()
+                .map(build_report)
+                .collect::<Result<Vec<_>, _>>()?,
+        )
+    }
+
+    /// Has the stopped `operators` draft, endorse and apply a document. The checker then forgets the
+    /// blocks that it declares lost, but none of their shares and checkpoints.
+    pub fn restart_registry(
+        &mut self,
+        operators: &OperatorSet,
+    ) -> Result<(RestartFile, Vec<Endorsement>), RestartError> {
+        let (file, now_ms) = (self.draft_restart(operators)?, self.queue.now_ms);
+        tracing::warn!(document = ?file.document, "registry restarts");
+        let endorse_document = |id: &OperatorId| {
+            self.open_stopped_operator(*id)?
+                .endorse_document(&file, now_ms)
+        };
+        let endorsements = operators
+            .iter()
+            .map(endorse_document)
+            .collect::<Result<Vec<_>, _>>()?;
+        for operator in operators {
+            self.open_stopped_operator(*operator)?
+                .apply_document(&file, &endorsements)?;
+        }
+        self.checker.record_restart(&file.document);
+        self.expects_future_periods = false;
+        if !file.document.excluded_periods.is_empty() {
+            self.writes.acknowledged.clear();
+            for key in Vec::from_iter(self.writes.pending.keys().copied()) {
+                self.writes.remove_write(key, now_ms);
+            }
+        }
+        Ok((file, endorsements))
+    }
+
+    /// Restarts the running `operators` together, with clocks that are `error_ms` ahead.
+    pub fn start_with_future_clocks(
+        &mut self,
+        operators: &OperatorSet,
+        error_ms: i64,
+    ) -> Result<(), Violation> {
+        self.expects_future_periods = true;
+        operators.iter().try_for_each(|operator| {
+            self.set_clock_error(*operator, error_ms);
+            self.restart_with_clock_error(*operator)
+        })
+    }
+
+    /// Runs until `operators` have executed the same height for 1 s, as they do in a halted registry.
+    pub fn run_until_halted(&mut self, operators: &OperatorSet) -> Result<(), Violation> {
+        let (mut last_heights, mut since_ms) = (Vec::new(), 0);
+        self.run_until(60_000, |cluster| {
+            let find_height = |id: &OperatorId| {
+                let status = cluster.get_frontend(*id)?.get_status();
+                status.consensus.as_ref().map(|_| status.height)
+            };
+            let heights = Vec::from_iter(operators.iter().map(find_height));
+            if heights != last_heights
+                || heights
+                    .iter()
+                    .any(|height| height.is_none() || *height != heights[0])
+            {
+                (last_heights, since_ms) = (heights, cluster.queue.now_ms);
+            }
+            cluster.queue.now_ms >= since_ms + 1_000
+        })
+    }
+
+    /// Lets clients create requests again.
+    pub(crate) fn resume_load(&mut self) {
+        self.load_ms = u64::MAX;
+    }
+}

@@ -1,0 +1,428 @@
+//! Restart documents after lost disks, lost blocks and future periods.
+
+use vidalia_replica::{AcknowledgmentLookup, Message, RestartError, RestartFile, Restriction};
+use vidalia_simulator::Delivery;
+use vidalia_types::{Height, Period, ProtocolVersion, Recipient, RestartDocument};
+
+use crate::*;
+
+const FUTURE_MS: u64 = 420_000;
+
+fn get_receipt_version(cluster: &Cluster, operator: OperatorId, id: u64) -> u32 {
+    let frontend = cluster.get_frontend(operator).unwrap();
+    frontend
+        .prove_receipt(ReceiptId(id), None)
+        .unwrap()
+        .receipt
+        .version
+}
+
+fn has_restriction(cluster: &Cluster, operator: OperatorId, restriction: Restriction) -> bool {
+    let status = cluster.get_frontend(operator).unwrap().get_status();
+    status
+        .restrictions
+        .get_restrictions()
+        .contains(&restriction)
+}
+
+fn run_until_signing(cluster: &mut Cluster, operators: &OperatorSet) -> Result<(), Violation> {
+    cluster.run_for(500)?;
+    cluster.run_until(80_000, |cluster| {
+        operators
+            .iter()
+            .all(|id| cluster.get_frontend(*id).unwrap().get_status().signing)
+    })?;
+    cluster.run_until_checkpoint(operators, 10_000)
+}
+
+/// Transfers receipt 1, wipes the first `wiped_count` of `operators`, and stops all once they hold
+/// the same blocks again.
+fn halt_by_wiping(
+    cluster: &mut Cluster,
+    operators: &OperatorSet,
+    wiped_count: usize,
+) -> Result<(), Violation> {
+    submit_transfer(cluster, OBSERVER, 1)?.unwrap();
+    cluster.run_for(3_000)?;
+    stop_operators(cluster, operators);
+    operators
+        .iter()
+        .take(wiped_count)
+        .for_each(|id| cluster.get_disks(*id).wipe_data());
+    start_operators(cluster, operators)?;
+    cluster.run_until_halted(operators)?;
+    stop_operators(cluster, operators);
+    Ok(())
+}
+
+fn endorse_document(
+    cluster: &Cluster,
+    id: u16,
+    file: &RestartFile,
+) -> Result<vidalia_replica::Endorsement, RestartError> {
+    cluster
+        .open_stopped_operator(OperatorId(id))?
+        .endorse_document(file, cluster.get_unix_ms())
+}
+
+#[track_caller]
+fn assert_refusal<T: std::fmt::Debug>(result: Result<T, RestartError>, expected: &str) {
+    let actual = result.expect_err(expected).to_string();
+    assert!(
+        actual.contains(expected),
+        "expected {expected:?} in {actual:?}"
+    );
+}
+
+#[test]
+fn resume_after_three_lost_disks_of_seven_and_let_the_others_follow() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
+    halt_by_wiping(&mut cluster, &all, 3)?;
+    // Operator 0 has lost its votes and operator 6 has not. Neither learns of the document.
+    let quorum = list_operators(1..6);
+    let (file, _) = cluster.restart_registry(&quorum)?;
+    assert!(file.document.excluded_periods.is_empty());
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &quorum)?;
+    start_operators(&mut cluster, &(&all - &quorum))?;
+    run_until_signing(&mut cluster, &all)?;
+    stop_operators(&mut cluster, &list_operators(3..5));
+    submit_transfer(&mut cluster, OBSERVER, 2)?.unwrap();
+    cluster.run_for(6_000)?;
+    assert_eq!(
+        [1, 2].map(|id| get_receipt_version(&cluster, OBSERVER, id)),
+        [1, 1]
+    );
+    Ok(())
+}
+
+#[test]
+fn backfill_newcomer_and_switch_epoch_after_a_restart() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    let (file, endorsements) = cluster.restart_registry(&all)?;
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(30_000)?;
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &[OperatorId(3)].into());
+    cluster.run_until(80_000, |cluster| {
+        cluster
+            .get_frontend(newcomer)
+            .is_some_and(|frontend| frontend.get_status().signing)
+    })?;
+    let log = cluster.get_frontend(newcomer).unwrap().get_log();
+    let (block, _) = log
+        .read_block(file.document.base_height.get_next())
+        .unwrap()
+        .unwrap();
+    assert_eq!(block, file.document.build_block());
+    assert_eq!(log.list_gaps(), []);
+    cluster.stop_operator(OBSERVER);
+    assert_refusal(
+        cluster
+            .open_stopped_operator(OBSERVER)?
+            .apply_document(&file, &endorsements),
+        "epoch 2",
+    );
+    Ok(())
+}
+
+#[test]
+fn refuse_altered_stale_and_foreign_documents_and_a_minority() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    stop_operators(&mut cluster, &all);
+    let stale = cluster.draft_restart(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    assert_refusal(
+        endorse_document(&cluster, 0, &stale),
+        "neither keeps nor declares lost",
+    );
+
+    let file = cluster.draft_restart(&all)?;
+    type Edit = fn(&mut RestartDocument);
+    let edits: [(Edit, &str); 9] = [
+        (|document| document.registry_id.0[0] ^= 1, "registry_id"),
+        (|document| document.epoch.0 += 1, "got epoch 2"),
+        (
+            |document| document.number = 0,
+            "already endorsed or reached",
+        ),
+        (|document| document.number = u16::MAX, "number in"),
+        (|document| document.base_hash.0[0] ^= 1, "base_hash"),
+        (|document| document.timestamp_ms += 1, "timestamp_ms in"),
+        (|document| document.timestamp_ms -= 1, "no jump"),
+        (
+            |document| document.excluded_periods.end = Period(u64::MAX),
+            "excluded_periods.end",
+        ),
+        (
+            |document| {
+                document.lost_height = Height(u64::MAX);
+                document.excluded_periods =
+                    Period::from_timestamp(document.timestamp_ms)..Period(u64::MAX);
+            },
+            "excluded_periods.end",
+        ),
+    ];
+    for (edit_document, expected) in edits {
+        let mut altered = file.clone();
+        edit_document(&mut altered.document);
+        assert_refusal(endorse_document(&cluster, 0, &altered), expected);
+    }
+    let mut uncertified = file.clone();
+    *uncertified.uncommitted_blocks.0.last_mut().unwrap() ^= 1;
+    assert_refusal(
+        endorse_document(&cluster, 0, &uncertified),
+        "must be certified",
+    );
+
+    let [first, second, mut forged] =
+        [0, 1, 1].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    let apply_document = |endorsements: &[_]| {
+        cluster
+            .open_stopped_operator(OperatorId(3))?
+            .apply_document(&file, endorsements)
+    };
+    assert_refusal(apply_document(&[first, second, forged]), "3 members, got 2");
+    forged.operator = OperatorId(2);
+    assert_refusal(
+        apply_document(&[first, second, forged]),
+        "operator 2 is not valid",
+    );
+
+    let mut competing = file.clone();
+    competing.document.lost_height = Height(u64::MAX);
+    assert_refusal(
+        endorse_document(&cluster, 0, &competing),
+        "already endorsed or reached restart 1",
+    );
+    let (next, _) = cluster.restart_registry(&all)?;
+    assert_eq!(next.document.number, 2);
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)
+}
+
+#[test]
+fn send_no_vote_or_share_after_endorsing_a_document_without_a_quorum() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    stop_operators(&mut cluster, &all);
+    let backup = cluster.get_disks(OBSERVER).copy_files();
+    endorse_document(
+        &cluster,
+        OBSERVER.0,
+        &cluster.draft_restart(&[OBSERVER].into())?,
+    )?;
+    cluster.restore_data(OBSERVER, backup);
+    cluster.set_filter(|envelope| {
+        let is_binding = match envelope.message {
+            Message::Consensus(message) => {
+                matches!(message.body, vidalia_consensus::Body::Vote { .. })
+            }
+            message => matches!(
+                message,
+                Message::Signing(vidalia_checkpoint::Message::Shares(_))
+            ),
+        };
+        assert!(
+            !is_binding || envelope.from != OBSERVER,
+            "{:?}",
+            envelope.message
+        );
+        Delivery::Deliver
+    });
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &list_operators(1..4))?;
+    assert!(has_restriction(
+        &cluster,
+        OBSERVER,
+        Restriction::RestartPending
+    ));
+    Ok(())
+}
+
+#[test]
+fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> Result<(), Violation>
+{
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    // Operator 1 applies the document twice, and operator 0 only after it has voted beyond it.
+    let (file, endorsements) = cluster.restart_registry(&list_operators(1..4))?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    for operator in list_operators(0..2) {
+        cluster
+            .open_stopped_operator(operator)?
+            .apply_document(&file, &endorsements)?;
+    }
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(10_000)?;
+    for operator in list_operators(0..2) {
+        assert!(has_restriction(
+            &cluster,
+            operator,
+            Restriction::VoteLogUnconfirmed
+        ));
+    }
+    Ok(())
+}
+
+#[test]
+fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Result<(), Violation>
+{
+    for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let mut scenario = build_idle_scenario(0, 4);
+        scenario.setup.protocol_version = protocol_version;
+        let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+        let (restored, holder) = (list_operators(0..3), OperatorId(3));
+        let backups = Vec::from_iter(
+            restored
+                .iter()
+                .map(|id| cluster.get_disks(*id).copy_files()),
+        );
+        cluster.run_for(1_000)?;
+        let (id, request) = sign_transfer(&cluster, 1, cluster.get_unix_ms() + 59_000);
+        assert!(cluster.submit_request(0, &request)?);
+        cluster.run_for(if protocol_version == ProtocolVersion::V1 {
+            15_000
+        } else {
+            45_000
+        })?;
+        let AcknowledgmentLookup::Ready(acknowledgment) = cluster
+            .get_frontend(holder)
+            .unwrap()
+            .get_acknowledgment(&id)
+        else {
+            panic!("request {id} has no acknowledgment");
+        };
+        stop_operators(&mut cluster, &all);
+        for (operator, backup) in restored.iter().zip(backups) {
+            cluster.restore_data(*operator, backup);
+        }
+        start_operators(&mut cluster, &restored)?;
+        cluster.run_until_halted(&restored)?;
+        stop_operators(&mut cluster, &restored);
+        let mut undeclared = cluster.draft_restart(&restored)?;
+        undeclared.document.excluded_periods.end.0 -= 2;
+        assert_refusal(
+            endorse_document(&cluster, 0, &undeclared),
+            "neither keeps nor declares lost",
+        );
+        let (file, endorsements) = cluster.restart_registry(&restored)?;
+        start_operators(&mut cluster, &restored)?;
+        run_until_signing(&mut cluster, &restored)?;
+        cluster.submit_request(0, &request)?;
+
+        cluster.mark_byzantine(holder);
+        cluster.start_operator(holder)?;
+        cluster.run_for(500)?;
+        let signature = vidalia_checkpoint::GroupSignature {
+            statement: vidalia_checkpoint::Statement::Block(acknowledgment.block),
+            signature: acknowledgment.signature,
+        };
+        cluster.inject_message(
+            holder,
+            Recipient::All,
+            &Message::Signing(vidalia_checkpoint::Message::Signatures(vec![signature])),
+        )?;
+        cluster.run_for(8_000)?;
+        cluster.run_until_checkpoint(&restored, 5_000)?;
+        for operator in &restored {
+            assert_eq!(
+                cluster
+                    .get_frontend(*operator)
+                    .unwrap()
+                    .get_status()
+                    .rebuild_count,
+                0
+            );
+            assert_eq!(get_receipt_version(&cluster, *operator, 1), 0);
+        }
+
+        cluster.stop_operator(holder);
+        assert_refusal(
+            cluster
+                .open_stopped_operator(holder)?
+                .apply_document(&file, &endorsements),
+            "the restart abandons",
+        );
+        cluster.get_disks(holder).wipe_data();
+        assert!(
+            !cluster
+                .open_stopped_operator(holder)?
+                .apply_document(&file, &endorsements)?
+        );
+        cluster.start_operator(holder)?;
+        run_until_signing(&mut cluster, &all)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reset_block_time_and_neither_sign_nor_execute_the_future_periods_again() -> Result<(), Violation>
+{
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.start_with_future_clocks(&all, FUTURE_MS as i64)?;
+    cluster.run_for(6_000)?;
+    let expiry_ms = cluster.get_unix_ms() + FUTURE_MS + 55_000;
+    let (id, request) = sign_transfer(&cluster, 1, expiry_ms);
+    assert!(cluster.submit_request(0, &request)?);
+    cluster.run_for(4_000)?;
+    stop_operators(&mut cluster, &all);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_until_halted(&all)?;
+    // Operator 3 keeps running with the future checkpoints in its memory.
+    let quorum = list_operators(0..3);
+    stop_operators(&mut cluster, &quorum);
+    let excluded = cluster
+        .restart_registry(&quorum)?
+        .0
+        .document
+        .excluded_periods;
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &all)?;
+    submit_transfer(&mut cluster, OperatorId(3), 2)?.unwrap();
+    cluster.run_for(1_000)?;
+    stop_operators(&mut cluster, &quorum);
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &all)?;
+    for operator in &all {
+        assert_eq!(
+            [1, 2].map(|id| get_receipt_version(&cluster, *operator, id)),
+            [1, 1]
+        );
+    }
+    let frontend = cluster.get_frontend(OperatorId(3)).unwrap();
+    let find_result_height = || frontend.get_ledger().unwrap().find_result_height(&id);
+    assert_eq!(
+        find_result_height(),
+        None,
+        "the result window keeps a future block"
+    );
+
+    let list_checkpoints = || {
+        Vec::from_iter(
+            (excluded.start.0..excluded.end.0)
+                .map(|period| frontend.get_checkpoint(Period(period)).unwrap()),
+        )
+    };
+    let expected = list_checkpoints();
+    assert!(expected.iter().flatten().count() >= 150);
+    cluster.run_for(excluded.end.get_end_ms() - cluster.get_unix_ms())?;
+    run_until_signing(&mut cluster, &all)?;
+    assert!(cluster.get_unix_ms() + 2_000 < expiry_ms);
+    cluster.submit_request(0, &request)?;
+    cluster.run_for(2_000)?;
+    assert_eq!(find_result_height(), None, "the request has executed again");
+    assert_eq!(list_checkpoints(), expected);
+    Ok(())
+}

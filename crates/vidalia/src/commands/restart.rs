@@ -1,0 +1,215 @@
+//! `restart`: the commands with which administrators restart a halted registry.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use vidalia_cli::{
+    failure::{CommandResult, ExitStatus, RejectedError},
+    output::Output,
+};
+use vidalia_client::get_unix_ms;
+use vidalia_crypto::Bls;
+use vidalia_node::{
+    directories::Directories,
+    files::{FileError, read_json, read_limited_text, write_json},
+    load_secrets, prepare_storage,
+};
+use vidalia_replica::{OperatorReport, RestartError, RestartFile, StoppedOperator, draft_restart};
+use vidalia_types::{Genesis, Period, RestartDocument, limits::PERIOD_MS};
+
+use super::{documents::reports::format_time, node::ConfigArguments};
+
+/// A report or document holds a few blocks with their batches, in hex.
+const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum RestartCommand {
+    /// Write a report of what a stopped operator holds and has signed
+    Inspect {
+        #[command(flatten)]
+        config: ConfigArguments,
+        /// The report file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Write the restart document for the reports of at least a quorum
+    Draft {
+        /// The report files
+        #[arg(required = true, value_name = "REPORT")]
+        reports: Vec<PathBuf>,
+        /// The document file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Endorse a document. The stopped operator never votes or signs again without that restart
+    Endorse {
+        #[command(flatten)]
+        config: ConfigArguments,
+        /// The document file
+        document: PathBuf,
+        /// Agree that the signed blocks that the document declares lost are undone
+        #[arg(long)]
+        accept_loss: bool,
+        /// The endorsement file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Apply a document that a quorum has endorsed to a stopped operator
+    Apply {
+        #[command(flatten)]
+        config: ConfigArguments,
+        /// The document file
+        document: PathBuf,
+        /// The endorsement files
+        #[arg(required = true, value_name = "ENDORSEMENT")]
+        endorsements: Vec<PathBuf>,
+    },
+}
+
+fn read_file<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
+    let text = read_limited_text(path.as_ref(), MAX_FILE_BYTES)?;
+    serde_json::from_str(&text).map_err(|cause| FileError::new(path.as_ref(), cause))
+}
+
+fn convert_error(error: RestartError) -> anyhow::Error {
+    match error {
+        RestartError::Storage(error) => error.into(),
+        refusal => RejectedError(refusal.to_string()).into(),
+    }
+}
+
+/// Calls `run_step` while the directories of the operator are locked.
+fn run_on_operator<T>(
+    arguments: &ConfigArguments,
+    run_step: impl FnOnce(StoppedOperator) -> Result<T, RestartError>,
+) -> anyhow::Result<T> {
+    let config = arguments.load_config()?;
+    let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
+    let locked = Directories::open_locked(&config)?;
+    load_secrets(&config, &genesis, &*locked.secrets)?;
+    let archive = prepare_storage(&config, genesis.clone(), &locked)?;
+    let directories = [&locked.data, &locked.bulk, &locked.secrets].map(Arc::clone);
+    let operator = StoppedOperator::open(genesis.compute_registry_id(), Arc::new(Bls), directories)
+        .map_err(convert_error)?;
+    if let Some(archive) = archive {
+        operator.set_archive_store(archive);
+    }
+    run_step(operator).map_err(convert_error)
+}
+
+fn describe_report(report: &OperatorReport) -> String {
+    format!(
+        "operator {}: epoch {}, committed height {} at {}, certified height {}, signed height {}, vote log {}",
+        report.operator,
+        report.epoch,
+        report.committed.height,
+        format_time(report.committed.timestamp_ms),
+        report.certified.height,
+        report.signed_height,
+        if report.is_vote_log_incomplete {
+            "lost"
+        } else {
+            "present"
+        },
+    )
+}
+
+fn describe_document(document: &RestartDocument) -> String {
+    let mut text = format!(
+        "document {}\n{} continues after height {}, at block time {}",
+        document.compute_hash(),
+        document.get_id(),
+        document.base_height,
+        format_time(document.timestamp_ms)
+    );
+    if document.lost_height.0 > 0 {
+        text += &format!(
+            "\nLOST: heights {} to {}; their requests are undone, even if acknowledged",
+            document.base_height.get_next(),
+            document.lost_height
+        );
+    }
+    let periods = &document.excluded_periods;
+    if !periods.is_empty() {
+        let format_start = |period: Period| format_time(period.0.saturating_mul(PERIOD_MS));
+        text += &format!(
+            "\nnever signed again: the periods from {} to {}",
+            format_start(periods.start),
+            format_start(periods.end)
+        );
+    }
+    text
+}
+
+fn build_result(document: &RestartDocument, conclusion: &str) -> (Value, String) {
+    let json = json!({"document_hash": document.compute_hash(), "document": document});
+    (
+        json,
+        format!("{}\n{conclusion}", describe_document(document)),
+    )
+}
+
+pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
+    let (json, text) = match command {
+        RestartCommand::Inspect { config, output } => {
+            let mut report =
+                run_on_operator(&config, |operator| operator.build_report(get_unix_ms()))?;
+            write_json(&output, &report)?;
+            report.uncommitted_blocks.0.clear();
+            (json!(report), describe_report(&report))
+        }
+        RestartCommand::Draft { reports, output } => {
+            let reports = reports
+                .iter()
+                .map(read_file)
+                .collect::<Result<Vec<_>, _>>()?;
+            let file = draft_restart(&reports).map_err(convert_error)?;
+            write_json(&output, &file)?;
+            build_result(
+                &file.document,
+                &Vec::from_iter(reports.iter().map(describe_report)).join("\n"),
+            )
+        }
+        RestartCommand::Endorse {
+            config,
+            document,
+            accept_loss,
+            output,
+        } => {
+            let file: RestartFile = read_file(document)?;
+            if file.document.lost_height.0 > 0 && !accept_loss {
+                let description = describe_document(&file.document);
+                return Err(RejectedError(format!("{description}\nif no operator and no backup has these blocks, pass --accept-loss")).into());
+            }
+            let endorsement = run_on_operator(&config, |operator| {
+                operator.endorse_document(&file, get_unix_ms())
+            })?;
+            write_json(&output, &endorsement)?;
+            build_result(&file.document, "endorsed")
+        }
+        RestartCommand::Apply {
+            config,
+            document,
+            endorsements,
+        } => {
+            let file: RestartFile = read_file(document)?;
+            let endorsements = endorsements
+                .iter()
+                .map(read_file)
+                .collect::<Result<Vec<_>, _>>()?;
+            let conclusion = match run_on_operator(&config, |operator| {
+                operator.apply_document(&file, &endorsements)
+            })? {
+                true => "applied; start the operator",
+                false => "applied; start the operator, which fetches the blocks that it lacks",
+            };
+            build_result(&file.document, conclusion)
+        }
+    };
+    format.print_result(&json, text);
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,205 @@
+//! The procedure "Restarting the registry".
+
+use std::{fs, ops::Range, process::Command};
+
+use serde_json::Value;
+use vidalia_client::get_unix_ms;
+use vidalia_devnet::ClusterPlan;
+use vidalia_types::{OperatorId, Period};
+
+use super::{copy_files, wait_until_healthy};
+use crate::harness::{Process, TestCluster, wait_until};
+
+const DAY_MS: u64 = 86_400_000;
+
+fn build_config_option(operator: u16) -> String {
+    format!("--config net/operator-{operator}/config.toml")
+}
+
+fn fetch_status(cluster: &TestCluster, operator: u16) -> Value {
+    let command = format!("status --json {}", build_config_option(operator));
+    serde_json::from_slice::<Value>(&cluster.workspace.run_command(&command).stdout).unwrap()["status"].take()
+}
+
+fn start_operators(cluster: &mut TestCluster, operators: Range<u16>) {
+    operators.for_each(|id| cluster.processes.start_operator(OperatorId(id)).unwrap());
+}
+
+fn kill_operators(cluster: &mut TestCluster, operators: Range<u16>) {
+    cluster
+        .processes
+        .kill_operators(&Vec::from_iter(operators.map(OperatorId)))
+        .unwrap();
+}
+
+/// Runs the stopped `operators` until they hold the same blocks, and drafts `restart.json`.
+async fn draft_document(cluster: &mut TestCluster, operators: Range<u16>) -> Value {
+    start_operators(cluster, operators.clone());
+    wait_until("all operators are halted at one height", async || {
+        let statuses = Vec::from_iter(operators.clone().map(|id| fetch_status(cluster, id)));
+        let is_halted = |status: &Value| {
+            status["consensus"].is_object()
+                && status["signing"] == false
+                && status["height"] == statuses[0]["height"]
+        };
+        statuses.iter().all(is_halted).then_some(())
+    })
+    .await;
+    let command = format!("restart inspect {} --output report", build_config_option(0));
+    cluster
+        .workspace
+        .check_failure(&command, 4, "in use by another process");
+    kill_operators(cluster, operators.clone());
+    let mut command = "restart draft --output restart.json".to_owned();
+    for id in operators {
+        let inspect = format!(
+            "restart inspect {} --output report-{id}",
+            build_config_option(id)
+        );
+        cluster.workspace.check_command(&inspect, 0);
+        command += &format!(" report-{id}");
+    }
+    cluster.workspace.check_command(&command, 0)["document"].take()
+}
+
+fn build_endorse_command(id: u16, options: &str) -> String {
+    format!(
+        "restart endorse restart.json {} --output endorsement-{id}{options}",
+        build_config_option(id)
+    )
+}
+
+/// Has the operators of `quorum` endorse and apply `restart.json`.
+fn endorse_and_apply(cluster: &TestCluster, quorum: Range<u16>, options: &str) {
+    let mut command = "restart apply restart.json".to_owned();
+    for id in quorum.clone() {
+        cluster
+            .workspace
+            .check_command(&build_endorse_command(id, options), 0);
+        command += &format!(" endorsement-{id}");
+        if id == quorum.start + 1 {
+            cluster.workspace.check_failure(
+                &format!("{command} {}", build_config_option(id)),
+                1,
+                "expected the endorsements of",
+            );
+        }
+    }
+    for id in quorum {
+        cluster
+            .workspace
+            .check_command(&format!("{command} {}", build_config_option(id)), 0);
+    }
+}
+
+async fn start_and_wait_until_healthy(cluster: &mut TestCluster, operators: Range<u16>) {
+    start_operators(cluster, operators.clone());
+    for id in operators {
+        wait_until_healthy(cluster, OperatorId(id)).await;
+    }
+}
+
+#[tokio::test]
+async fn restart_after_three_lost_disks_of_seven() {
+    let plan = ClusterPlan {
+        operators: Some(7),
+        ..ClusterPlan::default()
+    };
+    let mut cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    cluster
+        .workspace
+        .check_write(1, "transfer --receipt 1 --to 40", 0);
+    kill_operators(&mut cluster, 0..7);
+    for id in 0..3 {
+        fs::remove_dir_all(
+            cluster
+                .workspace
+                .get_path(format!("net/operator-{id}/data")),
+        )
+        .unwrap();
+    }
+    assert_eq!(draft_document(&mut cluster, 0..7).await["lost_height"], 0);
+    endorse_and_apply(&cluster, 1..6, "");
+    start_and_wait_until_healthy(&mut cluster, 0..7).await;
+    cluster
+        .workspace
+        .check_write(40, "transfer --receipt 1 --to 41", 0);
+    cluster.workspace.check_receipt(1, "--holder 41");
+}
+
+#[tokio::test]
+async fn restart_from_backups_with_a_declared_loss() {
+    let mut cluster = TestCluster::start().await;
+    let directories = Vec::from_iter((0..4).map(|id| {
+        [format!("net/operator-{id}/data"), format!("backup-{id}")]
+            .map(|name| cluster.workspace.get_path(name))
+    }));
+    kill_operators(&mut cluster, 0..4);
+    directories
+        .iter()
+        .for_each(|[data, backup]| copy_files(data, backup, ""));
+    start_and_wait_until_healthy(&mut cluster, 0..4).await;
+    cluster
+        .workspace
+        .check_write(1, "transfer --receipt 1 --to 40", 0);
+    kill_operators(&mut cluster, 0..4);
+    for [data, backup] in &directories {
+        fs::remove_dir_all(data).unwrap();
+        copy_files(backup, data, "");
+    }
+    assert_ne!(draft_document(&mut cluster, 0..4).await["lost_height"], 0);
+    cluster
+        .workspace
+        .check_failure(&build_endorse_command(0, ""), 1, "pass --accept-loss");
+    endorse_and_apply(&cluster, 0..4, " --accept-loss");
+    start_and_wait_until_healthy(&mut cluster, 0..4).await;
+    cluster.workspace.check_receipt(1, "--holder 1");
+}
+
+#[tokio::test]
+#[ignore = "needs the program faketime"]
+async fn restart_after_future_periods_were_signed() {
+    let mut cluster = TestCluster::start().await;
+    cluster
+        .workspace
+        .check_write(1, "transfer --receipt 1 --to 40", 0);
+    kill_operators(&mut cluster, 0..4);
+    // The program would run each operator as its child, which a signal to it does not end.
+    let library = Command::new("faketime")
+        .args(["-m", "now", "printenv", "LD_PRELOAD"])
+        .output()
+        .unwrap()
+        .stdout;
+    let future_nodes = Vec::from_iter((0..4).map(|id| {
+        let mut command = cluster
+            .workspace
+            .build_command(&format!("node {}", build_config_option(id)));
+        command.env("LD_PRELOAD", str::from_utf8(&library).unwrap().trim());
+        command.envs([("FAKETIME", "+1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        Process(command.spawn().unwrap())
+    }));
+    let future_period = Period::from_timestamp(get_unix_ms() + DAY_MS).0;
+    wait_until("a future period is signed", async || {
+        (fetch_status(&cluster, 0)["latest_period"].as_u64()? >= future_period).then_some(())
+    })
+    .await;
+    drop(future_nodes);
+    let document = draft_document(&mut cluster, 0..4).await;
+    let [start, end] =
+        ["start", "end"].map(|name| document["excluded_periods"][name].as_u64().unwrap());
+    assert!((start..end).contains(&future_period), "{document}");
+    endorse_and_apply(&cluster, 0..3, "");
+    let delay_ms = document["timestamp_ms"]
+        .as_u64()
+        .unwrap()
+        .saturating_sub(get_unix_ms());
+    tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+    start_and_wait_until_healthy(&mut cluster, 0..4).await;
+    cluster
+        .workspace
+        .check_write(40, "transfer --receipt 1 --to 41", 0);
+    cluster.workspace.check_receipt(1, "--holder 41");
+    cluster
+        .workspace
+        .check_command("title --registry net/registry.json --receipt 1", 0);
+}
