@@ -4,6 +4,7 @@ mod documents;
 mod files;
 mod history;
 mod messages;
+mod restart;
 mod signed_block;
 mod state;
 
@@ -40,6 +41,7 @@ pub const TARGETS: &[(&str, TargetBuilder)] = &[
     ("log", files::build_log_target),
     ("history", history::build_history_target),
     ("signed", signed_block::build_signed_block_target),
+    ("restart", restart::build_restart_target),
     ("dealings", documents::build_dealing_target),
     ("proofs", documents::build_proof_target),
     ("acknowledgments", documents::build_acknowledgment_target),

@@ -1,8 +1,11 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
-use vidalia_replica::{AcknowledgmentLookup, Message, RestartError, RestartFile, Restriction};
+use vidalia_checkpoint::{GroupSignature, Statement};
+use vidalia_replica::{
+    AcknowledgmentLookup, Endorsement, Message, RestartError, RestartFile, Restriction,
+};
 use vidalia_simulator::Delivery;
-use vidalia_types::{Height, Period, ProtocolVersion, Recipient, RestartDocument};
+use vidalia_types::{Acknowledgment, Height, Period, ProtocolVersion, Recipient, RestartDocument};
 
 use crate::*;
 
@@ -59,7 +62,7 @@ fn endorse_document(
     cluster: &Cluster,
     id: u16,
     file: &RestartFile,
-) -> Result<vidalia_replica::Endorsement, RestartError> {
+) -> Result<Endorsement, RestartError> {
     cluster
         .open_stopped_operator(OperatorId(id))?
         .endorse_document(file, cluster.get_unix_ms())
@@ -129,21 +132,7 @@ fn backfill_newcomer_and_switch_epoch_after_a_restart() -> Result<(), Violation>
     Ok(())
 }
 
-#[test]
-fn refuse_altered_stale_and_foreign_documents_and_a_minority() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
-    stop_operators(&mut cluster, &all);
-    let stale = cluster.draft_restart(&all)?;
-    start_operators(&mut cluster, &all)?;
-    run_until_signing(&mut cluster, &all)?;
-    halt_by_wiping(&mut cluster, &all, 2)?;
-    assert_refusal(
-        endorse_document(&cluster, 0, &stale),
-        "neither keeps nor declares lost",
-    );
-
-    let file = cluster.draft_restart(&all)?;
+fn check_altered_documents(cluster: &Cluster, file: &RestartFile) {
     type Edit = fn(&mut RestartDocument);
     let edits: [(Edit, &str); 9] = [
         (|document| document.registry_id.0[0] ^= 1, "registry_id"),
@@ -172,15 +161,32 @@ fn refuse_altered_stale_and_foreign_documents_and_a_minority() -> Result<(), Vio
     for (edit_document, expected) in edits {
         let mut altered = file.clone();
         edit_document(&mut altered.document);
-        assert_refusal(endorse_document(&cluster, 0, &altered), expected);
+        assert_refusal(endorse_document(cluster, 0, &altered), expected);
     }
     let mut uncertified = file.clone();
     *uncertified.uncommitted_blocks.0.last_mut().unwrap() ^= 1;
     assert_refusal(
-        endorse_document(&cluster, 0, &uncertified),
+        endorse_document(cluster, 0, &uncertified),
         "must be certified",
     );
+}
 
+#[test]
+fn refuse_altered_stale_and_foreign_documents_and_a_minority() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    stop_operators(&mut cluster, &all);
+    let stale = cluster.draft_restart(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    assert_refusal(
+        endorse_document(&cluster, 0, &stale),
+        "neither keeps nor declares lost",
+    );
+
+    let file = cluster.draft_restart(&all)?;
+    check_altered_documents(&cluster, &file);
     let [first, second, mut forged] =
         [0, 1, 1].map(|id| endorse_document(&cluster, id, &file).unwrap());
     let apply_document = |endorsements: &[_]| {
@@ -274,6 +280,37 @@ fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> R
     Ok(())
 }
 
+fn build_signature_message(acknowledgment: &Acknowledgment) -> Message {
+    Message::Signing(vidalia_checkpoint::Message::Signatures(vec![
+        GroupSignature {
+            statement: Statement::Block(acknowledgment.block),
+            signature: acknowledgment.signature,
+        },
+    ]))
+}
+
+fn discard_lost_blocks(
+    cluster: &mut Cluster,
+    holder: OperatorId,
+    file: &RestartFile,
+    endorsements: &[Endorsement],
+) -> Result<(), Violation> {
+    cluster.stop_operator(holder);
+    assert_refusal(
+        cluster
+            .open_stopped_operator(holder)?
+            .apply_document(file, endorsements),
+        "the restart abandons",
+    );
+    cluster.get_disks(holder).wipe_data();
+    assert!(
+        !cluster
+            .open_stopped_operator(holder)?
+            .apply_document(file, endorsements)?
+    );
+    cluster.start_operator(holder)
+}
+
 #[test]
 fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Result<(), Violation>
 {
@@ -323,14 +360,10 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
         cluster.mark_byzantine(holder);
         cluster.start_operator(holder)?;
         cluster.run_for(500)?;
-        let signature = vidalia_checkpoint::GroupSignature {
-            statement: vidalia_checkpoint::Statement::Block(acknowledgment.block),
-            signature: acknowledgment.signature,
-        };
         cluster.inject_message(
             holder,
             Recipient::All,
-            &Message::Signing(vidalia_checkpoint::Message::Signatures(vec![signature])),
+            &build_signature_message(&acknowledgment),
         )?;
         cluster.run_for(8_000)?;
         cluster.run_until_checkpoint(&restored, 5_000)?;
@@ -346,20 +379,7 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
             assert_eq!(get_receipt_version(&cluster, *operator, 1), 0);
         }
 
-        cluster.stop_operator(holder);
-        assert_refusal(
-            cluster
-                .open_stopped_operator(holder)?
-                .apply_document(&file, &endorsements),
-            "the restart abandons",
-        );
-        cluster.get_disks(holder).wipe_data();
-        assert!(
-            !cluster
-                .open_stopped_operator(holder)?
-                .apply_document(&file, &endorsements)?
-        );
-        cluster.start_operator(holder)?;
+        discard_lost_blocks(&mut cluster, holder, &file, &endorsements)?;
         run_until_signing(&mut cluster, &all)?;
         cluster.check_history()?;
     }

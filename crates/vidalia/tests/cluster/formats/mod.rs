@@ -2,6 +2,7 @@
 
 mod files;
 mod messages;
+mod restart;
 mod upgrade;
 
 use std::{
