@@ -1,5 +1,4 @@
-//! One budget for all calls to an operator except admitted submissions, so that reads never slow
-//! writes.
+//! One budget for all calls to an operator except submissions, so that reads never slow writes.
 //!
 //! Costs are in proofs. A call beyond the budget waits, because a refusal costs about as much as a
 //! small answer and invites the next call at once. See `journal/read-path.md`.
@@ -21,7 +20,7 @@ use axum::{
     Router,
     body::{Body, HttpBody},
     extract::{MatchedPath, Query, Request, State},
-    http::Uri,
+    http::{Uri, header},
     middleware::{Next, from_fn_with_state},
     response::Response,
 };
@@ -46,7 +45,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Queued reads start in groups at this interval, and so share wakeups.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
 const DISPATCHES_PER_CLEANUP: usize = 25;
-/// Admission limits the calls that it accepts. A refusal is charged, which paces the retries.
+/// Admission limits these calls. A transient refusal must not wait, because its client then asks
+/// another operator.
 const SUBMISSION_ROUTES: [&str; 2] = ["/v1/requests", "/v1/requests/batch"];
 
 tokio::task_local! {
@@ -190,7 +190,8 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
         unpaid_cost: AtomicUsize::new(CALL_COST),
     });
     let response = CURRENT_CALL.scope(call.clone(), next.run(request)).await;
-    if is_submission && response.status().is_success() {
+    let is_transient = response.headers().contains_key(header::RETRY_AFTER);
+    if is_submission && (response.status().is_success() || is_transient) {
         return response;
     }
     CURRENT_CALL.scope(call.clone(), charge_call()).await;

@@ -46,7 +46,9 @@ fn create_server(busy_fraction: f64) -> Router {
         .route("/v1/requests", any(async || ()))
         .route(
             "/v1/requests/batch",
-            any(async || StatusCode::TOO_MANY_REQUESTS),
+            any(async |uri: Uri| {
+                ApiError::new(serde_json::from_value(uri.query().into()).unwrap(), "")
+            }),
         );
     apply_read_rate(router, ReadRate::new(1, Box::new(read_cpu_times)))
 }
@@ -135,11 +137,25 @@ async fn serve_writers_other_routes_and_other_addresses_during_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn delay_uncharged_responses_refused_submissions_and_stream_events() {
+async fn send_transient_refusals_of_submissions_at_once_beyond_the_budget() {
+    let server = create_server(1.0);
+    (0..3_000).for_each(|_| drop(start_call(&server, 1, "/batch?wait_ms=30000")));
+    for path in [
+        "/v1/requests/batch?overloaded",
+        "/v1/requests/batch?not_ready",
+    ] {
+        let results = run_calls(&server, path, MIN_RATE).await;
+        let latency = results.iter().map(|(_, latency)| *latency).max();
+        assert_eq!(latency, Some(Duration::ZERO), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delay_uncharged_responses_malformed_submissions_and_stream_events() {
     for (path, call_count, expected) in [
         ("/uncharged", MIN_RATE, 200),
         ("/unknown", MIN_RATE, 404),
-        ("/v1/requests/batch", MIN_RATE, 429),
+        ("/v1/requests/batch?malformed_request", MIN_RATE, 400),
         ("/stream", 1, 200),
     ] {
         let results = run_calls(&create_server(1.0), path, call_count).await;
