@@ -16,6 +16,7 @@ use vidalia_verify::{GroupKey, Verifier};
 use crate::{
     ConfigurationError, Statistics,
     clock::OffsetCache,
+    coalescing::Coalescer,
     failover::{
         Plan,
         driver::{Driver, Exchange},
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub signed_period: AtomicU64,
     /// Pages of one batch that may be in flight together.
     pub window_pages: AtomicUsize,
+    pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
     pub clock_offset: OffsetCache,
@@ -93,6 +95,7 @@ impl Client {
             driver: Driver::new(transport),
             signed_period: AtomicU64::new(0),
             window_pages: AtomicUsize::new(INITIAL_WINDOW_PAGES),
+            coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
             clock_offset: OffsetCache::default(),

@@ -25,6 +25,7 @@ mod account_feed;
 mod agreement;
 mod client;
 mod clock;
+mod coalescing;
 mod error;
 pub mod failover;
 mod freshness;

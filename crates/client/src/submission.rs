@@ -1,15 +1,15 @@
 //! Submission of signed requests and verification of their acknowledgments.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::Range,
     sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use vidalia_types::{
     Acknowledgment,
     api::{BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, RequestStatus},
@@ -19,6 +19,7 @@ use vidalia_types::{
 use crate::{
     Client, SignedRequest, SubmitError,
     agreement::Tally,
+    coalescing::{MAX_PAGE_REQUESTS, SharedCall, count_entry_bytes},
     failover::{
         Plan, Traffic, WRITE_WAIT_MS,
         driver::{Exchange, Verdict},
@@ -28,8 +29,6 @@ use crate::{
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
 const EXPIRY_GRACE: Duration = Duration::from_secs(2);
-/// Few enough that a hedge costs little.
-const MAX_PAGE_REQUESTS: usize = 256;
 pub(crate) const INITIAL_WINDOW_PAGES: usize = 8;
 const MAX_WINDOW_PAGES: usize = 64;
 /// A faster page widens the window by one page, and a slower one narrows it.
@@ -193,7 +192,7 @@ fn split_into_pages(requests: &[SignedRequest]) -> Vec<Range<usize>> {
     let mut pages: Vec<Range<usize>> = Vec::new();
     let mut page_bytes = 0;
     for (index, request) in requests.iter().enumerate() {
-        let entry_bytes = size_of::<u32>() + request.bytes.len();
+        let entry_bytes = count_entry_bytes(request);
         page_bytes += entry_bytes;
         match pages.last_mut() {
             Some(page) if page.len() < MAX_PAGE_REQUESTS && page_bytes <= MAX_BODY_BYTES => {
@@ -265,8 +264,63 @@ impl Client {
     async fn submit_page(
         &self,
         requests: &[SignedRequest],
+        mut report_result: impl FnMut(usize, SubmitResult),
+    ) {
+        let (coalescer, timeout) = (&self.shared.coalescer, self.options.submit_timeout);
+        let Some(mut queued) = coalescer.try_queue_page(self.first_operator, timeout, requests)
+        else {
+            return self.send_page(requests, report_result).await;
+        };
+        if let Some(call) = queued.new_call {
+            tokio::spawn(self.clone().send_shared_call(call));
+        }
+        let mut open_indexes = BTreeSet::from_iter(0..requests.len());
+        while !open_indexes.is_empty()
+            && let Some((index, result)) = queued.results.recv().await
+        {
+            open_indexes.remove(&index);
+            report_result(index, result);
+        }
+        if !open_indexes.is_empty() {
+            // The shared call ran on another caller's runtime, which has shut down.
+            let report_open_result = |index, result| {
+                if open_indexes.contains(&index) {
+                    report_result(index, result);
+                }
+            };
+            self.send_page(requests, report_open_result).await;
+        }
+    }
+
+    /// Sends the pages of `call` as one, until all have their results or have been cancelled.
+    async fn send_shared_call(self, mut call: SharedCall) {
+        sleep_until(call.send_at).await;
+        call.pages.close();
+        let (mut requests, mut positions, mut senders) = (Vec::new(), Vec::new(), Vec::new());
+        while let Some(page) = call.pages.recv().await {
+            if !page.results.is_closed() {
+                positions.extend((0..page.requests.len()).map(|index| (senders.len(), index)));
+                requests.extend(page.requests);
+                senders.push(page.results);
+            }
+        }
+        let forward_result = |index: usize, result| {
+            let (page_index, request_index) = positions[index];
+            senders[page_index].try_send((request_index, result)).ok();
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(senders.iter().map(|sender| sender.closed())) => {}
+            () = self.send_page(&requests, forward_result) => {}
+        }
+    }
+
+    async fn send_page(
+        &self,
+        requests: &[SignedRequest],
         report_result: impl FnMut(usize, SubmitResult),
     ) {
+        let _open_page = self.shared.coalescer.open_page(self.first_operator);
         let expiry_ms = requests.iter().map(|request| request.expires_at_ms).max();
         let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
         let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
