@@ -47,6 +47,9 @@ fn describe_report(report: &Value) -> String {
             report["checkpoint_lag_ms"]["max"]
         ));
     }
+    if let Some(count) = report["replaced_honest_leader_count"].as_u64() {
+        lines.push(format!("replaced honest leaders: {count}"));
+    }
     for kind in ["checkpoints", "proofs"] {
         lines.extend(report.get(kind).map(|reads| {
             format!(
@@ -81,7 +84,9 @@ fn merge_field(name: &str, combined: &mut Value, value: Value) {
             let [left, right] = [&*left, &right].map(|number| number.as_f64().unwrap_or_default());
             *combined = match name {
                 "committed_per_second" | "driver_cpu_seconds" => json!(left + right),
-                "server_count" | "receipt_count" => json!(left.max(right) as u64),
+                "server_count" | "receipt_count" | "replaced_honest_leader_count" => {
+                    json!(left.max(right) as u64)
+                }
                 _ if name.ends_with("_count")
                     || matches!(name, "refused_call_ms" | "verified_per_second") =>
                 {
@@ -98,6 +103,19 @@ fn merge_field(name: &str, combined: &mut Value, value: Value) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn count_a_replaced_leader_once_for_all_drivers() {
+        let mut combined = Value::Null;
+        for count in [None, Some(2), Some(3), None] {
+            merge_field(
+                "",
+                &mut combined,
+                json!({"replaced_honest_leader_count": count}),
+            );
+        }
+        assert_eq!(describe_report(&combined), "replaced honest leaders: 3");
+    }
 
     #[test]
     fn add_counts_and_keep_worst_latencies() {

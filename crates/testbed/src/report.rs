@@ -116,6 +116,9 @@ pub struct Report {
     pub faults_not_run: Vec<String>,
     /// Indexes of the operators that led consensus during their leader fault.
     pub faulty_leaders: std::collections::BTreeSet<usize>,
+    /// View changes that replaced a leader without a fault, other than hand-overs before leader
+    /// faults. `None` if no operator is a `vidalia-testbed node`.
+    pub replaced_honest_leader_count: Option<usize>,
     pub client: Statistics,
     /// CPU time of the driver during the timed run.
     pub driver_cpu_seconds: f64,
@@ -172,6 +175,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "cold job         {}", self.cold_job_ms)?;
         }
         writeln!(formatter, "checkpoint lag   {}", self.checkpoint_lag_ms)?;
+        if let Some(count) = self.replaced_honest_leader_count {
+            writeln!(formatter, "replaced honest leaders: {count}")?;
+        }
         for description in &self.unexpected_outcomes {
             writeln!(formatter, "unexpected outcome: {description}")?;
         }

@@ -216,6 +216,7 @@ fn steer_leadership_to_a_silent_leader() {
     fixture.write_file("faults.json", build_fault_file(faults));
     let report = fixture.run_cluster("--rate 100 --seconds 3 --faults faults.json");
     assert_eq!(report["faulty_leaders"], json!([1]));
+    assert_eq!(report["replaced_honest_leader_count"], 0);
     assert_eq!(report["faults_not_run"], json!([]));
 }
 

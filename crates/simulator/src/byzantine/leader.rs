@@ -1,90 +1,17 @@
-//! Faulty leaders, and how honest operators hand them the lead.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! Faulty leaders.
 
 use vidalia_consensus::{Body, Progress, Statement, safety::MAX_OPENING_INDEX};
 use vidalia_replica::Message;
-use vidalia_types::{Now, OperatorId, Recipient, View, get_quorum};
+use vidalia_types::{OperatorId, Recipient, View, get_quorum};
 
 use super::{
     adversary::{Adversary, Outgoing},
     get_body, get_body_mut,
 };
-use crate::{Fault, FaultPlan, LeaderMode, StallMode};
+use crate::{Fault, LeaderMode, StallMode};
 
-/// Honest operators yield from this long before a leader fault until at most this long after.
-pub const STEERING_WINDOW_MS: u64 = 2_000;
-/// A faulty operator can take the lead if it has reported within this time that it votes.
-const MAX_REPORT_AGE_MS: u64 = 400;
 /// The greatest lag of a stale leader, in leader timeouts; voters refuse 4.
 const STALE_TIMEOUTS: u64 = 3;
-
-/// Makes a faulty operator the leader when a leader fault starts. Until one leads, the others
-/// report that they do not vote, so the protocol skips them as leaders without a timeout.
-#[derive(Default)]
-pub(super) struct Steering {
-    /// When each peer last reported that it votes.
-    voting_report_ms: BTreeMap<OperatorId, u64>,
-    /// Indices of the faults that have had a faulty leader.
-    finished_faults: BTreeSet<usize>,
-}
-
-impl Steering {
-    pub fn observe_message(&mut self, now: Now, from: OperatorId, message: &Message) {
-        if matches!(get_body(message), Some(Body::Progress(progress)) if progress.is_voting) {
-            self.voting_report_ms.insert(from, now.monotonic_ms);
-        }
-    }
-
-    /// Alters the own `message` if a leader fault of `plan` is about to start without a faulty leader.
-    pub fn yield_leadership(
-        &mut self,
-        plan: &FaultPlan,
-        start_unix_ms: u64,
-        now: Now,
-        own: &Adversary,
-        message: &mut Message,
-    ) {
-        let Some(Body::Progress(progress)) = get_body_mut(message) else {
-            return;
-        };
-        for (index, fault) in plan.faults.iter().enumerate() {
-            let onset_ms = start_unix_ms.saturating_add(fault.at_ms);
-            if !fault.kind.needs_leader()
-                || fault.operators.contains(&own.id)
-                || now.unix_ms.abs_diff(onset_ms) > STEERING_WINDOW_MS
-            {
-                continue;
-            }
-            // Yielding during an earlier leader fault would give the same faulty leaders a second turn.
-            let elapsed_ms = now.unix_ms.saturating_sub(start_unix_ms);
-            let is_earlier = |other: &Fault| {
-                other.kind.needs_leader()
-                    && other.at_ms < fault.at_ms
-                    && other.is_active(elapsed_ms)
-            };
-            if plan.faults.iter().any(is_earlier) {
-                continue;
-            }
-            let is_available = |operator| {
-                let report_ms = self.voting_report_ms.get(operator);
-                report_ms.is_some_and(|report_ms| now.monotonic_ms <= report_ms + MAX_REPORT_AGE_MS)
-            };
-            let leader = own
-                .frontend
-                .get_status()
-                .consensus
-                .as_ref()
-                .map(|status| status.leader);
-            if !leader.is_some_and(|leader| fault.operators.contains(&leader)) {
-                progress.is_voting &= self.finished_faults.contains(&index)
-                    || !fault.operators.iter().any(is_available);
-            } else if now.unix_ms + MAX_REPORT_AGE_MS >= onset_ms {
-                self.finished_faults.insert(index);
-            }
-        }
-    }
-}
 
 impl Adversary {
     /// Returns the time of a leader whose clock stands still until it lags as far as voters allow.

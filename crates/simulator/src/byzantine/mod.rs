@@ -1,9 +1,9 @@
 //! Byzantine behavior: a `Core` that runs an unmodified `Replica` and tampers with its clock and
 //! its messages, using the operator's own secrets.
 //!
-//! Every operator of a run uses the wrapper. One that no fault names only yields leadership before
-//! a leader fault. Faulty operators collude without messages: they derive the same choices from
-//! the plan and the time.
+//! Every operator of a run uses the wrapper. One that no fault names only takes part in the hand-over
+//! before a leader fault. Faulty operators collude without messages: they derive the same choices
+//! from the plan and the time.
 
 mod adversary;
 mod catch_up;
@@ -12,8 +12,9 @@ mod framing;
 mod lanes;
 mod leader;
 mod signatures;
+mod steering;
 
-pub use leader::STEERING_WINDOW_MS;
+pub use steering::STEERING_WINDOW_MS;
 
 use std::{
     collections::VecDeque,
@@ -26,11 +27,11 @@ use std::{
 use parking_lot::Mutex;
 use vidalia_consensus::{Body, CONSENSUS_DST};
 use vidalia_replica::{Action, Core, Environment, FatalError, Frontend, Input, Message, Replica};
-use vidalia_types::{Now, OperatorId, Recipient};
+use vidalia_types::{Epoch, Now, OperatorId, Recipient, View};
 
 use self::{
     adversary::{Adversary, Outgoing},
-    leader::Steering,
+    steering::Steering,
 };
 use crate::{Direction, Fault, FaultKind, FaultPlan, LeaderMode, scheme::observe_signing};
 
@@ -38,12 +39,18 @@ use crate::{Direction, Fault, FaultKind, FaultPlan, LeaderMode, scheme::observe_
 #[derive(Clone, Debug, Default)]
 pub struct FaultReport {
     has_led: Arc<AtomicBool>,
+    yielded_views: Arc<Mutex<Vec<(Epoch, View)>>>,
 }
 
 impl FaultReport {
     /// Returns whether the operator was the leader during one of its leader faults.
     pub fn has_led(&self) -> bool {
         self.has_led.load(Relaxed)
+    }
+
+    /// Returns the views that this wrapper ended to make a faulty operator the leader.
+    pub fn list_yielded_views(&self) -> Vec<(Epoch, View)> {
+        self.yielded_views.lock().clone()
     }
 }
 
@@ -219,7 +226,9 @@ impl Core for ByzantineCore {
             return Ok(());
         }
         if let Input::Message { from, message } = &input {
-            self.steering.observe_message(now, *from, message);
+            if self.steering.intercept_message(now, *from, message) {
+                return Ok(());
+            }
             self.adversary.observe_message(now, *from, message);
             for fault in &faults {
                 self.adversary.answer_message(fault, now, *from, message);
@@ -235,6 +244,16 @@ impl Core for ByzantineCore {
         let skewed_now = self.skew_clock(&faults, now)?;
         for fault in &faults {
             self.adversary.run_timers(fault, now);
+        }
+        if let Some(start_ms) = self.start_unix_ms.get()
+            && let Some(view) =
+                self.steering
+                    .advance_hand_over(&plan, *start_ms, now, &mut self.adversary)
+        {
+            self.report
+                .yielded_views
+                .lock()
+                .push((self.adversary.epoch, view));
         }
         for input in std::mem::take(&mut self.adversary.own_inputs) {
             self.replica.handle_input(skewed_now, input)?;
@@ -255,15 +274,8 @@ impl Core for ByzantineCore {
                 Action::Send { message, .. } => {
                     self.adversary
                         .observe_message(now, self.adversary.id, message);
-                    if let Some(start_ms) = self.start_unix_ms.get() {
-                        self.steering.yield_leadership(
-                            &plan,
-                            *start_ms,
-                            now,
-                            &self.adversary,
-                            message,
-                        );
-                    }
+                    self.steering
+                        .observe_own_message(now, &self.adversary, message);
                 }
                 Action::Run(_) | Action::Throttle { .. } | Action::Notify => {}
             }

@@ -6,6 +6,7 @@ mod framing;
 mod lanes;
 mod recovery;
 mod seeds;
+mod steering;
 
 use vidalia_simulator::{FaultKind, OperatorSet, RunReport, Scenario, Setup, run_scenario};
 use vidalia_types::{OperatorId, View};

@@ -54,15 +54,10 @@ pub fn list_lying_operators(plan: &FaultPlan) -> Vec<usize> {
         .collect()
 }
 
-/// Returns whether `operator` has a fault that takes effect only or mainly while it leads.
-pub fn has_leader_fault(plan: &FaultPlan, operator: usize) -> bool {
-    plan.faults.iter().any(|fault| {
-        fault.kind.needs_leader()
-            && fault
-                .operators
-                .iter()
-                .any(|id| usize::from(id.0) == operator)
-    })
+/// Returns whether a fault of `plan` names `operator`.
+pub fn has_fault(plan: &FaultPlan, operator: usize) -> bool {
+    let mut operators = plan.faults.iter().flat_map(|fault| &fault.operators);
+    operators.any(|id| usize::from(id.0) == operator)
 }
 
 /// Returns the faults that are not implemented or start after `duration_ms`, and the leader faults

@@ -3,6 +3,7 @@
 pub mod clock;
 pub mod cold_job;
 mod faults;
+mod leaders;
 mod observer;
 pub mod scheduler;
 mod signer;
@@ -119,7 +120,8 @@ pub async fn run_load<F: Future<Output = ()>>(
     history.checkpoints = observer.await?;
     faults_ended.await;
     let audit = audit_receipts(&client, &mut history).await;
-    let (reports, faulty_leaders) = monitor.stop_polling();
+    let statistics = client.get_statistics();
+    let (reports, leaders) = monitor.stop_polling(&client).await;
     history.reports = reports;
 
     let run = RunRecords {
@@ -136,10 +138,11 @@ pub async fn run_load<F: Future<Output = ()>>(
         violations: check_histories(std::slice::from_ref(&history)),
         audited_receipt_count: *audit.as_ref().unwrap_or(&0),
         failures: Vec::from_iter(audit.err()),
-        client: client.get_statistics(),
+        client: statistics,
         driver_cpu_seconds,
-        faults_not_run: list_faults_not_run(plan, &faulty_leaders, duration_ms.into()),
-        faulty_leaders,
+        faults_not_run: list_faults_not_run(plan, &leaders.faulty_leaders, duration_ms.into()),
+        replaced_honest_leader_count: leaders.count_replaced_honest_leaders(plan, start_ms),
+        faulty_leaders: leaders.faulty_leaders,
         ..run.build_report()
     });
     Ok((report, history))

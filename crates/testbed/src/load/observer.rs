@@ -1,18 +1,18 @@
 //! Observes checkpoints and the statements of operators while a load runs.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
     task::JoinSet,
-    time::{MissedTickBehavior, interval_at, sleep_until},
+    time::{MissedTickBehavior, interval_at, sleep_until, timeout},
 };
 use vidalia_client::Client;
 use vidalia_simulator::FaultPlan;
 use vidalia_types::api::{BlockResponse, StatusResponse};
 
-use super::{LOAD_START_PARAMETER, clock::LoadClock, faults::has_leader_fault};
-use crate::operator::{FAULT_STATUS_PATH, FaultStatus};
+use super::{LOAD_START_PARAMETER, clock::LoadClock, faults::has_fault, leaders::LeaderReports};
+use crate::operator::FAULT_STATUS_PATH;
 use crate::recording::{CheckpointRecord, OperatorReport, Statement, iterate_periods};
 
 const POLL_INTERVAL_MS: u64 = 2_000;
@@ -43,8 +43,8 @@ pub async fn observe_checkpoints(
     fetches.join_all().await.into_iter().flatten().collect()
 }
 
-/// The statements of all operators, and the indexes of those that led during a leader fault.
-type Observations = (Vec<OperatorReport>, BTreeSet<usize>);
+/// The statements of all operators, and their reports about leaders.
+type Observations = (Vec<OperatorReport>, LeaderReports);
 
 /// Polls every operator until it is stopped. Each poll also announces the start of the load.
 pub struct OperatorMonitor {
@@ -59,7 +59,8 @@ impl OperatorMonitor {
         let operator_count = client.get_operator_count();
         for operator in 0..operator_count {
             let (client, observations) = (client.clone(), observations.clone());
-            let has_leader_fault = has_leader_fault(plan, operator);
+            // A fault may end the process before `stop_polling`.
+            let has_fault = has_fault(plan, operator);
             let offset_ms = POLL_INTERVAL_MS * operator as u64 / operator_count as u64;
             let mut ticks = interval_at(
                 clock.get_instant(offset_ms),
@@ -74,12 +75,8 @@ impl OperatorMonitor {
                         statement,
                     });
                     observations.lock().0.extend(reports);
-                    if has_leader_fault
-                        && let Ok(FaultStatus { has_led: true, .. }) = client
-                            .fetch_operator_json(operator, FAULT_STATUS_PATH)
-                            .await
-                    {
-                        observations.lock().1.insert(operator);
+                    if has_fault {
+                        record_fault_status(&client, operator, &observations).await;
                     }
                     ticks.tick().await;
                 }
@@ -91,8 +88,25 @@ impl OperatorMonitor {
         }
     }
 
-    pub fn stop_polling(self) -> Observations {
+    /// Asks every operator once more about leaders, and returns all observations.
+    pub async fn stop_polling(self, client: &Client) -> Observations {
+        let mut fetches = JoinSet::new();
+        for operator in 0..client.get_operator_count() {
+            let (client, observations) = (client.clone(), self.observations.clone());
+            fetches
+                .spawn(async move { record_fault_status(&client, operator, &observations).await });
+        }
+        _ = timeout(Duration::from_millis(POLL_INTERVAL_MS), fetches.join_all()).await;
         std::mem::take(&mut self.observations.lock())
+    }
+}
+
+async fn record_fault_status(client: &Client, operator: usize, observations: &Mutex<Observations>) {
+    if let Ok(status) = client
+        .fetch_operator_json(operator, FAULT_STATUS_PATH)
+        .await
+    {
+        observations.lock().1.record_status(operator, status);
     }
 }
 

@@ -3,6 +3,7 @@
 mod forgery;
 mod slow_disk;
 mod supervisor;
+pub mod view_log;
 
 use std::{
     num::NonZero,
@@ -24,11 +25,14 @@ use tower::ServiceExt;
 use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, files::read_json, run_node};
-use vidalia_replica::{Environment, Replica};
+use vidalia_replica::{Core, Environment, Replica};
 use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultReport};
-use vidalia_types::{Genesis, OperatorId, RegistryId};
+use vidalia_types::{Epoch, Genesis, OperatorId, RegistryId, View};
 
-use self::slow_disk::SlowDisk;
+use self::{
+    slow_disk::SlowDisk,
+    view_log::{EndedView, ViewLog},
+};
 use crate::{
     affinity::confine_process, cluster::injector::Injector, files::read_fault_plan,
     load::LOAD_START_PARAMETER,
@@ -56,12 +60,15 @@ pub struct NodeArguments {
     cores: Vec<usize>,
 }
 
-/// What a testbed operator reports about its faults.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What a testbed operator reports about its faults and about leaders.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FaultStatus {
     pub load_start_unix_ms: Option<u64>,
     /// Whether it has led consensus during one of its leader faults.
     pub has_led: bool,
+    pub ended_views: Vec<EndedView>,
+    /// The views that it ended to make a faulty operator the leader.
+    pub yielded_views: Vec<(Epoch, View)>,
 }
 
 /// Returns the command for an operator whose process and disk faults the caller injects.
@@ -90,6 +97,7 @@ struct FaultState {
     plan: Arc<FaultPlan>,
     load_start_unix_ms: Arc<OnceLock<u64>>,
     report: OnceLock<FaultReport>,
+    view_log: ViewLog,
 }
 
 impl FaultState {
@@ -120,6 +128,12 @@ impl FaultState {
             Json(FaultStatus {
                 load_start_unix_ms: state.load_start_unix_ms.get().copied(),
                 has_led: state.report.get().is_some_and(FaultReport::has_led),
+                ended_views: state.view_log.list_ended_views(),
+                yielded_views: state
+                    .report
+                    .get()
+                    .map(FaultReport::list_yielded_views)
+                    .unwrap_or_default(),
             })
         };
         let router = Router::new().route(FAULT_STATUS_PATH, get(get_status));
@@ -152,6 +166,26 @@ async fn answer_request(
     }
 }
 
+/// Runs the product's core and API, and adds only the route of [`FaultStatus`].
+fn run_without_faults(config: &Config) -> Result<()> {
+    let view_log = ViewLog::default();
+    let core_log = view_log.clone();
+    let open_core = move |environment, now| {
+        Replica::open(environment, now)
+            .inspect(|core| core_log.start_recording(core.get_frontend()))
+    };
+    let get_status = async |State(view_log): State<ViewLog>| {
+        Json(FaultStatus {
+            ended_views: view_log.list_ended_views(),
+            ..FaultStatus::default()
+        })
+    };
+    let route = get(get_status).with_state(view_log);
+    Ok(run_node(config, open_core, |api| {
+        api.route(FAULT_STATUS_PATH, route)
+    })?)
+}
+
 pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
     let mut config = Config::load_file(&arguments.config)?;
     if let Some(count) = NonZero::new(arguments.cores.len() as u16) {
@@ -180,7 +214,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
     }
     initialize_logging(output);
     if plan.faults.is_empty() {
-        return Ok(run_node(&config, Replica::open, |api| api)?);
+        return run_without_faults(&config);
     }
     let state = Arc::new(FaultState {
         operator: config.operator,
@@ -193,6 +227,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
                 .unwrap_or_default(),
         ),
         report: OnceLock::new(),
+        view_log: ViewLog::default(),
     });
     let core_state = state.clone();
     let open_core = move |mut environment: Environment, now| {
@@ -207,6 +242,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
         );
         let core = ByzantineCore::open(environment, now, plan, start_ms)?;
         core_state.report.get_or_init(|| core.get_report());
+        core_state.view_log.start_recording(core.get_frontend());
         Ok(core)
     };
     Ok(run_node(&config, open_core, |api| state.wrap_api(api))?)
