@@ -44,3 +44,7 @@ Small pages presumably came from fragments that are too small to report, of whic
 ## What bounds the time
 
 Applying the log costs about 0.25 us of wall time a transfer on 2 cores, which is under 2% of the time that it covers at 70,000 a second. Hashing is constant. A slow disk dominates both: the snapshot and the log are 4.6 GB, or 35 s at 125 MiB a second if neither is cached. An operator whose log has no checkpoint after its snapshot replays in full.
+
+## Under load
+
+One of four operators at 30,000 transfers a second, killed just before a snapshot was due, signed again after 10.2 s and 19.8 s of CPU time: 7.7 s of loading, 0.2 s of replay and 1.8 s of catch-up. It had all 32 cores, at a load average of 70. This was one run.

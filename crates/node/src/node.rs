@@ -43,7 +43,7 @@ use crate::{
 
 /// The allocator returns free memory to the kernel at four times this interval. With its default of
 /// 1 s, most buffers of a block or a period cause page faults again (`journal/memory.md`).
-const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+const PURGE_DELAY_MS: std::ffi::c_long = 7_500;
 
 /// Why an operator did not start, or stopped without a signal.
 #[derive(Debug, thiserror::Error)]
