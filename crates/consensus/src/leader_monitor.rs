@@ -178,9 +178,9 @@ impl LeaderMonitor {
         };
         let takeover_ms = timeout_ms * 55 / 100 + extension_ms;
         // Slow rounds may use the first half of the period's time, so that faulty successors cannot
-        // each use them. The leader may have just begun a round at the end of the period.
+        // each use them. Unlike a successor, the leader has full blocks in progress at the period's end.
         let commit_ms = ROUNDS_UNTIL_COMMIT * observed.slow_round_ms;
-        let deadline_ms = compute_deadline_ms(commit_ms + observed.slow_round_ms, commit_ms)
+        let deadline_ms = compute_deadline_ms(2 * commit_ms, commit_ms)
             .min(compute_deadline_ms(MAX_CHECKPOINT_LAG_MS / 2, 0))
             .max(compute_deadline_ms(timeout_ms + extension_ms, takeover_ms));
         let can_successor_close =

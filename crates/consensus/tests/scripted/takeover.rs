@@ -69,7 +69,7 @@ fn give_successor_three_of_the_slowest_recent_rounds_until_half_of_the_lag_is_us
     for (start_ms, round_trips_ms, expected_timeout_ms) in [
         (2_700, [10, 150, 150], 570),
         (2_700, [10, 10, 900], 330),
-        (2_700, [900; 3], 720),
+        (2_700, [900; 3], 740),
         (3_000, [900; 3], 500),
         (3_500, [900; 3], 330),
     ] {
