@@ -44,10 +44,28 @@ normal load, so a faulty successor could take 700 ms. With 25 operators and 8 se
 | The chosen one above | 22 | 9.4 s | 1.38 s |
 | The excess counts four times | 3 | 6.2 s | **3.06 s** |
 | Twice, and a period is postponed to at most 1.5 s after its end | 26 | 11.1 s | 1.38 s |
+| The same, and any leader gets six slow rounds after the period's end instead of four | 6 | 8.2 s | 1.41 s |
 
-The last is the slowest in this case, and was chosen all the same. By calculation it lets four faulty
-successors fit into a period's time instead of three, and a promise precedes a latency target. The case
-therefore still misses its target. Much of its tail is the clients' delay before a hedge.
+The last was chosen. By calculation, the limit of 1.5 s lets four faulty successors fit into a period's time
+instead of three, unless the first leader uses all of it; then three fit. With 100 operators, three of four
+replaced honest leaders had missed exactly the four rounds, which prompted the last row.
+
+## The rest of the tail is the client's
+
+Faulty operators dropped their requests, but looked responsive, because copies at other operators got two
+thirds of their calls acknowledged. The others waited 4.5 to 10 s for a hedge. The same 8 seeds, and 2 seeds of
+a partition:
+
+| Client policy | Mean p99 | Unknown outcomes after the partition |
+|---|---|---|
+| Unchanged | 8.2 s | 29 |
+| Shorter deadlines and a larger budget | 6.7 s | not run; 142 instead of 37 in 4 earlier seeds |
+| Hedge a late write whose own operator has answered a later one | 6.2 s | 410 |
+| The same, if that operator's answers are usually timely | 6.1 s | 370 |
+| **The same, if that operator has refused nothing for 10 s** | 6.2 s | 29 |
+
+A backlog is not answered in order, so the third row probably hedged honest operators. Under overload, 852
+simulated requests expire instead of 502, at the same committed rate. The case still misses its target of 4 s.
 
 Voters also no longer all relay their blocks to the new leader, which by calculation received 1.4 MB ahead
 of the `NewView` messages. That gain was not measured by itself.

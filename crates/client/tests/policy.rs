@@ -172,6 +172,20 @@ fn fail_over_busy_client_when_a_third_freezes_or_drops_requests() {
 }
 
 #[test]
+fn hedge_writes_that_their_own_operator_skips_in_a_slow_registry() {
+    let report = run_writes(10_000, &|operator, now_ms, _| {
+        let mut events = answer_after(operator, 1_500, CallResult::Accepted);
+        if operator < 33 && now_ms % 3 == 0 && now_ms >= 5_000 {
+            events = answer_after(operator, 10_000, CallResult::Pending);
+        }
+        events
+    });
+    // One deadline of 3 s, and one commit.
+    let p99_ms = report.durations_ms[9_900];
+    assert!(p99_ms <= 4_700, "{p99_ms}");
+}
+
+#[test]
 fn send_few_copies_while_registry_stalls_or_latencies_vary() {
     let report = run_busy_client(&|operator, now_ms, _| {
         let stall_ms = if now_ms >= 2_000 {
@@ -488,12 +502,26 @@ fn record_mixed_scenario() -> Value {
     })
 }
 
+/// Operator 0 drops every second write. The others answer only the first writes, and later.
+fn record_skipping_scenario() -> Value {
+    let plans = Vec::from_iter((0..60).map(|index| Plan {
+        first_operator: Some(if index < 4 { index as usize } else { 0 }),
+        ..build_plan(Traffic::Write, 500 + index * 15)
+    }));
+    record_scenario(4, 400, &plans, &|operator, now_ms, _| match operator {
+        0 if now_ms % 2 == 0 => answer_after(0, 2_000, CallResult::Pending),
+        0 => answer_after(0, 100, CallResult::Accepted),
+        _ => answer_after(operator, 700, CallResult::Accepted),
+    })
+}
+
 #[test]
 fn match_shared_vectors() {
     let vectors = json!([
         record_mixed_scenario(),
         record_budget_scenario(),
-        record_breaker_scenario()
+        record_breaker_scenario(),
+        record_skipping_scenario()
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

@@ -15,6 +15,8 @@ const MAX_SPECULATIVE_HEDGES: usize = 8;
 /// With evidence, the budget grows by the open calls times this duration over their timeout. That
 /// covers a third of the operators becoming slow at once, and a backlog does not enlarge it.
 const BUDGET_DURATION_MS: u64 = 500;
+/// An honest operator rarely answers a write before one that began this much earlier.
+const MAX_REORDERING_MS: u64 = 400;
 /// A response that is still arriving becomes late after this time.
 const MAX_TRANSFER_MS: u64 = 5_000;
 /// Time for which a part of a large response marks the client's link as busy.
@@ -257,14 +259,22 @@ impl Attempts {
             // The registry is stalled, and will not answer its backlog in order.
             call.grace_end_ms = now_ms + margin_ms;
         }
-        if !(is_overtaken && now_ms >= call.grace_end_ms) && operator.avoided_until_ms <= now_ms {
+        // An operator without a backlog answers in order, so this evidence needs no majority.
+        let is_skipped = stage == (Traffic::Write, Phase::Answer)
+            && operator.has_answered_later_write(call.started_at_ms + MAX_REORDERING_MS);
+        let has_evidence = is_skipped || (is_overtaken && now_ms >= call.grace_end_ms);
+        if !has_evidence && operator.avoided_until_ms <= now_ms {
             let is_busy = now_ms < pool.budgets[traffic as usize].busy_until_ms;
             return Some(if is_busy { 1 } else { MAX_SPECULATIVE_HEDGES });
         }
         pool.record_failure(now_ms, call.operator);
         let open_count: usize = pool.operators.iter().map(|entry| entry.open_count).sum();
-        let burst_count = open_count as u64 * BUDGET_DURATION_MS / call.timeout_ms;
-        is_responsive.then_some(MAX_SPECULATIVE_HEDGES + burst_count as usize)
+        let burst_count = if is_skipped {
+            open_count
+        } else {
+            open_count * BUDGET_DURATION_MS as usize / call.timeout_ms as usize
+        };
+        is_responsive.then_some(MAX_SPECULATIVE_HEDGES + burst_count)
     }
 
     fn try_hedge_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) {

@@ -22,6 +22,8 @@ const INITIAL_TIMEOUTS_MS: [u64; 2] = [500, 800];
 const MAX_TIMEOUT_MS: u64 = 3_000;
 /// Open calls that an operator still gets after a refusal.
 const MIN_WINDOW: usize = 4;
+/// An operator that refused a write within this time may still have a backlog.
+const BACKLOG_MS: u64 = 10_000;
 /// Time after its end for which a hedge still counts against the budget.
 const BUDGET_HOLD_MS: u64 = 4_000;
 
@@ -96,6 +98,15 @@ impl Operator {
 
     pub fn is_connected(&self, now_ms: u64) -> bool {
         now_ms < self.connected_until_ms
+    }
+
+    /// Returns whether a write that began at `since_ms` or later was answered, and none was refused
+    /// since `BACKLOG_MS` before that time.
+    pub fn has_answered_later_write(&self, since_ms: u64) -> bool {
+        let admission = self.admissions[Traffic::Write as usize];
+        (admission.window.is_none() || admission.retry_at_ms + BACKLOG_MS <= since_ms)
+            && self.estimates[Traffic::Write as usize][Phase::Answer as usize]
+                .is_some_and(|estimate| estimate.highest_rank >= since_ms)
     }
 
     pub fn has_passed(&self, (traffic, phase): (Traffic, Phase), after_ms: u64) -> bool {

@@ -6,6 +6,7 @@ const COLD_CALL_COUNT = 3;
 const MAX_SPECULATIVE_HEDGES = 8;
 const MAX_MIRROR_CALLS = 2;
 const BUDGET_DURATION_MS = 500;
+const MAX_REORDERING_MS = 400;
 const MAX_TRANSFER_MS = 5_000;
 const BUSY_DURATION_MS = 250;
 const CHECK_INTERVAL_MS = 50;
@@ -226,11 +227,17 @@ export class Attempts {
     const sinceMs = call.startedAtMs + marginMs;
     const isOvertaken = pool.isOvertaken(traffic, phase, sinceMs, period ?? sinceMs);
     if (!isOvertaken && phase === "answer") call.graceEndMs = nowMs + marginMs;
-    if (!(isOvertaken && nowMs >= call.graceEndMs) && operator.avoidedUntilMs <= nowMs)
+    const isSkipped =
+      traffic === "write" &&
+      phase === "answer" &&
+      pool.hasAnsweredLaterWrite(operator, call.startedAtMs + MAX_REORDERING_MS);
+    const hasEvidence = isSkipped || (isOvertaken && nowMs >= call.graceEndMs);
+    if (!hasEvidence && operator.avoidedUntilMs <= nowMs)
       return nowMs < pool.getBudget(traffic).busyUntilMs ? 1 : MAX_SPECULATIVE_HEDGES;
     operator.recordFailure(nowMs);
     if (!isResponsive) return Infinity;
     const openCount = pool.countOpenCalls();
+    if (isSkipped) return MAX_SPECULATIVE_HEDGES + openCount;
     return MAX_SPECULATIVE_HEDGES + Math.floor((openCount * BUDGET_DURATION_MS) / timeoutMs);
   }
 

@@ -4,6 +4,7 @@ const FIRST_AVOIDANCE_MS = 2_000;
 const MAX_FAILURE_COUNT = 6;
 const RECURRENCE_MS = 4_000;
 const BUDGET_HOLD_MS = 4_000;
+const BACKLOG_MS = 10_000;
 const MIN_WINDOW = 4;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
@@ -28,6 +29,10 @@ class Admission {
 
   isOpen(nowMs: number): boolean {
     return this.#retryAtMs <= nowMs && this.openCount < this.#window;
+  }
+
+  hasRefusedAfter(timeMs: number): boolean {
+    return this.#window !== Infinity && this.#retryAtMs > timeMs;
   }
 
   recordRefusal(retryAtMs: number): void {
@@ -137,6 +142,12 @@ export class Pool {
 
   getBudget(traffic: Traffic): HedgeBudget {
     return (this.#budgets[traffic] ??= new HedgeBudget());
+  }
+
+  hasAnsweredLaterWrite(operator: Operator, sinceMs: number): boolean {
+    const estimate = this.#getEstimates("write", "answer").get(operator);
+    const hasBacklog = operator.admissions.write.hasRefusedAfter(sinceMs - BACKLOG_MS);
+    return !hasBacklog && estimate !== undefined && estimate.highestRank >= sinceMs;
   }
 
   hasPassed(operator: Operator, traffic: Traffic, phase: Phase, afterMs: number): boolean {

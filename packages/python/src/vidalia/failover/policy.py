@@ -10,6 +10,7 @@ _COLD_CALL_COUNT = 3
 _MAX_SPECULATIVE_HEDGES = 8
 _MAX_MIRROR_CALLS = 2
 _BUDGET_DURATION_MS = 500
+_MAX_REORDERING_MS = 400
 _MAX_TRANSFER_MS = 5_000
 _BUSY_DURATION_MS = 250
 _CHECK_INTERVAL_MS = 50
@@ -212,14 +213,18 @@ class Attempts:
         is_overtaken = pool.is_overtaken(traffic, call.phase, since_ms, self._get_rank(since_ms))
         if not is_overtaken and call.phase == "answer":
             call.grace_end_ms = now_ms + margin_ms
-        if (
-            not (is_overtaken and now_ms >= call.grace_end_ms)
-            and operator.avoided_until_ms <= now_ms
-        ):
+        is_pending_write = traffic == "write" and call.phase == "answer"
+        is_skipped = is_pending_write and pool.has_answered_later_write(
+            operator, call.started_at_ms + _MAX_REORDERING_MS
+        )
+        has_evidence = is_skipped or (is_overtaken and now_ms >= call.grace_end_ms)
+        if not has_evidence and operator.avoided_until_ms <= now_ms:
             is_busy = now_ms < pool.budgets[traffic].busy_until_ms
             return 1 if is_busy else _MAX_SPECULATIVE_HEDGES
         operator.record_failure(now_ms)
-        burst_count = pool.count_open_calls() * _BUDGET_DURATION_MS // call.timeout_ms
+        burst_count = pool.count_open_calls()
+        if not is_skipped:
+            burst_count = burst_count * _BUDGET_DURATION_MS // call.timeout_ms
         return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf
 
     def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:

@@ -14,6 +14,7 @@ _FIRST_AVOIDANCE_MS = 2_000
 _MAX_FAILURE_COUNT = 6
 _RECURRENCE_MS = 4_000
 _BUDGET_HOLD_MS = 4_000
+_BACKLOG_MS = 10_000
 _MIN_WINDOW = 4
 _CONNECTION_LIFETIME_MS = 10_000
 _ALIVE_DURATION_MS = 100
@@ -36,6 +37,9 @@ class Admission:
 
     def is_open(self, now_ms: int) -> bool:
         return self._retry_at_ms <= now_ms and self.open_count < self._window
+
+    def has_refused_after(self, time_ms: int) -> bool:
+        return self._window != math.inf and self._retry_at_ms > time_ms
 
     def record_refusal(self, retry_at_ms: int) -> None:
         self._retry_at_ms, self._window = retry_at_ms, max(self.open_count, _MIN_WINDOW)
@@ -124,6 +128,11 @@ class Pool:
 
     def count_open_calls(self) -> int:
         return sum(item.open_count for item in self.operators + self.mirrors)
+
+    def has_answered_later_write(self, operator: Operator, since_ms: int) -> bool:
+        estimate = self._estimates["write", "answer"].get(operator)
+        has_backlog = operator.admissions["write"].has_refused_after(since_ms - _BACKLOG_MS)
+        return not has_backlog and estimate is not None and estimate.highest_rank >= since_ms
 
     def has_passed(self, operator: Operator, traffic: Traffic, phase: Phase, after_ms: int) -> bool:
         estimate = self._estimates[traffic, phase].get(operator)
