@@ -119,6 +119,9 @@ impl Running {
                 Event::ReplayEnded => {}
             }
         }
+        if has_replay_ended {
+            self.check_restart_blocks(host);
+        }
         if is_new_governance || has_replay_ended {
             host.update_peers(&self.governance);
             host.frontend.publish_governance(self.governance.clone());

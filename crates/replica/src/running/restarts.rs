@@ -3,7 +3,7 @@
 use vidalia_types::{Now, RestartId};
 
 use super::{Running, signing::create_signer};
-use crate::host::Host;
+use crate::{host::Host, old_statements::BacklogScan};
 
 impl Running {
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered a
@@ -15,6 +15,23 @@ impl Running {
         }) || !self.signed_chain.has_recorded_restart(view_id)
     }
 
+    /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,
+    /// which it would serve as history. It reads no archived block, because that may block.
+    pub(super) fn check_restart_blocks(&mut self, host: &Host) {
+        let log = host.frontend.get_log();
+        let heights = self
+            .governance
+            .get_exclusions()
+            .0
+            .iter()
+            .map(|exclusion| exclusion.height);
+        for height in heights.filter(|height| !log.is_height_archived(*height)) {
+            if matches!(log.read_block(height), Ok(Some((block, _))) if !block.round.is_restart()) {
+                self.signed_chain.has_conflict = true;
+            }
+        }
+    }
+
     /// Forgets all statements, of which those ahead of time would keep the true ones out of memory.
     /// The signer reads those that it still needs from the log.
     pub(super) fn handle_new_exclusion(&mut self, host: &mut Host, now: Now) {
@@ -23,7 +40,7 @@ impl Running {
             .remove_excluded(self.governance.get_exclusions());
         (self.signer, self.due_snapshot) = (create_signer(host), None);
         self.unpublished_checkpoints.clear();
-        self.backlog = crate::old_statements::BacklogScan::default();
+        self.backlog = BacklogScan::default();
         self.backlog.retain_results(now.monotonic_ms);
     }
 }

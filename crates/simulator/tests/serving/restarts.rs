@@ -4,7 +4,7 @@ use vidalia_checkpoint::{GroupSignature, Statement};
 use vidalia_replica::{
     AcknowledgmentLookup, Endorsement, Message, RestartError, RestartFile, Restriction,
 };
-use vidalia_simulator::Delivery;
+use vidalia_simulator::{Delivery, Disks};
 use vidalia_types::{Acknowledgment, Height, Period, ProtocolVersion, Recipient, RestartDocument};
 
 use crate::*;
@@ -280,6 +280,19 @@ fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> R
     Ok(())
 }
 
+/// Stops all four operators, and restores the first three, which then hold the same blocks.
+fn halt_by_restoring(cluster: &mut Cluster, backups: Vec<Disks>) -> Result<(), Violation> {
+    let (all, restored) = (list_operators(0..4), list_operators(0..3));
+    stop_operators(cluster, &all);
+    for (operator, backup) in restored.iter().zip(backups) {
+        cluster.restore_data(*operator, backup);
+    }
+    start_operators(cluster, &restored)?;
+    cluster.run_until_halted(&restored)?;
+    stop_operators(cluster, &restored);
+    Ok(())
+}
+
 fn build_signature_message(acknowledgment: &Acknowledgment) -> Message {
     Message::Signing(vidalia_checkpoint::Message::Signatures(vec![
         GroupSignature {
@@ -339,13 +352,7 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
         else {
             panic!("request {id} has no acknowledgment");
         };
-        stop_operators(&mut cluster, &all);
-        for (operator, backup) in restored.iter().zip(backups) {
-            cluster.restore_data(*operator, backup);
-        }
-        start_operators(&mut cluster, &restored)?;
-        cluster.run_until_halted(&restored)?;
-        stop_operators(&mut cluster, &restored);
+        halt_by_restoring(&mut cluster, backups)?;
         let mut undeclared = cluster.draft_restart(&restored)?;
         undeclared.document.excluded_periods.end.0 -= 2;
         assert_refusal(
@@ -444,5 +451,43 @@ fn reset_block_time_and_neither_sign_nor_execute_the_future_periods_again() -> R
     cluster.run_for(2_000)?;
     assert_eq!(find_result_height(), None, "the request has executed again");
     assert_eq!(list_checkpoints(), expected);
+    Ok(())
+}
+
+#[test]
+fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, restored, holder) = (
+        Cluster::open(&scenario)?,
+        list_operators(0..3),
+        OperatorId(3),
+    );
+    let backups = Vec::from_iter(
+        restored
+            .iter()
+            .map(|id| cluster.get_disks(*id).copy_files()),
+    );
+    cluster.run_for(5_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    cluster.restart_registry(&restored)?;
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_for(60_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.mark_byzantine(holder);
+    cluster.start_operator(holder)?;
+    cluster.run_until(30_000, |cluster| {
+        has_restriction(cluster, holder, Restriction::ConflictingChain)
+    })?;
+    assert_eq!(
+        cluster
+            .get_frontend(holder)
+            .unwrap()
+            .get_status()
+            .rebuild_count,
+        1
+    );
     Ok(())
 }

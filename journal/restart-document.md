@@ -1,0 +1,39 @@
+# The restart document
+
+## Problem
+
+Three lost data disks of seven halted the registry for good, although the key was intact. So did the loss of a signed
+block, and a quorum that started with a future clock halted it until that date.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| The new consensus epoch | The next `Epoch`; the document's hash in each signed statement; a range of views | A range of views. `Epoch` also names shares and ceremonies, and a new statement changes stored certificates. Every later block descends from the document's hash. |
+| Proof for other operators | A new peer message and log record; endorsements that are votes | Votes. Consensus, the log format, replay and the block backfill needed no new rule. |
+| Where it runs | An administrative route; commands on stopped operators | Commands. The administrative port has no authentication, and a stopped operator's blocks cannot change between check and signature. |
+| Split endorsements | One for each epoch; one for each number | Each number. Otherwise a faulty drafter halts the registry for good with two documents. Safety rests on the signed block. |
+| Future blocks | Discard them; keep them | Keep them. They hold acknowledged transfers, and the older snapshots are soon gone. |
+| Their requests | Keep their ids; skip their expiry times | Expiry times: 32 bytes for each restart. The reset waits until requests from before the jump have expired. |
+| Signed reports | Yes; no | No. A faulty member can sign a false one, so each endorser bounds every field itself. |
+| Finding the jump | Record it in the state; read the log | The log, which keeps it out of every block's execution. A quorum that has pruned the jump cannot reset. |
+
+## What was wrong at first
+
+- Excluding only the declared periods. After two restores, the lost chain can fork below the base. All earlier periods are
+  now excluded too; the model refutes the first rule.
+- After a reset and a process restart, the log's record of the periods that the jump had sealed was cut to those outside the exclusion.
+  These lay in the present and had the old root, and signing stopped. A scripted test and schedule 393 found it.
+- The model first reset time into the period of the last true block, and found two roots. The product waits 60 s, and the model now waits one period.
+
+## Model check
+
+Operators remember no votes and may hold any committed chain. The model calls the production `covers_lost_block`,
+`find_exclusion` and `contains_period`; the other rules are restated. It does not cover uncommitted bases, a loss
+together with a reset, or committee changes.
+
+| Search | Periods, blocks, documents | States | Refuted mutations |
+|---|---|---|---|
+| Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
+| Competing documents | 2, 2, 2 | COMPETING | one number endorsed twice |
+| Reset | 4, 4, 1 | RESET | no exclusion |
