@@ -35,5 +35,5 @@ together with a reset, or committee changes.
 | Search | Periods, blocks, documents | States | Refuted mutations |
 |---|---|---|---|
 | Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
-| Competing documents | 2, 2, 2 | COMPETING | one number endorsed twice |
-| Reset | 4, 4, 1 | RESET | no exclusion |
+| Competing documents | 2, 2, 2 | 582,659 | one number endorsed twice |
+| Reset | 4, 4, 1 | 515,328 | no exclusion |

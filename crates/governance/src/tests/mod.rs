@@ -6,6 +6,7 @@ mod genesis;
 mod leaders;
 mod leaves;
 mod proposals;
+mod restart;
 mod summary;
 
 use vidalia_types::{Epoch, OperatorId, Parameters, ProtocolVersion};

@@ -58,6 +58,15 @@ fn halt_by_wiping(
     Ok(())
 }
 
+fn halt_by_correcting_clocks(
+    cluster: &mut Cluster,
+    operators: &OperatorSet,
+) -> Result<(), Violation> {
+    stop_operators(cluster, operators);
+    start_operators(cluster, operators)?;
+    cluster.run_until_halted(operators)
+}
+
 fn endorse_document(
     cluster: &Cluster,
     id: u16,
@@ -267,6 +276,12 @@ fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> R
         cluster
             .open_stopped_operator(operator)?
             .apply_document(&file, &endorsements)?;
+        assert!(
+            cluster
+                .open_stopped_operator(operator)?
+                .build_report(cluster.get_unix_ms())?
+                .is_vote_log_incomplete
+        );
     }
     start_operators(&mut cluster, &all)?;
     cluster.run_for(10_000)?;
@@ -404,9 +419,7 @@ fn reset_block_time_and_neither_sign_nor_execute_the_future_periods_again() -> R
     let (id, request) = sign_transfer(&cluster, 1, expiry_ms);
     assert!(cluster.submit_request(0, &request)?);
     cluster.run_for(4_000)?;
-    stop_operators(&mut cluster, &all);
-    start_operators(&mut cluster, &all)?;
-    cluster.run_until_halted(&all)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
     // Operator 3 keeps running with the future checkpoints in its memory.
     let quorum = list_operators(0..3);
     stop_operators(&mut cluster, &quorum);
@@ -490,4 +503,26 @@ fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<
         1
     );
     Ok(())
+}
+
+#[test]
+fn backfill_missed_checkpoints_below_the_future_ones_after_a_reset() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.start_with_future_clocks(&all, 86_400_000)?;
+    cluster.run_for(5_000)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
+    stop_operators(&mut cluster, &all);
+    cluster.restart_registry(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) if envelope.to == OBSERVER => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    let period = Period::from_timestamp(cluster.get_unix_ms()).get_next();
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    cluster.run_until(60_000, |_| {
+        frontend.get_checkpoint(period).unwrap().is_some()
+    })
 }

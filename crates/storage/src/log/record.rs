@@ -117,3 +117,34 @@ impl Summary {
         is_new
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_new_checkpoints_after_a_reset_of_block_time() {
+        let (mut summary, (root, signature)) = (Summary::default(), Default::default());
+        for (period, height) in (1_000..1_300)
+            .chain(10..12)
+            .map(Period)
+            .zip((1..).map(Height))
+        {
+            summary.add_sealed(SealedPeriods {
+                first: period,
+                last: period,
+                height,
+                root,
+            });
+            summary.add_checkpoint(Checkpoint {
+                period,
+                root,
+                signature,
+            });
+        }
+        assert_eq!(
+            Vec::from_iter(summary.checkpoints.into_keys()),
+            [10, 11].map(Period)
+        );
+    }
+}
