@@ -24,6 +24,7 @@ block, and a quorum that started with a future clock halted it until that date.
   now excluded too; the model refutes the first rule.
 - After a reset and a process restart, the log's record of the periods that the jump had sealed was cut to those outside the exclusion.
   These lay in the present and had the old root, and signing stopped. A scripted test and schedule 393 found it.
+- An operator with lost blocks could pass the restart by a snapshot and keep serving them as history. It now halts.
 - The model first reset time into the period of the last true block, and found two roots. The product waits 60 s, and the model now waits one period.
 
 ## Model check
@@ -35,5 +36,5 @@ together with a reset, or committee changes.
 | Search | Periods, blocks, documents | States | Refuted mutations |
 |---|---|---|---|
 | Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
-| Competing documents | 2, 2, 2 | 582,659 | one number endorsed twice |
-| Reset | 4, 4, 1 | 515,328 | no exclusion |
+| Competing documents | 2, 2, 2 | 515,328 | one number endorsed twice |
+| Reset | 4, 4, 1 | 582,659 | no exclusion |

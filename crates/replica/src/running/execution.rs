@@ -119,9 +119,6 @@ impl Running {
                 Event::ReplayEnded => {}
             }
         }
-        if has_replay_ended {
-            self.check_restart_blocks(host);
-        }
         if is_new_governance || has_replay_ended {
             host.update_peers(&self.governance);
             host.frontend.publish_governance(self.governance.clone());
@@ -129,6 +126,7 @@ impl Running {
                 .defer_effect(Effect::ApplyGovernance(self.governance.clone()));
         }
         if let Some(position) = start_position {
+            self.check_restart_blocks(host);
             self.start_consensus(host, now, position);
         }
         if let Some(consensus) = &mut self.consensus {
