@@ -2,6 +2,7 @@
 
 use std::{
     cell::RefCell,
+    collections::BTreeSet,
     path::{Path, PathBuf},
     rc::Rc,
 };
@@ -86,6 +87,8 @@ impl RequestProofFile {
         let mut proofs = read_proof_list(path)
             .context("--output must be a new file or a list of request proofs")?;
         proofs.append(&mut self.unsaved_proofs.borrow_mut());
+        let mut ids = BTreeSet::new();
+        proofs.retain(|proof| ids.insert(proof.request.result.request_id));
         Ok(write_compact_json(path, &proofs)?)
     }
 

@@ -142,6 +142,66 @@ async fn verify_lists_of_proofs_and_acknowledgment() {
     verify_file(&cluster, "sites.json --site 1", 1);
 }
 
+/// Approves the governance proposal `change` with a quorum.
+fn approve_change(cluster: &TestCluster, change: &str) {
+    let run_governance = |operator: u16, action: &str, arguments: &str| {
+        let command =
+            format!("governance {action} --config net/operator-{operator}/config.toml {arguments}");
+        cluster.workspace.check_command(&command, 0)
+    };
+    let id = run_governance(0, "propose", change)["id"].take();
+    for operator in [1, 2] {
+        run_governance(operator, "approve", id.as_str().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn refuse_list_with_removed_repeated_reordered_or_foreign_entry() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let site = json!({
+        "name": "Hays",
+        "warehouse_key": workspace.check_command("keygen --output site.key", 0)["public_key"],
+        "limits": {"receipt_quota": 5, "account_quota": 2, "capacity_tonnes": 9, "is_active": true},
+    });
+    write_json(&workspace.get_path("site.json"), &site).unwrap();
+    approve_change(&cluster, "add-site site.json");
+    let [[first, second], [_, later]]: [[Value; 2]; 2] = [(); 2].map(|()| {
+        workspace.check_command("totals --registry net/registry.json --output sites.json", 0);
+        read_json(&workspace.get_path("sites.json")).unwrap()
+    });
+    verify_file(&cluster, "sites.json", 0);
+    workspace.check_write(7, "transfer --receipt 7 --to 8 --output request.json", 0);
+    let request: Value = read_json(&workspace.get_path("request.json")).unwrap();
+    for (list, expected_code) in [
+        (json!([request, request]), "malformed"),
+        (json!([request, first, second]), "malformed"),
+        (json!([first, first]), "incomplete"),
+        (json!([first, second, second]), "incomplete"),
+        (json!([second, first]), "incomplete"),
+        (json!([first, later]), "wrong_period"),
+        (json!([first]), "incomplete"),
+    ] {
+        write_json(&workspace.get_path("list.json"), &list).unwrap();
+        assert_eq!(verify_file(&cluster, "list.json", 1)["code"], expected_code);
+    }
+    verify_file(&cluster, "list.json --site 0", 0);
+}
+
+#[tokio::test]
+async fn report_unverified_site_of_pledge_in_receipt_and_title_proof() {
+    let cluster = TestCluster::start().await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    workspace.check_write(7, "pledge --receipt 7 --to 9", 0);
+    for command in ["prove", "title"] {
+        let options = "--registry net/registry.json --receipt 7 --output proof.json";
+        workspace.check_command(&format!("{command} {options}"), 0);
+        let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
+        let text = String::from_utf8(workspace.run_command(&arguments).stdout).unwrap();
+        assert!(text.contains("whether the site is suspended"), "{text}");
+    }
+}
+
 /// Starts a mirror, and writes `mirror.json`, which names it as the only operator.
 async fn start_mirror(cluster: &TestCluster) -> Process {
     let workspace = &cluster.workspace;

@@ -1,6 +1,9 @@
 //! `verify`.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use jiff::Timestamp;
 use serde::de::IgnoredAny;
@@ -180,6 +183,15 @@ impl VerifyArguments {
     fn get_account(&self) -> AccountId {
         self.account.expect("check_options requires --account")
     }
+
+    /// Adds to the `report` of a proof without a site that `--pledgee` is no collateral check.
+    fn add_site_notice(&self, mut report: Report) -> Report {
+        if self.pledgee.is_some() {
+            report.text += "\nThis proof does not show whether the site is suspended; \
+                `vidalia collateral` does.";
+        }
+        report
+    }
 }
 
 fn check_receipt(
@@ -189,12 +201,7 @@ fn check_receipt(
 ) -> Result<Report, VerifyError> {
     let proof = parse_document(bytes)?;
     verifier.verify_receipt_proof(&proof, &arguments.build_expectation())?;
-    let mut report = build_receipt_report(&proof);
-    if arguments.pledgee.is_some() {
-        report.text +=
-            "\nThis proof does not show whether the site is suspended; `vidalia collateral` does.";
-    }
-    Ok(report)
+    Ok(arguments.add_site_notice(build_receipt_report(&proof)))
 }
 
 fn check_title(
@@ -204,9 +211,8 @@ fn check_title(
 ) -> Result<Report, VerifyError> {
     let (proof, expectation) = (parse_large_document(bytes)?, arguments.build_expectation());
     let Some(time) = arguments.at else {
-        return Ok(build_title_report(
-            &verifier.verify_title_proof(proof, &expectation)?,
-        ));
+        let title = verifier.verify_title_proof(proof, &expectation)?;
+        return Ok(arguments.add_site_notice(build_title_report(&title)));
     };
     let time_ms = time.as_millisecond().max(0) as u64;
     let (title, receipt) = verifier.verify_title_at(proof, &expectation, time_ms)?;
@@ -321,6 +327,30 @@ fn check_document(
     Ok(report)
 }
 
+/// Checks that the verified `proofs` are those of all sites at one checkpoint, by ascending id.
+fn check_site_list(proofs: Vec<SiteProof>) -> Result<(), VerifyError> {
+    let (period, site_count) = (proofs[0].checkpoint.period, proofs[0].state.sites.size);
+    let ids = proofs.iter().map(|proof| u64::from(proof.leaf.id.0));
+    if !ids.eq(0..site_count) {
+        return Err(VerifyError::Incomplete(format!(
+            "expected each of the {site_count} sites once, by ascending id; --site verifies one"
+        )));
+    }
+    (proofs.iter())
+        .try_for_each(|proof| Freshness::Period(period).check_period(proof.checkpoint.period))
+}
+
+/// Checks that the verified `proofs` are of distinct requests.
+fn check_request_list(proofs: Vec<RequestProof>) -> Result<(), VerifyError> {
+    let mut seen_ids = BTreeSet::new();
+    let mut ids = proofs.iter().map(|proof| proof.request.result.request_id);
+    ids.find(|id| !seen_ids.insert(*id)).map_or(Ok(()), |id| {
+        Err(build_malformed_error(format!(
+            "the list repeats request {id}"
+        )))
+    })
+}
+
 /// Verifies the file. Of a list, it verifies the proof of `--request` or `--site`, or else all.
 fn check_file(arguments: &VerifyArguments, verifier: &Verifier) -> anyhow::Result<Report> {
     let bytes = read_document(&arguments.file)?;
@@ -336,6 +366,10 @@ fn check_file(arguments: &VerifyArguments, verifier: &Verifier) -> anyhow::Resul
         return results.fold(Err(empty.into()), Result::or);
     }
     let reports = results.collect::<anyhow::Result<Vec<_>>>()?;
+    match detect_kind(list[0])?.name {
+        "site" => check_site_list(parse_large_document(&bytes)?)?,
+        _ => check_request_list(parse_large_document(&bytes)?)?,
+    }
     let (proofs, texts): (Vec<_>, Vec<_>) = reports
         .into_iter()
         .map(|report| (report.json, report.text))
