@@ -41,6 +41,7 @@ interface Outline {
   readonly receipts?: Outline;
   readonly pages?: readonly { readonly receipts?: readonly { readonly id: number }[] }[];
   readonly anchor?: unknown;
+  readonly request?: { readonly result?: { readonly request_id?: string } };
 }
 
 export interface ProofFile {
@@ -49,13 +50,26 @@ export interface ProofFile {
   readonly subject: Query["subject"];
 }
 
+/** `import` and `transfer-file` write a list of request proofs. */
+function listEntries(outline: Outline): (Outline | null)[] {
+  return [outline].flat();
+}
+
+/** Returns the proof of `requestId` in a list, or else a proof for the verifier to judge. */
+function selectRequestText({ text, outline }: ProofFile, requestId: string): string {
+  const entries = listEntries(outline);
+  const match = entries.find((entry) => entry?.request?.result?.request_id === requestId);
+  return Array.isArray(outline) ? JSON.stringify(match ?? entries[0]) : text;
+}
+
 export function parseProofFile(text: string): ProofFile {
   try {
     const outline = JSON.parse(text) as Outline;
+    const hasRequest = listEntries(outline).some((entry) => entry?.anchor);
     return {
       text,
       outline,
-      subject: outline.receipts ? "portfolio" : outline.anchor ? "request" : "receipt",
+      subject: outline.receipts ? "portfolio" : hasRequest ? "request" : "receipt",
     };
   } catch {
     // The verifier reports the syntax error.
@@ -140,7 +154,10 @@ export async function checkProof(client: Client, query: Query, file?: ProofFile)
   if (query.subject === "request") {
     return buildRequestView(
       file
-        ? client.verifier.verifyRequestProof(file.text, query.requestId)
+        ? client.verifier.verifyRequestProof(
+            selectRequestText(file, query.requestId),
+            query.requestId,
+          )
         : await client.fetchRequestProof(query.requestId),
     );
   }

@@ -88,9 +88,17 @@ export function describeProof(
       "The proof is authentic, but the receipt is no longer a claim to grain.",
     );
   }
-  const pastVerdict = describePastProof(`${identity} ${pledge}`, period, question, ageMs);
+  const isSuspended = site?.limits.is_active === false;
+  // Only a batch proof has `site` at `period`. For the other proofs it is current.
+  const standing = isSuspended ? " The warehouse’s last verified standing is suspended." : "";
+  const pastVerdict = describePastProof(
+    `${identity}${standing} ${pledge}`,
+    period,
+    question,
+    ageMs,
+  );
   if (pastVerdict) return pastVerdict;
-  if (site?.limits.is_active === false) {
+  if (isSuspended) {
     return warn(`${pledge}, at a suspended warehouse`, "The proof is authentic.");
   }
   if (account === undefined ? pledgee !== null : (pledgee ?? holder) !== account) {

@@ -163,17 +163,13 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
     formatAccount(receipt.pledgee),
   ]);
   const message = `These are all active receipts that ${account} holds or has in pledge.`;
+  const title = `Complete portfolio of ${account}${suspended.length === 0 ? "" : ", in part at suspended warehouses"}`;
   const verdict: Verdict =
     suspended.length === 0
-      ? { tone: "valid", title: `✓ Complete portfolio of ${account}`, message }
-      : {
-          tone: "warning",
-          title: `Complete portfolio of ${account}, in part at suspended warehouses`,
-          message,
-        };
+      ? { tone: "valid", title: `✓ ${title}`, message }
+      : { tone: "warning", title, message };
   return {
-    describeVerdict: (ageMs) =>
-      describePastProof(`The complete portfolio of ${account}`, period, question, ageMs) ?? verdict,
+    describeVerdict: (ageMs) => describePastProof(title, period, question, ageMs) ?? verdict,
     period,
     facts: [
       ["Account", account],

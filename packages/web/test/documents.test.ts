@@ -102,3 +102,27 @@ test("show what a request changed", async (context) => {
     );
   }
 });
+
+test("select a request from the list that an import writes", async (context) => {
+  const { page } = await openPage(context);
+  const [first, second] = [getDocument("acknowledged_request"), getDocument("rejected_request")];
+  const verifyList = (request = "") =>
+    verifyFile(page, `[${first.text},${second.text}]`, { subject: "request", request });
+  assert.match((await verifyList(first.request_id)).verdict ?? "", /was committed/);
+  assert.match((await verifyList(second.request_id)).verdict ?? "", /was rejected/);
+  assert.match((await verifyList("0".repeat(64))).verdict ?? "", /another request/);
+});
+
+test("name a suspended warehouse in the verdict on an old file", async (context) => {
+  const { page } = await openPage(context, { behaviors: listOperators({}) });
+  await page.clock.setFixedTime(NOW_MS + 60_000);
+  for (const [name, fields, isSuspended] of [
+    ["collateral", { receipt: "4", pledgee: "7" }, false],
+    ["suspended_collateral", { receipt: "3", pledgee: "7" }, true],
+    ["portfolio", { subject: "portfolio", owner: "7" }, true],
+  ] as const) {
+    const { verdict = "" } = await verifyFile(page, getDocument(name).text, fields);
+    assert.match(verdict, /^Authentic as of/);
+    assert.equal(verdict.includes("suspended"), isSuspended, verdict);
+  }
+});
