@@ -113,8 +113,12 @@ impl LogReader {
         let catalog = self.shared.catalog.read();
         let mut signed = BTreeSet::from_iter(list_keys(&catalog, &catalog.active_index));
         drop(catalog);
+        // `signed` keeps at most `max_count` keys, so this test does not iterate over it.
+        let is_complete_from = |signed: &BTreeSet<u64>, start: u64| {
+            signed.len() == max_count && signed.first().is_none_or(|lowest| *lowest >= start)
+        };
         let mut end = keys.end;
-        while signed.range(end..).count() < max_count {
+        while !is_complete_from(&signed, end) {
             let Some((start, copies)) = self
                 .shared
                 .catalog
@@ -124,13 +128,16 @@ impl LogReader {
                 break;
             };
             for copy in copies {
-                if signed.range(copy.name.get_range(table).end..).count() >= max_count {
+                if is_complete_from(&signed, copy.name.get_range(table).end) {
                     break;
                 }
                 if let Some((_, index)) =
                     ignore_corruption(self.shared.open_segment(copy))?.flatten()
                 {
                     signed.extend(list_keys(&self.shared.catalog.read(), &index));
+                    while signed.len() > max_count {
+                        signed.pop_first();
+                    }
                 }
             }
             end = start;
