@@ -17,6 +17,7 @@ mod keys;
 mod ledger;
 mod operations;
 mod queries;
+mod quota_sums;
 mod quotas;
 mod reader;
 mod records;

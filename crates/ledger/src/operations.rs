@@ -168,7 +168,8 @@ impl Tables {
             !quantities.contains(&0) && sum == receipt.quantity.into(),
             Outcome::InvalidQuantity,
         )?;
-        self.sites.edit_site(receipt.site)?.receipt_count += quantities.len() as u64;
+        self.sites
+            .add_receipts(receipt.site, quantities.len() as u64)?;
         let active = self.active.edit_counts(receipt.site);
         active.retire_receipt(self.splits.is_part(&receipt));
         active.part_count += quantities.len() as u64;
@@ -222,7 +223,7 @@ impl Tables {
             unit: issuance.unit,
             status: ReceiptStatus::Active,
         };
-        self.sites.edit_site(issuance.site)?.receipt_count += 1;
+        self.sites.add_receipts(issuance.site, 1)?;
         self.active.edit_counts(issuance.site).issued_count += 1;
         self.check_receipt_limits(issuance.site, false)?;
         let site = self.sites.edit_site(issuance.site)?;

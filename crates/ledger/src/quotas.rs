@@ -92,9 +92,7 @@ pub(crate) fn is_within_lifetime_limit(
         return false;
     }
     let multiple = receipt_count.div_ceil(quota);
-    let limits = (sites.sites.iter())
-        .map(|site| (multiple.saturating_mul(site.limits.receipt_quota)).max(site.receipt_count));
-    limits.fold(0, u64::saturating_add) <= rules.parameters.receipt_capacity
+    sites.quota_sums.sum_limits(multiple) <= rules.parameters.receipt_capacity
 }
 
 pub(crate) fn compute_lifetime_limit(rules: &Rules, sites: &SiteList, site: &Site) -> u64 {

@@ -4,18 +4,19 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_merkle::{compute_head, hash_leaves};
 use vidalia_types::{
-    AccountId, Hash, Mass, Outcome, OutstandingTotal, Receipt, Site, SiteId, TreeHead, encode,
-    hash_leaf,
+    AccountId, Hash, Mass, Outcome, OutstandingTotal, Receipt, Site, SiteId, SiteLimits, TreeHead,
+    encode, hash_leaf,
     limits::{MAX_QUANTITY, MAX_SITE_TOTALS},
 };
 
-use crate::error::require;
+use crate::{error::require, quota_sums::QuotaSums};
 
 /// All sites and their leaf hashes.
 #[derive(Clone)]
 pub(crate) struct SiteList {
     pub(crate) sites: Vec<Arc<Site>>,
     pub(crate) leaf_hashes: Vec<Hash>,
+    pub(crate) quota_sums: QuotaSums,
 }
 
 /// The sites, with rollback of the current request's changes.
@@ -31,11 +32,14 @@ pub(crate) struct SiteTree {
 impl SiteTree {
     pub(crate) fn new(sites: Vec<Site>) -> Self {
         let leaf_hashes = hash_leaves(sites.iter().map(encode));
+        let mut quota_sums = QuotaSums::default();
+        sites.iter().for_each(|site| quota_sums.add_site(site));
         Self {
             head: compute_head(leaf_hashes.clone()),
             list: Arc::new(SiteList {
                 sites: sites.into_iter().map(Arc::new).collect(),
                 leaf_hashes,
+                quota_sums,
             }),
             changed_indexes: BTreeSet::new(),
             journal: Vec::new(),
@@ -61,7 +65,7 @@ impl SiteTree {
         index.ok().map(|index| SiteId(index as u32))
     }
 
-    /// Returns the site `id` for modification.
+    /// Returns the site `id` for modification of any field but `limits` and `receipt_count`.
     pub(crate) fn edit_site(&mut self, id: SiteId) -> Result<&mut Site, Outcome> {
         let index = id.0 as usize;
         let site =
@@ -73,8 +77,33 @@ impl SiteTree {
         Ok(Arc::make_mut(site))
     }
 
+    pub(crate) fn add_receipts(&mut self, id: SiteId, count: u64) -> Result<(), Outcome> {
+        self.update_quota_usage(id, |site| site.receipt_count += count)
+    }
+
+    pub(crate) fn set_limits(&mut self, id: SiteId, limits: SiteLimits) -> Result<(), Outcome> {
+        self.update_quota_usage(id, |site| site.limits = limits)
+    }
+
+    fn update_quota_usage(
+        &mut self,
+        id: SiteId,
+        update: impl FnOnce(&mut Site),
+    ) -> Result<(), Outcome> {
+        self.edit_site(id)?;
+        let list = Arc::make_mut(&mut self.list);
+        let site = Arc::make_mut(&mut list.sites[id.0 as usize]);
+        list.quota_sums.remove_site(site);
+        update(site);
+        list.quota_sums.add_site(site);
+        Ok(())
+    }
+
     pub(crate) fn push_site(&mut self, site: Site) {
-        let sites = &mut Arc::make_mut(&mut self.list).sites;
+        let SiteList {
+            sites, quota_sums, ..
+        } = Arc::make_mut(&mut self.list);
+        quota_sums.add_site(&site);
         self.journal.push((sites.len(), None));
         self.changed_indexes.insert(sites.len());
         sites.push(Arc::new(site));
@@ -88,9 +117,15 @@ impl SiteTree {
     /// Reverts the changes since `begin_request`.
     pub(crate) fn roll_back(&mut self) {
         while let Some((index, previous)) = self.journal.pop() {
-            let sites = &mut Arc::make_mut(&mut self.list).sites;
+            let SiteList {
+                sites, quota_sums, ..
+            } = Arc::make_mut(&mut self.list);
+            quota_sums.remove_site(&sites[index]);
             match previous {
-                Some(site) => sites[index] = site,
+                Some(site) => {
+                    quota_sums.add_site(&site);
+                    sites[index] = site;
+                }
                 None => sites.truncate(index),
             }
         }

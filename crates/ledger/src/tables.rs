@@ -245,7 +245,7 @@ impl SiteTable for Tables {
             Outcome::QuotaExceeded,
         )?;
         self.check_capacity(id, limits, site.receipt_count)?;
-        self.sites.edit_site(id)?.limits = limits;
+        self.sites.set_limits(id, limits)?;
         Ok(())
     }
 }
