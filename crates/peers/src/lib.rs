@@ -12,9 +12,11 @@ mod rate_limiter;
 mod retry_budget;
 mod score;
 mod send_queue;
+mod shared_rate;
 mod window;
 
 pub use fetcher::{FetchLimits, Fetcher, Verdict};
 pub use rate_limiter::RateLimiter;
 pub use score::{MIN_BAN_MS, PeerScore};
 pub use send_queue::{FRAME_LIFETIME, Frame, RECEIVE_TIMEOUT, SendQueue};
+pub use shared_rate::SharedRateLimiter;

@@ -38,6 +38,11 @@ impl<K: Ord> RateLimiter<K> {
         self.get_bucket(now_ms, key).try_take(now_ms, tokens)
     }
 
+    /// Refills the bucket of `key`.
+    pub(crate) fn reset_bucket(&mut self, key: &K) {
+        self.buckets.remove(key);
+    }
+
     /// Takes `tokens` from `key` whatever its balance, for a cost that is known only afterwards.
     pub fn charge_tokens(&mut self, now_ms: u64, key: K, tokens: usize) {
         let bucket = self.get_bucket(now_ms, key);

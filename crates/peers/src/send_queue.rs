@@ -11,6 +11,8 @@ pub const FRAME_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Charged to each frame for its queue entry, so that tiny frames are bounded too.
 const ENTRY_BYTES: usize = 64;
+/// The capacity that an empty queue may retain.
+const MAX_SPARE_ENTRIES: usize = 128;
 
 /// An encoded message.
 pub trait Frame {
@@ -84,6 +86,13 @@ impl<F: Frame, T: Ord> SendQueue<F, T> {
             self.offset -= frame.get_byte_count();
             self.queued_bytes -= ENTRY_BYTES + frame.get_byte_count();
         }
+        self.shrink_capacity();
+    }
+
+    fn shrink_capacity(&mut self) {
+        if self.frames.capacity() > MAX_SPARE_ENTRIES + 4 * self.frames.len() {
+            self.frames.shrink_to(2 * self.frames.len());
+        }
     }
 
     /// Prepares for a new connection, which must start at a frame boundary: rewinds the first
@@ -94,6 +103,7 @@ impl<F: Frame, T: Ord> SendQueue<F, T> {
         for (frame, _) in self.frames.drain(..count) {
             self.queued_bytes -= ENTRY_BYTES + frame.get_byte_count();
         }
+        self.shrink_capacity();
         count
     }
 }
@@ -120,6 +130,14 @@ mod tests {
             .iter()
             .flat_map(|slice| slice.to_vec())
             .collect()
+    }
+
+    #[test]
+    fn free_entries_of_consumed_frames() {
+        let mut queue = SendQueue::for_channel(Channel::Bulk);
+        while queue.try_push_frame([0_u8], Duration::ZERO) {}
+        queue.consume_bytes(queue.frames.len());
+        assert!(queue.frames.capacity() <= MAX_SPARE_ENTRIES);
     }
 
     #[test]

@@ -70,6 +70,9 @@ impl Host {
     }
 
     pub fn send_message(&mut self, to: Recipient, message: Message) {
+        if let Recipient::Operator(peer) = to {
+            self.server.record_sent_message(peer, &message);
+        }
         if to != Recipient::Operator(self.local.id) {
             self.actions.push(Action::Send { to, message });
         }

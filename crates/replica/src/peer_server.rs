@@ -2,11 +2,13 @@
 //!
 //! A live operator may need the newest blocks for its next share, so requests for those have a
 //! budget of their own and normal priority. Everything else has low priority, and former operators
-//! cannot use the budgets of current ones.
+//! cannot use the budgets of current ones. All budgets and the responses of consensus also share one
+//! rate, so that peers cannot add them up.
 
 use std::collections::BTreeMap;
 
-use vidalia_peers::RateLimiter;
+use vidalia_consensus::Body;
+use vidalia_peers::{RateLimiter, SharedRateLimiter};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_sync::{
     ServingQueue, SyncServer,
@@ -23,6 +25,9 @@ const COMMITTEE_BYTES_PER_SECOND: u64 = 2_000_000_000;
 const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 100_000_000;
 /// Former operators together get the rate of old blocks and state, divided by this.
 const FORMER_RATE_DIVISOR: u64 = 4;
+/// Each peer is guaranteed this many equal shares of the total rate. From two thirds of the
+/// committee, that is more than the total rate of one server.
+const GUARANTEED_SHARE_COUNT: u64 = 2;
 /// Rate at which a former operator is told the committed height.
 const HEIGHT_REPORTS_PER_SECOND: u64 = 2;
 /// Exceeds the encoded size of every honest request, and bounds the memory of the queues.
@@ -41,6 +46,13 @@ enum Budget {
     Former,
 }
 
+impl Budget {
+    /// Returns the key of `peer` in `PeerServer::shared_rate`. All former operators have one share.
+    fn get_share_key(self, peer: OperatorId) -> Option<OperatorId> {
+        (self != Self::Former).then_some(peer)
+    }
+}
+
 /// The result of a serving job.
 pub(crate) struct Response {
     pub peer: OperatorId,
@@ -53,6 +65,9 @@ pub(crate) struct PeerServer {
     pub catch_up: CatchUpServer,
     pub sync: SyncServer,
     queues: BTreeMap<Budget, ServingQueue<Request>>,
+    shared_rate: SharedRateLimiter<Option<OperatorId>>,
+    /// The time of the last `start_jobs`, at which responses are charged.
+    polled_ms: u64,
     height_reports: RateLimiter<OperatorId>,
 }
 
@@ -73,6 +88,9 @@ impl PeerServer {
             (Budget::Bulk, bulk_rate),
             (Budget::Former, bulk_rate.div_ceil(FORMER_RATE_DIVISOR)),
         ];
+        let total_rate = default_rate.max(bulk_rate);
+        let share_rate =
+            (total_rate / member_count.max(1) as u64).saturating_mul(GUARANTEED_SHARE_COUNT);
         sync.set_log(log.clone());
         Self {
             catch_up: CatchUpServer::new(log, limits),
@@ -80,6 +98,8 @@ impl PeerServer {
             queues: rates
                 .map(|(budget, rate)| (budget, ServingQueue::new(rate)))
                 .into(),
+            shared_rate: SharedRateLimiter::new(total_rate, share_rate),
+            polled_ms: 0,
             height_reports: RateLimiter::new(HEIGHT_REPORTS_PER_SECOND, 1),
         }
     }
@@ -108,13 +128,16 @@ impl PeerServer {
     /// Returns the jobs of the requests that the budgets allow at `now_ms`.
     pub fn start_jobs(&mut self, now_ms: u64) -> Vec<Job<StorageResult<Response>>> {
         self.sync.close_idle_snapshots(now_ms);
+        self.polled_ms = now_ms;
         let mut jobs = Vec::new();
         for (&budget, requests) in &mut self.queues {
             let queue = match budget {
                 Budget::Recent => Queue::Verify,
                 Budget::Bulk | Budget::Former => Queue::Transfer,
             };
-            while let Some((peer, request)) = requests.try_start_request(now_ms) {
+            let mut is_eligible =
+                |peer| (self.shared_rate).check_budget(now_ms, budget.get_share_key(peer));
+            while let Some((peer, request)) = requests.try_start_request(now_ms, &mut is_eligible) {
                 let job = match request {
                     Request::CatchUp(request) => {
                         (self.catch_up.build_job(queue, request)).map(|result| {
@@ -137,7 +160,19 @@ impl PeerServer {
         jobs
     }
 
+    /// Charges `message` for `peer` to the shared rate if it is a batch or block from consensus.
+    pub fn record_sent_message(&mut self, peer: OperatorId, message: &Message) {
+        if let Message::Consensus(message) = message
+            && matches!(message.body, Body::Batch(_) | Body::Block(_))
+            && let Ok(byte_count) = borsh::object_length(message)
+        {
+            (self.shared_rate).charge_tokens(self.polled_ms, Some(peer), byte_count);
+        }
+    }
+
     pub fn finish_job(&mut self, response: &Response) {
+        let key = response.budget.get_share_key(response.peer);
+        (self.shared_rate).charge_tokens(self.polled_ms, key, response.read_bytes);
         (self.queues.entry(response.budget))
             .and_modify(|requests| requests.finish_request(response.peer, response.read_bytes));
     }
@@ -150,25 +185,32 @@ mod tests {
     use vidalia_governance::testing::derive_genesis;
     use vidalia_ledger::LedgerContext;
     use vidalia_storage::{BlockLog, MemoryFileSystem, Record};
-    use vidalia_types::{Block, Height, RegistryId};
+    use vidalia_types::{BatchReference, Block, Height, RegistryId};
 
     use super::*;
 
-    #[test]
-    fn serve_newest_blocks_after_one_peer_has_exhausted_the_bulk_budget() -> StorageResult<()> {
+    fn build_block(height: u64) -> Block {
+        Block {
+            epoch: Default::default(),
+            round: Default::default(),
+            height: Height(height),
+            timestamp_ms: height,
+            proposer: OperatorId(0),
+            parent: Default::default(),
+            is_final: false,
+            batches: Vec::new(),
+        }
+    }
+
+    /// Returns a server whose log has 20 blocks.
+    fn build_server(
+        member_count: usize,
+        bulk_bytes_per_second: Option<u64>,
+    ) -> StorageResult<PeerServer> {
         let files = Arc::new(MemoryFileSystem::new());
         let (mut log, _) = BlockLog::open(files.clone(), files.clone(), RegistryId::default())?;
         for height in 1..=20 {
-            let block = Arc::new(Block {
-                epoch: Default::default(),
-                round: Default::default(),
-                height: Height(height),
-                timestamp_ms: height,
-                proposer: OperatorId(0),
-                parent: Default::default(),
-                is_final: false,
-                batches: Vec::new(),
-            });
+            let block = Arc::new(build_block(height));
             log.append(
                 &[Record::Committed {
                     block,
@@ -183,19 +225,75 @@ mod tests {
             data: files.clone(),
             bulk: files,
         };
-        let mut server = PeerServer::new(
+        Ok(PeerServer::new(
             log.get_reader(),
             SyncServer::new(context),
             CatchUpLimits::default(),
-            4,
-            Some(1_000),
-        );
-        let build_request = |height| {
-            Request::CatchUp(catch_up::Request::Blocks {
-                first: Height(height),
-                last: None,
-            })
+            member_count,
+            bulk_bytes_per_second,
+        ))
+    }
+
+    fn build_request(height: u64) -> Request {
+        Request::CatchUp(catch_up::Request::Blocks {
+            first: Height(height),
+            last: None,
+        })
+    }
+
+    #[test]
+    fn delay_only_peer_that_has_used_the_total_rate_in_consensus() -> StorageResult<()> {
+        let (mut server, mut block) = (build_server(100, None)?, build_block(1));
+        let reference = BatchReference {
+            lane: OperatorId(0),
+            digest: Default::default(),
         };
+        block.batches = vec![reference; 512];
+        let message = Message::Consensus(vidalia_consensus::Message {
+            epoch: block.epoch,
+            body: Body::Block(block.into()),
+        });
+        (0..1_200).for_each(|_| server.record_sent_message(OperatorId(1), &message));
+        for (peer, expected_count) in [(1, 0), (2, 1)] {
+            server.push_request(OperatorId(peer), false, build_request(1));
+            assert_eq!(server.start_jobs(0).len(), expected_count);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn share_one_rate_among_all_budgets_and_keep_share_of_rebuilding_peer() -> StorageResult<()> {
+        const RESPONSE_BYTES: usize = 200_000;
+        let (mut server, mut served_bytes) = (build_server(100, None)?, [0; 40]);
+        for now_ms in (0..60_000).step_by(5) {
+            // Peer 0 rebuilds, 1 to 33 use two budgets, and the others are former operators.
+            for peer in 0..40 {
+                server.push_request(OperatorId(peer), peer > 33, build_request(1));
+                if peer > 0 {
+                    server.push_request(OperatorId(peer), peer > 33, build_request(20));
+                }
+            }
+            for job in server.start_jobs(now_ms) {
+                let response = Response {
+                    read_bytes: RESPONSE_BYTES,
+                    ..job.run()?
+                };
+                served_bytes[usize::from(response.peer.0)] += RESPONSE_BYTES;
+                server.finish_job(&response);
+            }
+        }
+        let total_rate = served_bytes.iter().sum::<usize>() / 60;
+        assert!(
+            (20_000_000..21_000_000).contains(&total_rate),
+            "{total_rate}"
+        );
+        assert!(served_bytes[0] / 60 >= 400_000, "{served_bytes:?}");
+        Ok(())
+    }
+
+    #[test]
+    fn serve_newest_blocks_after_one_peer_has_exhausted_the_bulk_budget() -> StorageResult<()> {
+        let mut server = build_server(4, Some(1_000))?;
         server.push_request(
             OperatorId(1),
             false,

@@ -73,18 +73,23 @@ impl Consensus {
             Body::ForkEvidence(_) | Body::BlockRequest(_)
                 if !self.request_budgets.try_take(now_ms, sender, 1) => {}
             Body::ForkEvidence(evidence) => _ = self.handle_fork_evidence(now_ms, &evidence, false),
-            Body::BlockRequest(hash) => self.serve_block(sender, hash),
+            Body::BlockRequest(hash) => self.serve_block(now_ms, sender, hash),
             Body::ProbeRequest { nonce } => self.answer_probe(now_ms, from, nonce),
         }
     }
 
-    fn serve_block(&mut self, sender: usize, hash: BlockHash) {
+    fn serve_block(&mut self, now_ms: u64, sender: usize, hash: BlockHash) {
         let proposal = self
             .leader
             .as_ref()
             .and_then(|leader| leader.find_proposal(hash));
-        let find_block = || self.chain.get_block(&hash).cloned().map(Body::Block);
-        if let Some(body) = proposal.cloned().map(Body::Proposal).or_else(find_block) {
+        let block =
+            (proposal.map(|proposal| &proposal.block)).or_else(|| self.chain.get_block(&hash));
+        if let Some(block) = block
+            && self.repair.serving.try_charge_block(now_ms, sender, block)
+        {
+            let body =
+                (proposal.cloned()).map_or_else(|| Body::Block(block.clone()), Body::Proposal);
             self.context.send_message(sender, body);
         }
     }

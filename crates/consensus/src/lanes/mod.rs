@@ -6,6 +6,7 @@ mod pacer;
 mod recent;
 mod repair;
 mod scheduler;
+mod serving;
 mod store;
 mod verification;
 

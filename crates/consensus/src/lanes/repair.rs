@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
-use vidalia_peers::{FetchLimits, Fetcher, RateLimiter, Verdict};
+use vidalia_peers::{FetchLimits, Fetcher, Verdict};
 use vidalia_types::{
     Height, OperatorId, Tally,
     limits::{MAX_BLOCK_BATCHES, MAX_OPERATORS},
 };
 
-use super::{Lanes, Scheduler};
+use super::{Lanes, Scheduler, serving::ServingLimits};
 use crate::{
     BatchQuery, Body, chain::Chain, context::Context, limits::MAX_LANE_BATCHES, peers::Peers,
 };
@@ -26,8 +26,6 @@ const MAX_HEIGHT_LEAD: u64 = 3;
 const MAX_EARLY_QUERIES: u64 = 8;
 /// Most unanswered queries that are remembered for one peer and lane.
 const MAX_UNANSWERED_QUERIES: u64 = 2 * MAX_LANE_BATCHES;
-/// Each query costs this fraction of what a peer may fetch in a second, so misses are limited too.
-const MAX_QUERIES_PER_SECOND: u64 = 2 * MAX_BLOCK_BATCHES as u64;
 
 /// A request for batches of one lane.
 struct LaneRequest {
@@ -83,12 +81,7 @@ pub(crate) struct Repair {
     pending_requests: BTreeMap<(usize, usize), PendingRequest>,
     /// Its items are lanes.
     fetcher: Fetcher<usize>,
-    /// Each peer gets two equal shares of the ordering rate, so `f` slow or faulty ones cost less
-    /// than the own lane at its share.
-    served: RateLimiter<usize>,
-    /// The higher limit for batches of a proposal that lacks its certificate.
-    served_for_votes: RateLimiter<usize>,
-    query_bytes: usize,
+    pub serving: ServingLimits,
     next_scan_ms: u64,
 }
 
@@ -104,8 +97,6 @@ impl Repair {
             max_window: MAX_OPERATORS,
             max_fanout: 6,
         };
-        let vote_rate = 2 * context.limits.lane_bytes as u64;
-        let rate = vote_rate.min(context.limits.share_bytes_per_second.saturating_mul(2));
         Self {
             gaps: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
@@ -115,9 +106,7 @@ impl Repair {
                 context.local.id,
                 context.rng.random(),
             ),
-            served: RateLimiter::new(rate, rate),
-            query_bytes: rate.div_ceil(MAX_QUERIES_PER_SECOND) as usize,
-            served_for_votes: RateLimiter::new(vote_rate, vote_rate),
+            serving: ServingLimits::new(context),
             next_scan_ms: 0,
         }
     }
@@ -375,14 +364,10 @@ impl Repair {
         queries: &[BatchQuery],
         is_vote_awaited: bool,
     ) {
-        let limiter = if is_vote_awaited {
-            &mut self.served_for_votes
-        } else {
-            &mut self.served
-        };
         for query in queries.iter().take(MAX_BLOCK_BATCHES) {
             let lane = context.committee.find_index(query.lane);
-            let Some(lane) = lane.filter(|_| limiter.try_take(now_ms, peer, self.query_bytes))
+            let Some(lane) =
+                lane.filter(|_| self.serving.try_charge_query(now_ms, peer, is_vote_awaited))
             else {
                 return;
             };
@@ -397,7 +382,8 @@ impl Repair {
                     .map(|slot| &slot.batch),
             };
             if let Some(batch) = batch {
-                limiter.charge_tokens(now_ms, peer, batch.get_batch().payload.len());
+                let byte_count = batch.get_batch().payload.len();
+                (self.serving).charge_batch(now_ms, peer, is_vote_awaited, byte_count);
                 context.send_message(peer, Body::Batch(batch.get_batch().clone()));
             }
         }

@@ -8,6 +8,7 @@ mod lanes;
 mod leading;
 mod links;
 mod restart;
+mod serving;
 mod takeover;
 mod uncommitted;
 mod verification;

@@ -301,7 +301,10 @@ impl Network {
 /// Runs the jobs of `server` at once, and returns its replies.
 pub fn run_server(server: &mut QueuedServer, now: Now) -> Vec<(Recipient, Message)> {
     let mut replies = Vec::new();
-    while let Some((from, request)) = server.requests.try_start_request(now.monotonic_ms) {
+    while let Some((from, request)) = server
+        .requests
+        .try_start_request(now.monotonic_ms, |_| true)
+    {
         let (reply, read_bytes) = server.sync.build_job(now.monotonic_ms, request).run();
         server.requests.finish_request(from, read_bytes);
         replies.push((Recipient::Operator(from), reply));
