@@ -105,6 +105,23 @@ rounds grew to 500 ms. The simulator never showed the slow drain of the real mac
 | It also refuses while round trips spend 200 or 300 ms in queues | `slow` 3.72 s without, 3.27 and 3.37 s with (mean of 6). 200 ms left half as many writes again unknown under overload, so 300 was adopted, later limited to 2.5 s: a slower network would otherwise close every lane for minutes. |
 | Writing batches when they are verified | Measured only with other changes. It moves the checksum and the write off the voting path; the next sync still flushes the bytes. |
 
+## A saturated leader and bursts
+
+At 70,000 requests/s on 100 machines the leader saturated first, through its packets, and bursts filled links before
+the pacer reacted. Five changes were measured only together: a slow start of the pacer, half the rounds near the ordering
+rate, reports in the vote's packet, a longer wait for reports after long rounds, and 4 s of excused queueing instead of 2,
+with the short omission deadline only for lanes without any commit.
+
+| Case, 4 seeds | Mean p99 in seconds, before; after | Replaced honest leaders |
+|---|---|---|
+| `tunneled` at 70,000/s | 3.50; 2.97 | 0; 0 |
+| `tunneled-burst` | 2.77; 2.66 | 1; 0 |
+| `tunneled-compound` | 9.87; 6.45 | 11; 5 |
+
+Half the rounds lowered the drain after a partition to below 60,000/s, and failed its test: the quotas of two thirds
+of the lanes probably do not cover such commits. The rule was then weighted by the active lanes, and the pacer's
+growth raised from 1.6% to 2.5%; the table is from before both.
+
 ## Fairness among accounts
 
 Four accounts could fill every lane. Admission now compares the logarithm of a sender's recent use with the

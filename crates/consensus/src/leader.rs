@@ -53,6 +53,8 @@ pub(crate) struct Leader {
     /// The period of the last block of this view whose commit the peers have been told.
     announced_period: Option<Period>,
     batch_delay_ms: u16,
+    /// The pace at the last proposal.
+    interval_ms: u64,
 }
 
 impl Leader {
@@ -66,6 +68,7 @@ impl Leader {
             next_proposal_ms: 0,
             announced_period: None,
             batch_delay_ms: 0,
+            interval_ms: context.timing.round_ms,
         }
     }
 
@@ -113,8 +116,9 @@ impl Leader {
         let ballot = self.ballot.as_mut()?;
         let votes = context.try_aggregate(Statement::Vote(ballot.data), &mut ballot.votes)?;
         let ballot = self.ballot.take()?;
-        let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, context.timing.round_ms);
-        self.selector.last_quorum = votes.signers;
+        let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, self.interval_ms);
+        self.selector
+            .record_round(context, votes.signers, duration_ms);
         if duration_ms > context.timing.slow_round_ms {
             let (round, fetched_lane_count) = (ballot.data.round, ballot.fetched_lanes.len());
             let last_voter = context.get_operator(ballot.last_voter);
@@ -215,10 +219,7 @@ impl Leader {
             self.announced_period = Some(Period::from_timestamp(committed.timestamp_ms));
         }
         self.round = round;
-        // Proposals fall on multiples of the interval and on each period boundary.
-        let until_boundary_ms = Period::from_timestamp(now.unix_ms).get_end_ms() - now.unix_ms;
-        self.next_proposal_ms =
-            now.monotonic_ms + (interval_ms - now.unix_ms % interval_ms).min(until_boundary_ms);
+        self.schedule_proposal(context, now, inputs.lanes);
         self.ballot = Some(Ballot {
             proposal: proposal.clone(),
             data,
@@ -229,6 +230,17 @@ impl Leader {
             fetched_lanes: BTreeSet::new(),
         });
         Some(proposal)
+    }
+
+    /// Proposals fall on multiples of the interval and on each period boundary. A doubled interval
+    /// still keeps the commit rate that voters require.
+    fn schedule_proposal(&mut self, context: &Context, now: Now, lanes: &Lanes) {
+        let timing = &context.timing;
+        let is_doubled = lanes.has_long_rounds && 2 * timing.round_ms <= timing.timeout_ms / 3;
+        self.interval_ms = timing.round_ms << u32::from(is_doubled);
+        let until_boundary_ms = Period::from_timestamp(now.unix_ms).get_end_ms() - now.unix_ms;
+        self.next_proposal_ms = now.monotonic_ms
+            + (self.interval_ms - now.unix_ms % self.interval_ms).min(until_boundary_ms);
     }
 
     /// Returns the block for `round` and whether its parent is final, if the ancestry is known.

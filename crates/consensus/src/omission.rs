@@ -3,7 +3,7 @@
 //! A ready batch is *due* once an equal share of the ordering rate would have carried it. An honest
 //! leader orders by due time, so a commit *passes over* every batch that was due at its time or, if
 //! its block is full, before one of the block's batches. Batches age only in such commits.
-//! A busy registry may saturate any leader, so its blocks count as full for up to `Timing::load_ms`.
+//! A busy registry may saturate any leader, so its blocks count as full for up to twice `Timing::load_ms`.
 
 use std::collections::VecDeque;
 
@@ -48,19 +48,26 @@ impl OmissionMonitor {
 
     /// Returns the time from which a batch is overdue under the leader timeout `timeout_ms`. One lane
     /// gets the time that the leader needs to fetch a batch that its owner withholds. Faulty owners
-    /// are too few to delay most lanes.
+    /// are too few to stop most lanes entirely.
     pub fn find_batch_deadline_ms(
         &self,
         context: &Context,
         lanes: &Lanes,
         timeout_ms: u64,
     ) -> Option<u64> {
-        let mut start_times_ms: Vec<_> = (lanes.lanes.iter())
-            .filter_map(|lane| Some(lane.find_due_ms(context)?.max(lane.max_penalty_end_ms)))
-            .filter_map(|due_ms| self.find_omission_start_ms(due_ms))
-            .collect();
+        let omissions = lanes.lanes.iter().filter_map(|lane| {
+            let due_ms = lane.find_due_ms(context)?.max(lane.max_penalty_end_ms);
+            Some((
+                self.find_omission_start_ms(due_ms)?,
+                lane.find_commit(lane.committed_sequence),
+            ))
+        });
+        let single_ms = omissions.clone().map(|(start_ms, _)| start_ms).min()? + timeout_ms * 5 / 2;
+        let mut start_times_ms = Vec::from_iter(omissions.filter_map(|(start_ms, commit)| {
+            let commit_ms = commit.map_or(0, |commit| commit.time_ms);
+            Some(start_ms.max(self.find_omission_start_ms(commit_ms)?))
+        }));
         start_times_ms.sort_unstable();
-        let single_ms = start_times_ms.first()? + timeout_ms * 5 / 2;
         let majority_ms = start_times_ms.get(lanes.lanes.len() / 2);
         Some(majority_ms.map_or(single_ms, |start_ms| single_ms.min(start_ms + timeout_ms)))
     }

@@ -55,6 +55,8 @@ pub(crate) struct Selector {
     excess_bytes: usize,
     /// Bitmap of the members that formed the last quorum, and will probably form the next.
     pub last_quorum: u128,
+    /// How long a ready batch waits for the reports of that quorum.
+    grace_ms: u64,
 }
 
 impl Selector {
@@ -68,7 +70,18 @@ impl Selector {
             forked_batch_period: None,
             excess_bytes: 0,
             last_quorum: 0,
+            grace_ms: context.timing.repair_grace_ms,
         }
+    }
+
+    /// Records a round that `signers` certified. A long one shows that a needed voter is behind the
+    /// quorum of reports, which may include members that do not vote.
+    pub fn record_round(&mut self, context: &Context, signers: u128, duration_ms: u64) {
+        let min_ms = context.timing.repair_grace_ms;
+        self.last_quorum = signers;
+        self.grace_ms = (2 * duration_ms)
+            .max(self.grace_ms * 7 / 8)
+            .clamp(min_ms, 2 * min_ms);
     }
 
     /// Records a slow round that began at `sent_ms`, in which voters fetched batches of `fetched_lanes`.
@@ -118,9 +131,7 @@ impl Selector {
                 // Voters receive a large batch at very different times.
                 let is_small = slot.weight <= context.limits.quota_bytes / 2;
                 Some(*sequence) <= reported_sequence
-                    || slot
-                        .ready_ms
-                        .is_some_and(|ms| now_ms >= ms + context.timing.repair_grace_ms)
+                    || slot.ready_ms.is_some_and(|ms| now_ms >= ms + self.grace_ms)
                     || (is_small && self.is_optimistic(now_ms, lane))
                     || state.is_forked(now_ms)
             })

@@ -80,7 +80,7 @@ pub(crate) struct Timing {
     pub window_ms: u64,
     /// The window closes while a committed block has waited this long for its execution.
     pub max_execution_delay_ms: u64,
-    /// Time over which the committed rate is measured, and longest queueing that a high one excuses.
+    /// Time over which the committed rate is measured.
     pub load_ms: u64,
     /// A batch holds at most this much time of an equal share.
     pub max_batch_ms: u64,

@@ -212,6 +212,7 @@ impl Consensus {
         let is_full = byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
         self.lanes.record_block(&self.context, now_ms, byte_count);
         let queueing_ms = u64::from(self.lanes.load_percent >= SATURATING_LOAD_PERCENT)
+            * 2
             * self.context.timing.load_ms;
         if is_full {
             last_due_ms

@@ -108,6 +108,10 @@ pub struct Consensus {
     unexecuted_ms: VecDeque<u64>,
     /// Whether an honest member's commits are so far ahead that clients are served sooner there.
     is_lagging: bool,
+    /// The leader that gets a report in the packet of the next durable vote.
+    unsynced_report: Option<usize>,
+    /// The same, once that vote is sent.
+    due_report: Option<usize>,
     /// When the executed state allowed a final block.
     switch_ready_ms: Option<u64>,
     is_abstaining: bool,
@@ -150,7 +154,7 @@ impl Consensus {
         let request_rate = context.limits.peer_requests_per_second;
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
-            own_lane: OwnLane::new(recent.clone(), first_cut_ms),
+            own_lane: OwnLane::new(&context, recent.clone(), first_cut_ms),
             last_poll: now,
             scheduler: Scheduler::new(recent, member_count),
             repair: Repair::new(&mut context),
@@ -172,6 +176,8 @@ impl Consensus {
             next_fork_reports_ms: BTreeMap::new(),
             unexecuted_ms: VecDeque::new(),
             is_lagging: false,
+            unsynced_report: None,
+            due_report: None,
             executed_height: start.position.height,
             switch_ready_ms: None,
             is_abstaining: false,
@@ -412,6 +418,10 @@ impl Consensus {
                 self.run_timers(now);
             }
         }
+        if let Some(leader) = self.due_report.take() {
+            self.context
+                .send_message(leader, Body::Report(self.build_progress(now_ms)));
+        }
         if now_ms >= self.last_progress_sent_ms + self.context.timing.progress_ms.end {
             self.broadcast_progress(now_ms);
         }
@@ -489,7 +499,11 @@ impl Consensus {
                     .context
                     .broadcast_message(Body::Certificate(certificate));
             }
-            if let Some(leader) = self.leader.as_ref().filter(|_| has_committed_requests) {
+            if let Some(leader) = self
+                .leader
+                .as_ref()
+                .filter(|_| has_committed_requests && !self.lanes.has_long_rounds)
+            {
                 leader.announce_commit(&mut self.context, now, &self.chain);
             }
         }
@@ -537,11 +551,6 @@ impl Consensus {
         if duration_ms > self.context.timing.round_ms / 2 {
             tracing::debug!(round = %candidate.block.round, duration_ms, "slow vote");
         }
-        if candidate.needs_report {
-            self.context.send_message(
-                candidate.leader,
-                Body::Report(self.build_progress(now.monotonic_ms)),
-            );
-        }
+        self.unsynced_report = candidate.needs_report.then_some(candidate.leader);
     }
 }

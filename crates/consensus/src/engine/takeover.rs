@@ -26,6 +26,7 @@ impl Consensus {
             tracing::debug!(duration_ms, "slow log write");
         }
         self.latency.writes.record_sample(duration_ms);
+        self.due_report = self.unsynced_report.take().or(self.due_report);
     }
 
     /// Returns the time since the end of the last committed block's period, or 0 before that end.

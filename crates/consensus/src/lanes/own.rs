@@ -66,10 +66,10 @@ pub(crate) struct OwnLane {
 
 impl OwnLane {
     /// `first_cut_ms` leaves an operator that has lost its log time to fetch its earlier batches.
-    pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
+    pub fn new(context: &Context, recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
-            pacer: Pacer::default(),
+            pacer: Pacer::new(context),
             unsynced: VecDeque::new(),
             restored: VecDeque::new(),
             first_cut_ms,
@@ -192,6 +192,7 @@ impl OwnLane {
         cut_ms: u64,
     ) {
         if !skips_rounds(lanes)
+            || lanes.has_long_rounds
             || context
                 .own_member
                 .is_some_and(|own| own as u64 % 2 == round.index % 2)
@@ -237,7 +238,7 @@ impl OwnLane {
             if payload.is_empty() {
                 break;
             }
-            self.pacer.record_batch(now_ms, payload.len());
+            self.pacer.record_batch(context, now_ms, payload.len());
             let (local, sequence) = (
                 &context.local,
                 self.get_last_sequence(&lanes.lanes[own]) + 1,

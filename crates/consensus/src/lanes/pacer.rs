@@ -7,14 +7,16 @@ use std::collections::VecDeque;
 
 use crate::context::Context;
 
-/// Without a queue, the rate grows by this fraction in each round interval.
-const INCREASE_DIVISOR: u64 = 64;
+/// While it binds without a queue, the rate grows by this fraction in each round interval.
+const INCREASE_DIVISOR: u64 = 40;
 
-/// A rate limit that falls while round trips show a queue, but never below an equal share.
+/// A rate limit that starts at one and a half equal shares. It falls while round trips show a queue,
+/// but never below one share.
 #[derive(Default)]
 pub(crate) struct Pacer {
-    /// `None` while the link is not known to carry less than the ordering rate.
-    bytes_per_second: Option<u64>,
+    bytes_per_second: u64,
+    /// Whether the lane has recently used most of that rate.
+    is_binding: bool,
     /// When the batches sent so far have left at that rate.
     idle_us: u64,
     /// The times and sizes of the batches within `Timing::timeout_ms`.
@@ -27,15 +29,23 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
+    pub fn new(context: &Context) -> Self {
+        let share = context.limits.share_bytes_per_second;
+        Self {
+            bytes_per_second: share.saturating_add(share / 2),
+            ..Self::default()
+        }
+    }
+
     /// Returns whether less than one round interval of batches is still leaving.
     pub fn may_send(&self, context: &Context, now_ms: u64) -> bool {
         self.idle_us < (now_ms + context.timing.round_ms) * 1_000
     }
 
-    pub fn record_batch(&mut self, now_ms: u64, byte_count: usize) {
-        let duration_us = self
-            .bytes_per_second
-            .map_or(0, |rate| byte_count as u64 * 1_000_000 / rate);
+    /// A single large request counts as no more than a full batch, so that it does not stop the lane.
+    pub fn record_batch(&mut self, context: &Context, now_ms: u64, byte_count: usize) {
+        let byte_count = byte_count.min(context.limits.batch_bytes);
+        let duration_us = byte_count as u64 * 1_000_000 / self.bytes_per_second;
         self.idle_us = self.idle_us.max(now_ms * 1_000) + duration_us;
         self.sent.push_back((now_ms, byte_count as u64));
     }
@@ -43,16 +53,13 @@ impl Pacer {
     /// Returns the backlog beyond which a client is served sooner by another operator. That is likelier
     /// for a lane that carries more than an equal share.
     pub fn compute_backlog_limit(&self, context: &Context) -> usize {
-        let compute_bytes = |rate: u64| {
-            let is_above_share = rate > context.limits.share_bytes_per_second;
-            let duration_ms = if is_above_share {
-                context.timing.max_batch_ms
-            } else {
-                context.timing.timeout_ms
-            };
-            rate.saturating_mul(duration_ms).div_ceil(1_000).max(1) as usize
+        let (rate, timing) = (self.bytes_per_second, &context.timing);
+        let duration_ms = match self.is_binding {
+            _ if self.is_congested => 0,
+            true if rate > context.limits.share_bytes_per_second => timing.max_batch_ms.max(1),
+            _ => timing.timeout_ms,
         };
-        usize::from(!self.is_congested) * self.bytes_per_second.map_or(usize::MAX, compute_bytes)
+        rate.saturating_mul(duration_ms).div_ceil(1_000) as usize
     }
 
     /// Adapts the rate, once in a round interval, to the result of `find_queue_delay_ms`.
@@ -76,16 +83,19 @@ impl Pacer {
         }
         // A lasting delay may be the whole network's, and shows in the age of the own batches otherwise.
         self.is_congested = (1..timing.max_waiting_ms).contains(&(now_ms - self.uncongested_ms));
-        let is_above_share = sent_bytes * 1_000 / timing.timeout_ms > share;
-        let rate = self.bytes_per_second.unwrap_or(limits.bytes_per_second);
-        let rate = if delay_ms <= timing.round_ms {
+        let (rate, sent_rate) = (
+            self.bytes_per_second,
+            sent_bytes * 1_000 / timing.timeout_ms,
+        );
+        self.is_binding = sent_rate >= rate - rate / 4;
+        let rate = if delay_ms <= timing.round_ms && self.is_binding {
             rate.saturating_add(rate.div_ceil(INCREASE_DIVISOR))
-        } else if is_above_share {
+        } else if delay_ms > timing.round_ms && sent_rate > share {
             // The link needs `delay_ms` longer for these bytes than the lane took to send them.
             rate.min(sent_bytes * 1_000 / (timing.timeout_ms + delay_ms))
         } else {
             rate
         };
-        self.bytes_per_second = (rate < limits.bytes_per_second).then_some(rate.max(share));
+        self.bytes_per_second = rate.max(share);
     }
 }

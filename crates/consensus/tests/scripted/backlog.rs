@@ -160,7 +160,7 @@ fn send_request_of_quiet_account_before_those_of_many_steady_accounts() {
     };
     submit_requests(&mut harness, 0);
     harness.consensus.submit_request(&build_request(0, 150_000));
-    harness.advance_time(200);
+    harness.advance_time(1_000);
     let batches = take_batches(&mut harness);
     submit_requests(&mut harness, 1);
     let quiet = build_account_request(AccountId(101), u64::MAX, 0, 0);

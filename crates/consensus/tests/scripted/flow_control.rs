@@ -266,12 +266,13 @@ fn apply_quota_to_fetched_batches() {
 fn refuse_requests_beyond_the_quota_unless_capacity_is_idle() {
     // The same quota, with more idle capacity.
     let idle = Harness::start_with_members_and_rate(3, 100, 25 * RATE);
-    for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 4)] {
+    for (mut harness, expected_count) in [(idle, 10), (start_flooded(), 8)] {
         let admitted = (1..=10).take_while(|nonce| {
             let has_budget = harness.consensus.compute_admission_budget(harness.now) > 0;
             harness
                 .consensus
-                .submit_request(&build_request(*nonce, 60_000));
+                .submit_request(&build_request(*nonce, 30_000));
+            harness.advance_time(250);
             has_budget
         });
         assert_eq!(admitted.count(), expected_count);
@@ -490,7 +491,7 @@ fn excuse_a_queue_but_no_omitted_lane_while_the_registry_is_busy() {
     for (padding, ordered_count, expected_complaint) in
         [(16_000, 3, false), (16_000, 2, true), (1_000, 3, true)]
     {
-        let has_complained = run_loaded_rounds(55, padding, 10, ordered_count).has_complained();
+        let has_complained = run_loaded_rounds(62, padding, 18, ordered_count).has_complained();
         assert_eq!(
             has_complained, expected_complaint,
             "{ordered_count} lanes of {padding} bytes"
@@ -500,8 +501,8 @@ fn excuse_a_queue_but_no_omitted_lane_while_the_registry_is_busy() {
 
 #[test]
 fn send_in_every_second_round_while_the_registry_is_busy() {
-    let counts = [1_000, 16_000]
+    let counts = [1_000, 10_000]
         .map(|padding| count_sent_batches(&mut run_loaded_rounds(30, padding, 0, 3), 0));
-    // The load takes 12 rounds to show.
-    assert_eq!(counts, [30, 12 + 18 / 2]);
+    // The load takes 16 rounds to show.
+    assert_eq!(counts, [30, 16 + 14 / 2]);
 }

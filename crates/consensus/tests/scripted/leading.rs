@@ -53,7 +53,7 @@ fn finish_round_with_voters(harness: &mut Harness, block: &Block, voters: Range<
             },
         );
     }
-    (0..11)
+    (0..21)
         .find_map(|_| {
             take_proposal(harness).or_else(|| {
                 harness.advance_time(10);
@@ -345,4 +345,25 @@ fn order_one_batch_of_forked_lanes_in_the_middle_of_each_period() {
         );
     }
     assert_eq!(offsets_ms, [500, 500]);
+}
+
+#[test]
+fn propose_at_half_the_pace_near_the_ordering_rate() {
+    for (padding, expected_interval_ms) in [(10_000, 100), (40_000, 200)] {
+        let mut harness = Harness::start_with_rate(0, 4_000);
+        open_view(&mut harness);
+        let (mut block, mut timestamps_ms) = (take_proposal(&mut harness).unwrap(), Vec::new());
+        for sequence in 1..=30 {
+            for lane in 1..4 {
+                harness.deliver_message(
+                    lane,
+                    Body::Batch(build_batch(lane, sequence, &build_request(0, padding))),
+                );
+            }
+            block = finish_round(&mut harness, &block);
+            timestamps_ms.push(block.timestamp_ms);
+        }
+        let intervals_ms = timestamps_ms.windows(2).map(|pair| pair[1] - pair[0]);
+        assert_eq!(intervals_ms.max(), Some(expected_interval_ms));
+    }
 }
