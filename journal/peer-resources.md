@@ -40,7 +40,8 @@ An emptied send queue kept its entries' memory, which for short bulk frames is o
 ## Tests
 
 The tests were written with their fixes, and failed with each fix disabled. Without the shared rate, the
-replica's test served 44 MB/s; with it, below 21. The sum over sites has no such test: one compares it with
+replica's test served 44 MB/s; with it, below 21. Without its own, a leader sent 33 peers a burst of 68.9 MB;
+with it, below 26. The sum over sites has no such test: one compares it with
 the plain sum, and one counts its steps. The new socket options of control, bulk and former members'
 connections have no test.
 

@@ -46,7 +46,7 @@ rejected: the owner can send it while the leader is faulty, and it is stale 64 b
 
 ## Limits that remain
 
-All are by calculation.
+All are by calculation. [peer-resources.md](peer-resources.md) records the later work on them.
 
 - A faulty member or newcomer can still occupy 22 MiB of partial frames and over 32 MiB of send queues at
   each operator: 1.9 GB for 33. At 80 million receipts that leaves about 1 GB of 8 GiB.
