@@ -105,3 +105,5 @@ With AVX-512, seven simultaneous pairs of the tree benchmark from level 3 gave 6
 Not built, because each is under 1% of an operator by the profiles: 16-lane request ids (0.12 us in a prototype), passing ids and decoded requests to the history index (0.1 us), and snapshots of changed records (a snapshot takes 19 ms of CPU time a second). The snapshot writer holds the read lock for the copy of 1 MiB; its effect on a saturated machine is still not measured.
 
 The ledger now never builds level 2 at full size, which the holdings index freed anyway. Operators therefore run at the tree benchmark's second line.
+
+Four simultaneous pairs of that benchmark's first line, at a load average of 50, gave 883, 885, 714 and 661 thousand updates a second for release 0.1.0, and 829, 635, 811 and 936 now. They show no difference, and this loaded machine does not reproduce the release's 911,000.
