@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Block, Checkpoint, Committee, Hash, LeaderSchedule, OperatorId, Period, RegistryId, View,
-    hash_value,
+    Block, Checkpoint, Committee, Hash, LeaderSchedule, OperatorId, Period, ProtocolVersion,
+    RegistryId, View, hash_value,
 };
 use vidalia_verify::{GroupKey, verify_checkpoint};
 
@@ -149,11 +149,18 @@ impl Governance {
             .filter(|key| verify_checkpoint(key, checkpoint).is_ok())
             .ok_or(GovernanceError::InvalidCheckpoint)?;
         self.record_view(block);
+        // A faulty leader could otherwise wait for a term in which its successors are faulty too.
+        let previous = &self.state.leaders;
+        let keeps_order = self.rules.has_version(ProtocolVersion::V2)
+            && previous.seed_period.is_some()
+            && previous.view == previous.schedule.base_view;
         let state = self.edit_state();
         let leaders = &mut state.leaders;
         leaders.seed = hash_value("vidalia/leader-seed/v1", &checkpoint.signature);
         leaders.seed_period = Some(expected);
-        leaders.shuffle_schedule(&state.committee, Some(block.proposer));
+        if !keeps_order {
+            leaders.shuffle_schedule(&state.committee, Some(block.proposer));
+        }
         leaders.failures.retain_mut(|(_, remaining_terms)| {
             *remaining_terms -= 1;
             *remaining_terms > 0

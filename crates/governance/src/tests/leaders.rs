@@ -68,7 +68,15 @@ fn seed_first_schedule_with_registry_id() {
 
 #[test]
 fn keep_proposer_first_and_move_failed_leaders_last_for_some_terms() {
-    let mut chain = create_keyed_chain(10);
+    for (version, expected_count) in [(ProtocolVersion::V1, 9), (ProtocolVersion::V2, 1)] {
+        assert_eq!(count_successors_of_one_leader(version), expected_count);
+    }
+}
+
+/// Returns how many successors a new leader sees if it waits for 60 terms.
+fn count_successors_of_one_leader(version: ProtocolVersion) -> usize {
+    let mut chain = create_versioned_chain(10, version);
+    reseed_next_term(&mut chain);
     let before = get_order(&chain);
     chain.block.round.view = View(2);
     chain.block.proposer = before[2];
@@ -78,7 +86,7 @@ fn keep_proposer_first_and_move_failed_leaders_last_for_some_terms() {
         assert_eq!((order[0], &order[8..]), (before[2], &before[..2]));
     }
     let successors: BTreeSet<_> = (0..60).map(|_| reseed_next_term(&mut chain)[1]).collect();
-    assert_eq!(successors.len(), 9);
+    successors.len()
 }
 
 #[test]
