@@ -8,7 +8,7 @@ use vidalia_crypto::BlsSecretKey;
 use vidalia_governance::{CeremonyId, CeremonyState, DealingEntry, GovernanceOperation};
 use vidalia_types::{OperatorId, RegistryId};
 
-use crate::{ceremony::Pass, jobs::JobBuilder, outbox::Subject};
+use crate::{jobs::JobBuilder, outbox::Subject, pass::Pass};
 
 /// Most dealings that an operator verifies at a time in key generation.
 pub(crate) const MAX_PARALLEL_VERIFICATIONS: usize = 2;

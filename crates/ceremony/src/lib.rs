@@ -21,6 +21,7 @@ mod key_store;
 mod operator_secrets;
 mod outbox;
 mod own_entry;
+mod pass;
 mod salvage;
 mod shares;
 #[cfg(feature = "testing")]

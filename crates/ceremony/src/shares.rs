@@ -10,8 +10,8 @@ use vidalia_governance::{CeremonyId, CeremonyState, Governance, GovernanceOperat
 use vidalia_types::{OperatorId, PublicSharing};
 
 use crate::{
-    attempt::RESHARING_STAGGER_MS, ceremony::Pass, jobs::JobBuilder, key_ring::access_secrets,
-    key_store::KeyStore, outbox::Subject,
+    attempt::RESHARING_STAGGER_MS, jobs::JobBuilder, key_ring::access_secrets, key_store::KeyStore,
+    outbox::Subject, pass::Pass,
 };
 
 enum Decryption {
