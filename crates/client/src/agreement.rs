@@ -1,42 +1,15 @@
 //! Unproved answers, which count only when more operators give them than can be faulty.
 
-use std::collections::BTreeSet;
-
 use serde::de::DeserializeOwned;
 use vidalia_types::{RegistryId, api::InfoResponse, hash_parts, queries::AnswerDigest};
 
 use crate::{
     Client, ReadError,
     failover::driver::Verdict,
-    reads::Read,
+    read_exchange::Read,
+    tally::Tally,
     transport::{Call, parse_json},
 };
-
-/// The operators that gave each answer.
-pub(crate) struct Tally<T>(Vec<(T, BTreeSet<usize>)>);
-
-impl<T: PartialEq> Tally<T> {
-    pub fn new() -> Self {
-        Self(Vec::new())
-    }
-
-    /// Records that `operator` gave `answer`. Returns the number of operators that gave it.
-    pub fn add_answer(&mut self, operator: usize, answer: T) -> usize {
-        let index = self.0.iter().position(|(other, _)| *other == answer);
-        let index = index.unwrap_or_else(|| {
-            self.0.push((answer, BTreeSet::new()));
-            self.0.len() - 1
-        });
-        self.0[index].1.insert(operator);
-        self.0[index].1.len()
-    }
-
-    pub fn contains_operator(&self, operator: usize) -> bool {
-        self.0
-            .iter()
-            .any(|(_, operators)| operators.contains(&operator))
-    }
-}
 
 impl Client {
     /// Returns the registry id: that of the registry file, or else one that is confirmed by an

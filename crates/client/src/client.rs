@@ -21,9 +21,10 @@ use crate::{
         Plan,
         driver::{Driver, Exchange},
     },
-    submission::INITIAL_WINDOW_PAGES,
     transport::Transport,
 };
+
+const INITIAL_WINDOW_PAGES: usize = 8;
 
 /// Returns the Unix time in milliseconds, or 0 if the clock is set before 1970.
 pub fn get_unix_ms() -> u64 {

@@ -15,7 +15,7 @@ use crate::{
     Client, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::driver::Verdict,
-    reads::Read,
+    read_exchange::Read,
     transport::{WAIT_MS, parse_json},
 };
 

@@ -8,7 +8,9 @@ use vidalia_types::{
     queries::{PastResult, RequestHistory},
 };
 
-use crate::{Client, ReadError, failover::driver::Verdict, reads::Read, transport::parse_json};
+use crate::{
+    Client, ReadError, failover::driver::Verdict, read_exchange::Read, transport::parse_json,
+};
 
 /// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
 /// given by more operators than can be faulty.

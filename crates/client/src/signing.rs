@@ -1,72 +1,19 @@
-//! Signed requests, and writes that find the version of their receipt.
+//! Signing of requests, and writes that find the version of their receipt.
 
-use vidalia_crypto::{SigningKey, sign_request, verify_signature};
+use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, RawRequest,
-    Receipt, ReceiptId, RegistryId, RequestBody, RequestId, Signature, Signer, VersionedReceipt,
-    compute_request_id, encode, limits::FORMAT_VERSION,
+    AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, Receipt,
+    ReceiptId, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
+    limits::FORMAT_VERSION,
 };
 
-use crate::{Client, ProofTarget, ReadError, SubmitError};
+use crate::{
+    Client, ProofTarget, ReadError, SubmitError,
+    request::{SignedRequest, UnsignedRequest},
+};
 
 /// Number of times that `write_receipt` signs again after a proved version conflict.
 const MAX_CONFLICT_RETRIES: usize = 2;
-
-/// An encoded request. Submitting it any number of times has one outcome.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedRequest {
-    pub id: RequestId,
-    pub expires_at_ms: u64,
-    pub bytes: Vec<u8>,
-}
-
-impl SignedRequest {
-    /// Signs `body` with `key` for the registry `registry_id`.
-    pub fn sign_body(registry_id: &RegistryId, key: &SigningKey, body: &RequestBody) -> Self {
-        let (id, bytes) = sign_request(registry_id, key, body);
-        Self {
-            id,
-            expires_at_ms: body.expires_at_ms,
-            bytes,
-        }
-    }
-
-    pub(crate) fn has_valid_signature(&self) -> bool {
-        RawRequest::parse(&self.bytes).is_ok_and(|request| {
-            let (key, signature) = (request.get_public_key(), request.get_signature());
-            verify_signature(&key, REQUEST_NAMESPACE, &self.id.0, &signature)
-        })
-    }
-}
-
-/// A request for an external signer, such as a key service.
-#[derive(Clone, Debug)]
-pub struct UnsignedRequest {
-    id: RequestId,
-    public_key: PublicKey,
-    expires_at_ms: u64,
-    body: Vec<u8>,
-}
-
-impl UnsignedRequest {
-    /// Returns the bytes to sign with plain Ed25519.
-    pub fn build_message(&self) -> Vec<u8> {
-        [
-            &[REQUEST_NAMESPACE.len() as u8],
-            REQUEST_NAMESPACE,
-            &self.id.0,
-        ]
-        .concat()
-    }
-
-    pub fn attach_signature(self, signature: Signature) -> SignedRequest {
-        SignedRequest {
-            id: self.id,
-            expires_at_ms: self.expires_at_ms,
-            bytes: [&self.public_key.0[..], &signature.0, &self.body].concat(),
-        }
-    }
-}
 
 impl Client {
     /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`, by

@@ -13,7 +13,7 @@ use crate::{
     Client, ProofTarget, ReadError,
     failover::driver::Verdict,
     freshness::PeriodSelector,
-    reads::Read,
+    read_exchange::Read,
     transport::{Call, WAIT_MS, parse_binary, parse_json},
 };
 

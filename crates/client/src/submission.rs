@@ -18,18 +18,17 @@ use vidalia_types::{
 
 use crate::{
     Client, SignedRequest, SubmitError,
-    agreement::Tally,
     coalescing::{MAX_PAGE_REQUESTS, SharedCall, count_entry_bytes},
     failover::{
         Plan, Traffic, WRITE_WAIT_MS,
         driver::{Exchange, Verdict},
     },
+    tally::Tally,
     transport::{Call, Reply, parse_binary},
 };
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
 const EXPIRY_GRACE: Duration = Duration::from_secs(2);
-pub(crate) const INITIAL_WINDOW_PAGES: usize = 8;
 const MAX_WINDOW_PAGES: usize = 64;
 /// A faster page widens the window by one page, and a slower one narrows it.
 const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);

@@ -5,7 +5,7 @@ use vidalia_verify::{Anchor, Expectation, Freshness, RequestProof, Title, TitleP
 
 use crate::{
     Client, ProofTarget, ReadError, failover::driver::Verdict, freshness::PeriodSelector,
-    reads::Read, transport::parse_json,
+    read_exchange::Read, transport::parse_json,
 };
 
 impl Client {
