@@ -7,6 +7,7 @@
 )]
 
 mod bls;
+mod bls_keys;
 pub mod curve;
 mod ed25519;
 mod entropy;
@@ -18,6 +19,7 @@ mod signers;
 mod stack;
 
 pub use bls::*;
+pub use bls_keys::*;
 pub use curve::Scalar;
 pub use ed25519::*;
 pub use entropy::*;
