@@ -21,8 +21,8 @@ use zeroize::Zeroizing;
 use crate::{
     DealingError,
     chunks::{CHUNK_BASE, CHUNK_COUNT, Chunks, SmallMultiplier},
+    encoding::{G1Bytes, ScalarBytes, compress_points, parse_scalar},
     equations::Equations,
-    format::{G1Bytes, ScalarBytes, compress_points, parse_scalar},
     transcript::{Transcript, compute_inner_product, iterate_powers},
 };
 

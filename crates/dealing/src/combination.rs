@@ -10,8 +10,7 @@ use vidalia_crypto::{
 use vidalia_types::{BlsPublicKey, PublicSharing, limits::MAX_OPERATORS};
 
 use crate::{
-    DealingContext, DealingError,
-    format::{Dealing, G2Bytes},
+    DealingContext, DealingError, encoding::G2Bytes, format::Dealing,
     verification::parse_commitment,
 };
 

@@ -3,7 +3,9 @@
 use vidalia_crypto::curve::G1Affine;
 use vidalia_types::{EncryptionKey, Epoch, OperatorId, RegistryId, limits::MAX_OPERATORS};
 
-use crate::{DealingError, format::Statement, keys::parse_encryption_key, transcript::Transcript};
+use crate::{
+    DealingError, keys::parse_encryption_key, statement::Statement, transcript::Transcript,
+};
 
 /// One attempt at key generation or resharing. A dealing verifies only in its own context.
 #[derive(Clone, Debug)]

@@ -14,8 +14,10 @@ use crate::{
     DealingContext,
     chunking_proof::{ChunkingProver, MaskSampling},
     chunks::{CHUNK_COUNT, Chunks, SmallMultiplier, join_digits, split_scalar},
-    format::{Dealing, FORMAT_VERSION, Statement, compress_points},
+    encoding::compress_points,
+    format::{Dealing, FORMAT_VERSION},
     sharing_proof::SharingProof,
+    statement::Statement,
 };
 
 /// Returns a dealing of `secret` (the dealer's old share, when resharing) or of a random secret.

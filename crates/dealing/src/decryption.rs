@@ -12,7 +12,8 @@ use crate::{
     chunks::{CHUNK_COUNT, Chunks, join_chunks},
     combination::compute_dealer_weights,
     discrete_log::{find_honest_chunk, find_large_chunks},
-    format::{Dealing, parse_curve_point},
+    encoding::parse_curve_point,
+    format::Dealing,
 };
 
 /// Returns the share of `recipient_index` in `sharing`, which `dealings` define.

@@ -13,7 +13,8 @@ use vidalia_crypto::{
 use crate::{
     DealingContext, DealingError,
     chunks::CHUNK_COUNT,
-    format::{G1Bytes, Statement, parse_curve_point},
+    encoding::{G1Bytes, parse_curve_point},
+    statement::Statement,
 };
 
 /// The coefficient of each point in the weighted sum of the equations added so far.

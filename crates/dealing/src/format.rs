@@ -1,24 +1,18 @@
 //! The wire format of a dealing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_crypto::{
-    Scalar,
-    curve::{CurvePoint, G1, G1Affine, G2Affine},
-};
 use vidalia_types::{BlsPublicKey, decode};
 
 use crate::{
     DealingContext, DealingError,
     chunking_proof::{ChunkingProof, REPETITION_COUNT},
     chunks::CHUNK_COUNT,
+    encoding::{G1Bytes, G2Bytes, ScalarBytes},
     sharing_proof::SharingProof,
+    statement::Statement,
 };
 
 pub(crate) const FORMAT_VERSION: u8 = 1;
-
-pub(crate) type G1Bytes = [u8; 48];
-pub(crate) type G2Bytes = [u8; 96];
-pub(crate) type ScalarBytes = [u8; 32];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dealing {
@@ -26,17 +20,6 @@ pub(crate) struct Dealing {
     pub statement: Statement,
     pub sharing_proof: SharingProof,
     pub chunking_proof: ChunkingProof,
-}
-
-/// The committed polynomial and its encrypted shares.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Statement {
-    /// `A_k`, constant term first.
-    pub commitment: Vec<G2Bytes>,
-    /// `R_j`.
-    pub randomizers: [G1Bytes; CHUNK_COUNT],
-    /// `C_ij`, one row per recipient.
-    pub ciphertexts: Vec<[G1Bytes; CHUNK_COUNT]>,
 }
 
 impl Dealing {
@@ -104,22 +87,4 @@ pub fn read_constant_term(bytes: &[u8]) -> Result<BlsPublicKey, DealingError> {
         .copied()
         .map(BlsPublicKey)
         .ok_or(DealingError::DegenerateCommitment)
-}
-
-/// Compresses `points` with one field inversion.
-pub(crate) fn compress_points<const COUNT: usize>(points: &[G1; COUNT]) -> [G1Bytes; COUNT] {
-    let points = G1::convert_to_affine(points);
-    std::array::from_fn(|index| G1Affine::compress(&points[index]))
-}
-
-pub(crate) fn parse_curve_point(bytes: &G1Bytes) -> Result<CurvePoint, DealingError> {
-    CurvePoint::decompress(bytes).ok_or(DealingError::InvalidG1Point)
-}
-
-pub(crate) fn parse_g2_point(bytes: &G2Bytes) -> Result<G2Affine, DealingError> {
-    G2Affine::decompress(bytes).ok_or(DealingError::InvalidG2Point)
-}
-
-pub(crate) fn parse_scalar(bytes: &ScalarBytes) -> Result<Scalar, DealingError> {
-    Scalar::from_bytes(bytes).ok_or(DealingError::InvalidScalar)
 }

@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     DealingError,
-    format::{G1Bytes, ScalarBytes},
+    encoding::{G1Bytes, ScalarBytes},
     transcript::Transcript,
 };
 

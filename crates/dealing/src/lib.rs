@@ -26,11 +26,13 @@ mod context;
 mod dealer;
 mod decryption;
 mod discrete_log;
+mod encoding;
 mod equations;
 mod error;
 mod format;
 mod keys;
 mod sharing_proof;
+mod statement;
 #[cfg(test)]
 mod tests;
 mod transcript;

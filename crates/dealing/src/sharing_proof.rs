@@ -10,8 +10,8 @@ use vidalia_crypto::{
 use crate::{
     DealingError,
     chunks::{CHUNK_BASE, CHUNK_COUNT},
+    encoding::{G1Bytes, G2Bytes, ScalarBytes, parse_g2_point, parse_scalar},
     equations::Equations,
-    format::{G1Bytes, G2Bytes, ScalarBytes, parse_g2_point, parse_scalar},
     transcript::{Transcript, compute_inner_product, iterate_powers},
 };
 

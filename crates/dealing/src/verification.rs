@@ -5,8 +5,9 @@ use vidalia_types::{BlsPublicKey, OperatorId};
 
 use crate::{
     DealingContext, DealingError,
+    encoding::{G2Bytes, parse_g2_point},
     equations::Equations,
-    format::{Dealing, G2Bytes, parse_g2_point},
+    format::Dealing,
 };
 
 /// Checks that every recipient can decrypt from `bytes` its share of the committed polynomial,

@@ -14,8 +14,9 @@ use crate::{
     chunking_proof::{ChunkingProver, MaskSampling, get_chunk_bound},
     chunks::{CHUNK_BASE, join_digits, split_scalar},
     dealer::Witness,
-    format::{Dealing, Statement},
+    format::Dealing,
     sharing_proof::SharingProof,
+    statement::Statement,
     transcript::Transcript,
 };
 

@@ -14,7 +14,7 @@ use vidalia_crypto::{
 };
 use vidalia_types::{EncryptionKey, Epoch, OperatorId, PublicSharing, RegistryId, get_quorum};
 
-use crate::{format::G1Bytes, *};
+use crate::{encoding::G1Bytes, *};
 
 const REGISTRY_ID: RegistryId = RegistryId([7; 32]);
 const DEALER: OperatorId = OperatorId(0);
