@@ -66,7 +66,11 @@ impl ClusterLayout {
             create_cluster(plan, progress)?;
         }
         let layout = Self::open_directory(directory)?;
-        plan.check_compatibility(&layout)?;
+        plan.check_compatibility(
+            layout.get_genesis(),
+            layout.get_test_state(),
+            layout.get_base_port(),
+        )?;
         Ok(layout)
     }
 

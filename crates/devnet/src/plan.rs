@@ -5,9 +5,9 @@ use std::{num::NonZero, path::PathBuf};
 use anyhow::{Result, ensure};
 use vidalia_cli::failure::UsageError;
 use vidalia_node::config::DEFAULT_API_PORT;
-use vidalia_types::{ParameterOverride, Parameters, TestState, limits::MAX_OPERATORS};
+use vidalia_types::{Genesis, ParameterOverride, Parameters, TestState, limits::MAX_OPERATORS};
 
-use crate::{ClusterLayout, get_port_count};
+use crate::get_port_count;
 
 /// Requests that one core verifies, logs and executes per second, with half of its time left for
 /// the transport and for clients.
@@ -94,9 +94,13 @@ impl ClusterPlan {
         Ok(parameters.apply_overrides(&self.parameters)?)
     }
 
-    /// Fails if an option contradicts the existing cluster `layout`.
-    pub(super) fn check_compatibility(&self, layout: &ClusterLayout) -> Result<()> {
-        let (genesis, state) = (layout.get_genesis(), layout.get_test_state());
+    /// Fails if an option contradicts the `genesis`, `state` or `base_port` of an existing cluster.
+    pub(super) fn check_compatibility(
+        &self,
+        genesis: &Genesis,
+        state: TestState,
+        base_port: u16,
+    ) -> Result<()> {
         let directory = self.directory.display();
         for (option, requested, actual) in [
             (
@@ -118,7 +122,7 @@ impl ClusterPlan {
             (
                 "--base-port",
                 self.base_port.map(u64::from),
-                layout.get_base_port().into(),
+                base_port.into(),
             ),
         ] {
             let error = UsageError(format!(
