@@ -5,50 +5,26 @@ use std::sync::Arc;
 use parking_lot::{Mutex, Once, RwLock};
 use vidalia_governance::Governance;
 use vidalia_merkle::join_tasks;
-use vidalia_storage::{FileSystem, LogReader, TermsReader, TermsStore};
+use vidalia_storage::TermsStore;
 use vidalia_types::{
     Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, CountsCommitment,
-    ExecutionRecord, Genesis, Height, ParsedBatch, Period, ProtocolVersion, ResultDetails,
-    SealedPeriods, StateRoot, StateSummary, is_frontier_height,
+    ExecutionRecord, Height, ParsedBatch, Period, ProtocolVersion, ResultDetails, SealedPeriods,
+    StateRoot, StateSummary, is_frontier_height,
 };
 
 use crate::{
     LedgerError, LedgerReader, LedgerResult,
-    counts::{CountsTree, CountsView, PendingCounts, build_counts_tree},
+    counts::{CountsView, PendingCounts, build_counts_tree},
     execution::Execution,
+    shared_state::{LedgerContext, SharedState},
     signer_keys::SignerKeys,
-    snapshot::load_newest_snapshot,
     state::{StateParts, SystemState},
-    tables::Tables,
-    views::{SnapshotView, StateView, ViewList},
-    window::{ResultTree, ResultWindow},
+    views::{SnapshotView, StateView},
+    window::ResultTree,
 };
 
 /// Fewest receipts whose indexes are built on several threads.
 const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
-
-/// A registry and the directories of one operator's copy of its state.
-#[derive(Clone)]
-pub struct LedgerContext {
-    pub genesis: Arc<Genesis>,
-    /// Holds the snapshots.
-    pub data: Arc<dyn FileSystem>,
-    /// Holds the terms.
-    pub bulk: Arc<dyn FileSystem>,
-}
-
-/// What readers share with execution. A reader holds one lock at a time, only to copy from memory.
-pub(crate) struct SharedState {
-    pub(crate) context: LedgerContext,
-    pub(crate) tables: RwLock<Tables>,
-    pub(crate) window: RwLock<ResultWindow>,
-    pub(crate) counts: RwLock<CountsTree>,
-    pub(crate) signer_keys: RwLock<SignerKeys>,
-    pub(crate) views: Mutex<ViewList>,
-    pub(crate) terms: TermsReader,
-    /// Runs the build of the holdings index.
-    pub(crate) holdings_once: Once,
-}
 
 /// The state after the last executed block.
 pub struct Ledger {
@@ -74,25 +50,6 @@ pub(crate) struct Origin {
 }
 
 impl Ledger {
-    /// Loads the newest snapshot that verifies, and removes the terms that were issued after it.
-    /// Returns `None` if there is no such snapshot. No other `Ledger` may use the directories.
-    pub fn load(context: &LedgerContext) -> LedgerResult<Option<Self>> {
-        load_newest_snapshot(context, 0, None)
-    }
-
-    /// Like `load`, and then advances to the newest checkpoint that `log` leads to, if any. The
-    /// periods before that checkpoint have no views.
-    ///
-    /// Terms segments below `first_terms_segment` may be missing. Execution does not read them; the
-    /// caller stores them before it serves reads.
-    pub fn restore_state(
-        context: &LedgerContext,
-        first_terms_segment: u64,
-        log: &LogReader,
-    ) -> LedgerResult<Option<Self>> {
-        load_newest_snapshot(context, first_terms_segment, Some(log))
-    }
-
     /// Returns the ledger with the verified `parts` and a view of its state.
     pub(crate) fn from_parts(context: &LedgerContext, parts: StateParts, origin: Origin) -> Self {
         let summary = parts.build_summary();

@@ -22,6 +22,7 @@ mod quotas;
 mod reader;
 mod records;
 mod seen_ids;
+mod shared_state;
 mod signer_keys;
 mod sites;
 mod snapshot;
@@ -36,9 +37,10 @@ pub use error::{LedgerError, LedgerResult};
 pub use genesis::{
     GenesisRecords, compute_genesis_summary, write_generated_state, write_genesis_state,
 };
-pub use ledger::{Ledger, LedgerContext};
+pub use ledger::Ledger;
 pub use queries::MAX_LISTING_LENGTH;
 pub use reader::LedgerReader;
+pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;
 pub use snapshot::{
     ChunkId, ChunkSource, Manifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler, SnapshotWriter,

@@ -12,7 +12,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    KeyRole, LedgerError, LedgerResult, error::require, ledger::SharedState,
+    KeyRole, LedgerError, LedgerResult, error::require, shared_state::SharedState,
     snapshot::SnapshotWriter, terms::TermsGroup, views::StateView,
 };
 

@@ -6,7 +6,7 @@ use vidalia_merkle::{Levels, LogTree, LogView, append_path, hash_leaves};
 use vidalia_storage::{TermsChunk, TermsReader, ignore_corruption};
 use vidalia_types::{Hash, Terms, decode};
 
-use crate::{LedgerError, LedgerResult, ledger::SharedState};
+use crate::{LedgerError, LedgerResult, shared_state::SharedState};
 
 /// The lowest level of the terms tree that memory and snapshots hold.
 pub(crate) const TERMS_GROUP_LEVEL: u32 = 6;

@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod holdings;
+mod holdings_scan;
 mod shard;
 mod site_index;
 
@@ -19,7 +20,7 @@ impl LedgerReader {
     /// Builds the index of `list_holdings` unless it exists, in time proportional to the number of
     /// receipts. Execution continues meanwhile, and maintains the index from then on.
     pub fn prepare_holdings(&self) {
-        (self.shared.holdings_once).call_once(|| holdings::build_index(&self.shared.tables));
+        (self.shared.holdings_once).call_once(|| holdings_scan::build_index(&self.shared.tables));
     }
 
     pub fn has_holdings_index(&self) -> bool {

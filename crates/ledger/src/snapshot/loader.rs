@@ -32,7 +32,7 @@ use crate::{
 const EVICTION_INTERVAL_CHUNKS: usize = 128;
 
 /// Loads the newest snapshot that verifies, and discards corrupt ones.
-pub(crate) fn load_newest_snapshot(
+fn load_newest_snapshot(
     context: &LedgerContext,
     first_terms_segment: u64,
     log: Option<&LogReader>,
@@ -272,5 +272,26 @@ impl<'a> Loader<'a> {
         let results = ResultTree::new(results);
         check_snapshot_part("a results tree", results.get_head() == record.results)?;
         Ok(results)
+    }
+}
+
+impl Ledger {
+    /// Loads the newest snapshot that verifies, and removes the terms that were issued after it.
+    /// Returns `None` if there is no such snapshot. No other `Ledger` may use the directories.
+    pub fn load(context: &LedgerContext) -> LedgerResult<Option<Self>> {
+        load_newest_snapshot(context, 0, None)
+    }
+
+    /// Like `load`, and then advances to the newest checkpoint that `log` leads to, if any. The
+    /// periods before that checkpoint have no views.
+    ///
+    /// Terms segments below `first_terms_segment` may be missing. Execution does not read them; the
+    /// caller stores them before it serves reads.
+    pub fn restore_state(
+        context: &LedgerContext,
+        first_terms_segment: u64,
+        log: &LogReader,
+    ) -> LedgerResult<Option<Self>> {
+        load_newest_snapshot(context, first_terms_segment, Some(log))
     }
 }

@@ -16,7 +16,6 @@ mod writer;
 pub use assembler::SnapshotAssembler;
 pub use chunk::{ChunkId, Section, decode_governance, verify_chunk};
 pub use directory::{SNAPSHOT_SUFFIX, discard_snapshots};
-pub(crate) use loader::load_newest_snapshot;
 pub use manifest::Manifest;
 pub use source::{ChunkSource, read_manifests, read_served_manifests};
 pub use writer::SnapshotWriter;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     LedgerResult,
-    ledger::SharedState,
+    shared_state::SharedState,
     terms::{TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
     views::SnapshotView,
 };

@@ -1,0 +1,35 @@
+//! What a ledger shares with its readers and snapshot writers.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, Once, RwLock};
+use vidalia_storage::{FileSystem, TermsReader};
+use vidalia_types::Genesis;
+
+use crate::{
+    counts::CountsTree, signer_keys::SignerKeys, tables::Tables, views::ViewList,
+    window::ResultWindow,
+};
+
+/// A registry and the directories of one operator's copy of its state.
+#[derive(Clone)]
+pub struct LedgerContext {
+    pub genesis: Arc<Genesis>,
+    /// Holds the snapshots.
+    pub data: Arc<dyn FileSystem>,
+    /// Holds the terms.
+    pub bulk: Arc<dyn FileSystem>,
+}
+
+/// What readers share with execution. A reader holds one lock at a time, only to copy from memory.
+pub(crate) struct SharedState {
+    pub(crate) context: LedgerContext,
+    pub(crate) tables: RwLock<Tables>,
+    pub(crate) window: RwLock<ResultWindow>,
+    pub(crate) counts: RwLock<CountsTree>,
+    pub(crate) signer_keys: RwLock<SignerKeys>,
+    pub(crate) views: Mutex<ViewList>,
+    pub(crate) terms: TermsReader,
+    /// Runs the build of the holdings index.
+    pub(crate) holdings_once: Once,
+}
