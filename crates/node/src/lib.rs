@@ -23,6 +23,7 @@ pub mod directory_lock;
 mod disk_preparation;
 pub mod disk_usage;
 mod driver;
+mod error;
 pub mod files;
 mod history_service;
 pub mod http;
@@ -36,4 +37,5 @@ pub mod preflight;
 pub mod shutdown;
 pub mod transport;
 
-pub use node::{NodeError, load_secrets, prepare_storage, run_node};
+pub use error::NodeError;
+pub use node::{load_secrets, prepare_storage, run_node};

@@ -26,14 +26,15 @@ use crate::{
     clock::Clock,
     config::{ApiConfig, Config},
     core_dumps::disable_core_dumps,
-    directories::{Directories, DirectoryError},
+    directories::Directories,
     disk_preparation::prepare_directories,
     disk_usage::DiskMonitor,
     driver::{CoreHandle, Driver},
+    error::NodeError,
     files::{FileError, read_json},
     history_service::HistoryService,
     http::serve_http,
-    listener::{ListenError, bind_listener, raise_descriptor_limit},
+    listener::{bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
     preflight::{PreflightError, check_stored_data, open_archive},
@@ -44,24 +45,6 @@ use crate::{
 /// The allocator returns free memory to the kernel at four times this interval. With its default of
 /// 1 s, most buffers of a block or a period cause page faults again (`journal/memory.md`).
 const PURGE_DELAY_MS: std::ffi::c_long = 7_500;
-
-/// Why an operator did not start, or stopped without a signal.
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    /// The configuration names a file that is missing, invalid or another operator's.
-    #[error(transparent)]
-    File(#[from] FileError),
-    #[error(transparent)]
-    Directory(#[from] DirectoryError),
-    #[error(transparent)]
-    Preflight(#[from] PreflightError),
-    #[error(transparent)]
-    Listen(#[from] ListenError),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Core(#[from] FatalError),
-}
 
 /// Runs the operator of `config` on the calling thread, which must be outside any async runtime,
 /// until SIGINT or SIGTERM. `open_core` creates its core, and `wrap_router` may add middleware to

@@ -15,7 +15,7 @@ use vidalia_verify::{
     TestGenesis, TitleEntry, TitleProof, TitleWalk,
 };
 
-use super::{Api, RECORDS_PER_PROOF};
+use super::state::{Api, RECORDS_PER_PROOF};
 use crate::http::{ApiError, ApiResult};
 
 pub fn prove_batch(

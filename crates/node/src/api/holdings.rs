@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 use vidalia_replica::Frontend;
 use vidalia_types::api::ErrorCode;
 
-use super::build_unready_error;
+use super::errors::build_unready_error;
 use crate::{
     config::QueriesConfig,
     history_service::{CATCH_UP_INTERVAL, CATCH_UP_TIMEOUT, StartSignal, spawn_indexer},

@@ -8,7 +8,7 @@ use vidalia_history::read_acknowledgment;
 use vidalia_replica::Input;
 use vidalia_types::{Height, RequestId, api::RequestStatus};
 
-use super::Api;
+use super::state::Api;
 use crate::http::{ApiError, ApiResult};
 
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(100);

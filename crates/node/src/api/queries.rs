@@ -26,8 +26,9 @@ use vidalia_types::{
 };
 
 use super::{
-    Api, RECORDS_PER_PROOF, build_unready_error,
+    errors::build_unready_error,
     reads::{build_unproved_response, find_issued_receipts},
+    state::{Api, RECORDS_PER_PROOF},
 };
 use crate::http::{
     ApiError, ApiResult, Format, NO_STORE, Path, Query, check_count, limit_wait, select_period,

@@ -24,8 +24,9 @@ use vidalia_types::{
 };
 
 use super::{
-    Api, ApiState, RECORDS_PER_PROOF, build_unready_error,
     documents::{list_portfolio, prove_batch, prove_request, prove_title},
+    errors::build_unready_error,
+    state::{Api, ApiState, RECORDS_PER_PROOF},
 };
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,

@@ -21,8 +21,8 @@ use vidalia_types::{
 };
 
 use super::{
-    Api,
     old_acknowledgments::{find_result_height, wait_for_old_acknowledgment},
+    state::Api,
 };
 use crate::http::{
     ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query, Reservation,

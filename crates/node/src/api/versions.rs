@@ -5,8 +5,8 @@ use vidalia_replica::{Input, VersionApproval};
 use vidalia_types::api::ErrorCode;
 
 use super::{
-    Api,
     reads::{GOVERNANCE_QUERY_COST, build_unproved_response, read_governance},
+    state::Api,
 };
 use crate::http::{ApiError, ApiResult, Body};
 

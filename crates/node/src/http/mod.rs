@@ -1,5 +1,6 @@
 //! HTTP infrastructure that an operator and a mirror share.
 
+mod cache;
 mod compression;
 mod description;
 mod error;
@@ -13,29 +14,24 @@ mod server;
 
 use axum::{
     Router,
-    http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header},
+    http::{HeaderValue, Method, StatusCode, Uri, header},
     middleware::map_request,
     response::{IntoResponse, Response},
 };
 use vidalia_types::api::ErrorCode;
 
 pub use self::{
-    compression::*, description::OPENAPI, error::*, extract::*, feed::*, memory::Reservation,
-    proved::*, read_budget::*, server::serve_http,
+    cache::{CACHE_BRIEFLY, CACHE_FOREVER, CacheHeader, NO_STORE},
+    compression::*,
+    description::OPENAPI,
+    error::*,
+    extract::*,
+    feed::*,
+    memory::Reservation,
+    proved::*,
+    read_budget::*,
+    server::serve_http,
 };
-
-/// A `Cache-Control` header, as a part of a response.
-pub type CacheHeader = [(HeaderName, HeaderValue); 1];
-
-const fn build_cache_header(value: &'static str) -> CacheHeader {
-    [(header::CACHE_CONTROL, HeaderValue::from_static(value))]
-}
-
-/// For a response that never changes.
-pub const CACHE_FOREVER: CacheHeader = build_cache_header("public, max-age=31536000, immutable");
-/// For a response that follows the newest checkpoint.
-pub const CACHE_BRIEFLY: CacheHeader = build_cache_header("public, max-age=1");
-pub const NO_STORE: CacheHeader = build_cache_header("no-store");
 
 /// Adds CORS preflights, and JSON errors for unknown paths, methods and query parameters.
 pub fn finish_router(router: Router) -> Router {

@@ -16,6 +16,7 @@ mod hello;
 mod link;
 mod mailbox;
 mod memory;
+mod message;
 mod peers;
 mod socket_buffers;
 mod statistics;
@@ -25,13 +26,11 @@ mod tls;
 
 use std::{
     io,
-    ops::RangeInclusive,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::JoinSet};
 use vidalia_types::{Channel, OperatorId, Recipient, RegistryId};
@@ -40,6 +39,7 @@ pub use self::{
     connection::select_bbr,
     hello::PEER_VERSIONS,
     mailbox::{MailSender, Mailbox, Notifier},
+    message::PeerMessage,
     peers::{Peer, PeerTable},
     statistics::{ChannelCounters, PeerStatus, TransportStatistics},
 };
@@ -58,22 +58,6 @@ struct BulkInbox<M> {
     messages: Vec<(OperatorId, M)>,
     /// Whether the core has emptied `messages` since the thread last looked.
     was_drained: bool,
-}
-
-/// A message that a `Transport` carries. Its encoding is never empty.
-pub trait PeerMessage: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
-    /// Never returns `Channel::ControlCopy`.
-    fn get_channel(&self) -> Channel;
-
-    /// Returns the peer versions that have this message. It is sent on no other connection.
-    fn get_peer_versions(&self) -> RangeInclusive<u16> {
-        PEER_VERSIONS
-    }
-
-    /// Returns whether a round, a view change or a signature waits for this `Control` message.
-    fn is_urgent(&self) -> bool {
-        false
-    }
 }
 
 /// The identity and pacing of a `Transport`.

@@ -4,6 +4,7 @@ mod buffers;
 
 use std::io::{Read, Write};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::runtime::Runtime;
 use vidalia_crypto::SigningKey;
 use vidalia_peers::RECEIVE_TIMEOUT;

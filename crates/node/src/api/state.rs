@@ -1,0 +1,90 @@
+//! The state that all handlers share.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep};
+use vidalia_ledger::LedgerReader;
+use vidalia_replica::Capability;
+use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
+
+use super::{
+    errors::build_unready_error, holdings::HoldingsIndexer, read_pool::ReadPool,
+    recent_writes::RecentWrites, waiters::Waiters,
+};
+use crate::{
+    driver::CoreHandle,
+    history_service::HistoryService,
+    http::{ApiError, ApiResult, charge_read},
+};
+
+/// Unproved records that cost about as much as one proof.
+pub(super) const RECORDS_PER_PROOF: usize = 128;
+
+/// Longest wait of a read for a recent block, and the interval at which it looks for one.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// The state of every handler.
+pub struct ApiState {
+    pub(crate) core: CoreHandle,
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) registry_id: RegistryId,
+    pub(crate) reads: ReadPool,
+    pub(crate) recent_writes: RecentWrites,
+    pub(crate) waiters: Waiters,
+    pub(crate) holdings: HoldingsIndexer,
+    pub(crate) history: HistoryService,
+}
+
+pub(super) type Api = Arc<ApiState>;
+
+impl ApiState {
+    pub(super) fn check_capability(&self, capability: Capability) -> ApiResult<()> {
+        let state = self
+            .core
+            .frontend
+            .get_serving_state(self.core.clock.get_now());
+        Ok(state.check_capability(capability)?)
+    }
+
+    /// Waits until the operator has executed a block that was proposed at most `max_age_ms` before
+    /// this call. With 0, the state includes every request that was acknowledged before the call.
+    pub(super) async fn wait_for_recent_block(&self, max_age_ms: u64) -> ApiResult<()> {
+        let min_timestamp_ms = self.core.clock.get_now().unix_ms.saturating_sub(max_age_ms);
+        let deadline = Instant::now() + BLOCK_TIMEOUT;
+        loop {
+            self.check_capability(Capability::ReadState)?;
+            if self.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let message = format!(
+                    "the operator has executed no block with timestamp_ms {min_timestamp_ms} or later"
+                );
+                return Err(ApiError::new(ErrorCode::NotReady, message));
+            }
+            sleep(BLOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the ledger for an answer from its last executed block.
+    pub(super) fn get_ledger(&self) -> ApiResult<LedgerReader> {
+        self.check_capability(Capability::ReadState)?;
+        self.core
+            .frontend
+            .get_ledger()
+            .ok_or_else(build_unready_error)
+    }
+
+    /// Runs `read`, which may block, once the budget allows the cost of `proof_count` proofs.
+    pub(super) async fn run_read<T: Send + 'static>(
+        self: &Api,
+        proof_count: usize,
+        read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        charge_read(proof_count).await?;
+        let api = self.clone();
+        self.reads.run_read(move || read(&api)).await?
+    }
+}
