@@ -12,21 +12,10 @@ use vidalia_types::{Epoch, Now, OperatorId, OperatorIdentity, Parameters, Recipi
 
 use super::{
     catch_up::falsify_message,
-    framing::FramingState,
-    get_body,
-    lanes::LaneState,
-    signatures::{SignatureState, Target},
+    messages::{Outgoing, get_body},
+    tactic_state::{FramingState, LaneState, SignatureState, Target},
 };
 use crate::{Fault, FaultKind, FramingMode, LaneMode, OperatorSet};
-
-/// A message on its way out.
-#[derive(Clone)]
-pub(super) struct Outgoing {
-    /// In ascending order.
-    pub recipients: Vec<OperatorId>,
-    pub message: Message,
-    pub delay_ms: u64,
-}
 
 pub(super) struct Adversary {
     pub id: OperatorId,

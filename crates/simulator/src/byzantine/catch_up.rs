@@ -7,7 +7,7 @@ use vidalia_replica::Message;
 use vidalia_sync::catch_up;
 use vidalia_types::{Height, Now, Period};
 
-use super::{adversary::Outgoing, get_body_mut};
+use super::messages::{Outgoing, get_body_mut};
 use crate::CatchUpForgery;
 
 /// Faulty operators change their tactic together at this interval.

@@ -12,7 +12,7 @@ use vidalia_types::{
     Operation, RawRequest, RequestBody, append_request, decode, hash_value, split_payload,
 };
 
-use super::{adversary::Adversary, get_body_mut};
+use super::{adversary::Adversary, messages::get_body_mut};
 use crate::{Fault, ForgeryMode};
 
 impl Adversary {

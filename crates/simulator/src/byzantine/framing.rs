@@ -1,35 +1,17 @@
 //! Faulty lanes that try to make honest operators complain about an honest leader.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use vidalia_consensus::{BatchQuery, Body};
-use vidalia_replica::Message;
-use vidalia_types::{BatchHeader, Now, OperatorId, Recipient, get_fault_limit};
+use vidalia_types::{Now, OperatorId, Recipient, get_fault_limit};
 
 use super::{
-    adversary::{Adversary, Outgoing},
-    get_body, get_body_mut,
+    adversary::Adversary,
+    messages::{Outgoing, get_body, get_body_mut},
 };
 use crate::{Fault, FramingMode};
 
 /// Just below the interval at which an operator looks for lanes that do not advance.
 const THROTTLED_BATCH_INTERVAL_MS: u64 = 70;
 const MAX_THROTTLED_BATCHES: usize = 256;
-
-#[derive(Default)]
-pub(super) struct FramingState {
-    /// The batches that the leader has not been sent yet.
-    throttled_batches: VecDeque<Message>,
-    next_batch_ms: u64,
-    /// The latest batch of each lane.
-    headers: BTreeMap<OperatorId, BatchHeader>,
-}
-
-impl FramingState {
-    pub fn record_batch(&mut self, header: BatchHeader) {
-        self.headers.insert(header.lane, header);
-    }
-}
 
 impl Adversary {
     pub(super) fn frame_leader(

@@ -1,7 +1,5 @@
 //! Faulty lanes.
 
-use std::collections::BTreeMap;
-
 use vidalia_consensus::{Body, compute_batch_limit, compute_request_weight, sign_batch};
 use vidalia_crypto::{sign_encoded_request, sign_request};
 use vidalia_replica::Input;
@@ -13,8 +11,8 @@ use vidalia_types::{
 };
 
 use super::{
-    adversary::{Adversary, Outgoing},
-    get_body_mut,
+    adversary::Adversary,
+    messages::{Outgoing, get_body_mut},
 };
 use crate::{Fault, LaneMode};
 
@@ -31,14 +29,6 @@ const FLOOD_COPY_RATIO: usize = 16;
 const MAX_HEADER_BYTES: usize = 128;
 /// Offset of a byte of the signature in an encoded request.
 const SIGNATURE_OFFSET: usize = 64;
-
-#[derive(Default)]
-pub(super) struct LaneState {
-    next_filler_ms: u64,
-    nonce: u32,
-    /// Flood batches that the replica does not yet report, so that a repetition is no fork.
-    flood_batches: BTreeMap<(Epoch, u64), Batch>,
-}
 
 /// An operation that execution rejects from an operator.
 const FILLER: Operation = Operation::Transfer {

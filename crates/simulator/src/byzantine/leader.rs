@@ -5,8 +5,8 @@ use vidalia_replica::Message;
 use vidalia_types::{OperatorId, Recipient, View, get_quorum};
 
 use super::{
-    adversary::{Adversary, Outgoing},
-    get_body, get_body_mut,
+    adversary::Adversary,
+    messages::{Outgoing, get_body, get_body_mut},
 };
 use crate::{Fault, LeaderMode, StallMode};
 

@@ -11,8 +11,10 @@ mod dealings;
 mod framing;
 mod lanes;
 mod leader;
+mod messages;
 mod signatures;
 mod steering;
+mod tactic_state;
 
 pub use steering::STEERING_WINDOW_MS;
 
@@ -25,14 +27,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use vidalia_consensus::{Body, CONSENSUS_DST};
-use vidalia_replica::{Action, Core, Environment, FatalError, Frontend, Input, Message, Replica};
+use vidalia_consensus::CONSENSUS_DST;
+use vidalia_replica::{Action, Core, Environment, FatalError, Frontend, Input, Replica};
 use vidalia_types::{Epoch, Now, OperatorId, Recipient, View};
 
-use self::{
-    adversary::{Adversary, Outgoing},
-    steering::Steering,
-};
+use self::{adversary::Adversary, messages::Outgoing, steering::Steering};
 use crate::{Direction, Fault, FaultKind, FaultPlan, LeaderMode, scheme::observe_signing};
 
 /// What an operator's faults have achieved; readable from any thread.
@@ -66,20 +65,6 @@ pub struct ByzantineCore {
     /// Messages that are held back, with their monotonic release times in ascending order.
     delayed: VecDeque<(u64, Outgoing)>,
     report: FaultReport,
-}
-
-fn get_body(message: &Message) -> Option<&Body> {
-    match message {
-        Message::Consensus(message) => Some(&message.body),
-        _ => None,
-    }
-}
-
-fn get_body_mut(message: &mut Message) -> Option<&mut Body> {
-    match message {
-        Message::Consensus(message) => Some(&mut message.body),
-        _ => None,
-    }
 }
 
 impl ByzantineCore {

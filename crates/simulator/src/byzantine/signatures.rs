@@ -1,7 +1,5 @@
 //! Invalid, withheld and conflicting votes and shares.
 
-use std::collections::BTreeMap;
-
 use vidalia_checkpoint::{Message as SigningMessage, Share, Subject};
 use vidalia_consensus::{Body, CONSENSUS_DST, Proposal, Statement, safety::build_vote_data};
 use vidalia_crypto::{BlsSecretKey, Scalar};
@@ -12,29 +10,14 @@ use vidalia_types::{
 };
 
 use super::{
-    adversary::{Adversary, Outgoing},
-    get_body, get_body_mut,
+    adversary::Adversary,
+    messages::{Outgoing, get_body, get_body_mut},
+    tactic_state::Target,
 };
 use crate::{Forgery, ForgeryMode, WithholdingMode};
 
 /// Blocks within this many round intervals of a period's end may be its last.
 const LAST_BLOCK_INTERVALS: u64 = 2;
-
-/// The signatures that a fault affects.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Target {
-    Checkpoints,
-    /// Consensus statements and acknowledgments.
-    Votes,
-}
-
-#[derive(Default)]
-pub(super) struct SignatureState {
-    /// The last valid signature that was replaced.
-    previous: BTreeMap<Target, BlsSignature>,
-    /// The last executed block that `send_early_shares` has looked at.
-    scanned_height: Height,
-}
 
 impl Forgery {
     /// Returns whether signatures are forged in the period of `now`; all operators agree on it.

@@ -11,7 +11,7 @@ use vidalia_types::{
     BlsSignature, ComplaintCertificate, Epoch, Multisignature, Now, OperatorId, Recipient, View,
 };
 
-use super::{adversary::Adversary, get_body};
+use super::{adversary::Adversary, messages::get_body};
 use crate::{Fault, FaultPlan};
 
 /// The hand-over happens between this long before and this long after the start of a leader fault.

@@ -15,9 +15,9 @@ use vidalia_types::{
 
 use super::{
     Cluster, TICK_INTERVAL_MS,
-    founding::{LOAD_TEST_STATE, TEST_STATE},
+    client_state::{Request, Write},
+    image::{LOAD_TEST_STATE, TEST_STATE},
     machine::Machine,
-    writes::{Request, Write},
 };
 use crate::{OperatorSet, Property, Violation, checker::WAREHOUSE};
 

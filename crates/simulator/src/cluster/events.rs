@@ -5,10 +5,9 @@ use std::{
     rc::Rc,
 };
 
+use vidalia_client::failover::CallResult;
 use vidalia_replica::Completion;
-use vidalia_types::{Job, OperatorId};
-
-use super::{resources::LinkKey, writes::WriteEvent};
+use vidalia_types::{Acknowledgment, Channel, Job, OperatorId};
 
 /// Something that happens at one machine.
 pub(super) enum MachineEvent {
@@ -72,4 +71,23 @@ impl EventQueue {
         }
         event
     }
+}
+
+/// A channel from one machine to another, by their indices.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkKey {
+    pub(crate) sender: usize,
+    pub(crate) receiver: usize,
+    pub(crate) channel: Channel,
+}
+
+/// The machine that is called, the write, and the operator's index in the client's pool.
+pub(super) type CallKey = (usize, u64, usize);
+
+pub(super) enum WriteEvent {
+    Poll(u64),
+    Call(CallKey),
+    Head(CallKey),
+    Failure(CallKey, CallResult),
+    Acknowledgment(CallKey, Box<Acknowledgment>),
 }

@@ -14,7 +14,7 @@ use vidalia_types::{
     get_fault_limit,
 };
 
-use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, founding::LOAD_TEST_STATE};
+use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, image::LOAD_TEST_STATE};
 use crate::{
     BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
     Setup, SimulationError, ViewSample, Violation, hardware::REFERENCE_OPERATOR_COUNT,

@@ -1,41 +1,15 @@
 //! The administrators who add and remove operators.
 
-use vidalia_governance::{Change, Governance, GovernanceOperation, Proposal};
+use vidalia_governance::{Change, GovernanceOperation, Proposal};
 use vidalia_types::OperatorId;
 
-use super::{Cluster, founding::create_operator, machine::Machine};
+use super::{
+    Cluster, image::create_operator, machine::Machine, membership_change::MembershipChange,
+};
 use crate::{OperatorSet, Violation};
 
 const APPROVAL_INTERVAL_MS: u64 = 1_000;
 const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
-
-/// A membership change that the members keep approving until it takes effect.
-#[derive(Clone)]
-pub(super) struct MembershipChange {
-    added: OperatorSet,
-    removed: OperatorSet,
-    expires_at_ms: u64,
-    next_approval_ms: u64,
-}
-
-impl MembershipChange {
-    /// Returns whether exactly the `added` operators of the change satisfy `is_member`.
-    fn is_reflected(&self, is_member: impl Fn(OperatorId) -> bool) -> bool {
-        self.added.iter().all(|id| is_member(*id)) && !self.removed.iter().any(|id| is_member(*id))
-    }
-
-    fn is_approved(&self, governance: &Governance) -> bool {
-        let summary = governance.build_summary();
-        self.is_reflected(|id| {
-            let mut identities = summary.members.iter().chain(&summary.incoming);
-            identities.any(|identity| identity.id == id) && !summary.leaving.contains(&id)
-        })
-    }
-
-    pub fn is_complete(&self, governance: &Governance) -> bool {
-        self.is_reflected(|id| governance.get_committee().find_index(id).is_some())
-    }
-}
 
 impl Cluster<'_> {
     /// Creates an operator with the next id, as `vidalia init` does. It does not run yet.

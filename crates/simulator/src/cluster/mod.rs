@@ -1,17 +1,22 @@
 //! One simulation run: warm-up, load with faults, and a healthy phase.
 
+mod client_state;
 mod clients;
 mod divergence;
 mod driver;
 mod events;
+mod filter;
 mod founding;
+pub(crate) mod image;
 mod injection;
 mod load;
 mod machine;
 mod membership;
+mod membership_change;
 mod network;
 mod resources;
 mod restart;
+mod run;
 mod script;
 mod settling;
 mod verifiers;
@@ -30,22 +35,23 @@ use vidalia_governance::Governance;
 use vidalia_replica::{Frontend, Status};
 use vidalia_types::{Genesis, OperatorId, Period, View, limits::PERIOD_MS};
 
-pub(crate) use self::founding::TEST_STATE;
-use self::{
-    events::{Event, EventQueue},
-    founding::{Image, load_image},
-    machine::Machine,
-    membership::MembershipChange,
-    resources::Resources,
-    script::MessageFilter,
-    writes::Writes,
-};
+pub(crate) use self::image::TEST_STATE;
 pub use self::{
+    client_state::CallCounts,
+    filter::{Delivery, Envelope},
     load::run_load_test,
     machine::Disks,
     network::get_delay_ms,
-    script::{Delivery, Envelope},
-    writes::CallCounts,
+    run::{SimulationError, run_scenario},
+};
+use self::{
+    client_state::Writes,
+    events::{Event, EventQueue},
+    filter::MessageFilter,
+    image::Image,
+    machine::Machine,
+    membership_change::MembershipChange,
+    resources::Resources,
 };
 use crate::{
     FaultPlan, Property, Scenario, Violation,
@@ -56,15 +62,6 @@ use crate::{
 const TICK_INTERVAL_MS: u64 = 100;
 /// Longest time to found a registry, to restart it, or to settle after the last fault.
 const SETTLE_TIMEOUT_MS: u64 = 30_000;
-
-/// A run that broke a promise.
-#[derive(Debug, thiserror::Error)]
-#[error("seed {seed}, {}: {violation}", .time_ms.map_or("before the load".into(), |time_ms| format!("at {time_ms} ms")))]
-pub struct SimulationError {
-    pub seed: u64,
-    pub time_ms: Option<u64>,
-    pub violation: Violation,
-}
 
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, Default)]
@@ -94,22 +91,6 @@ pub struct RunReport {
     pub statuses: BTreeMap<OperatorId, Arc<Status>>,
 }
 
-/// Runs `scenario` and checks every promise.
-pub fn run_scenario(scenario: &Scenario) -> Result<RunReport, SimulationError> {
-    let build_error = |time_ms, violation| SimulationError {
-        seed: scenario.seed,
-        time_ms,
-        violation,
-    };
-    let image = load_image(scenario.setup, !scenario.includes_key_generation);
-    let cluster = image.and_then(|image| Cluster::start(scenario, &image));
-    let mut cluster = cluster.map_err(|violation| build_error(None, violation))?;
-    cluster
-        .run_phases()
-        .map_err(|violation| build_error(cluster.get_elapsed_ms(), violation))?;
-    Ok(cluster.into_report())
-}
-
 /// Simulated operators, their network and their clients. A machine's index is its operator's id.
 pub struct Cluster<'a> {
     scenario: &'a Scenario,
@@ -132,7 +113,7 @@ pub struct Cluster<'a> {
     followed_step_ms: u64,
     /// A quorum has started with a future clock, and no restart has reset block time yet.
     expects_future_periods: bool,
-    live_fetch: Option<verifiers::LiveFetch>,
+    live_fetch: Option<client_state::LiveFetch>,
     writes: Writes,
     /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
     poll_interval_ms: u64,

@@ -6,28 +6,15 @@ use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{MAX_STEP_MS, Message, Settings};
 use vidalia_types::{Acknowledgment, Genesis, OperatorId, Period, Recipient, RequestId};
 
-use super::{Cluster, Disks, founding::create_registry, load_image};
+use super::{
+    Cluster, Disks,
+    filter::{Delivery, Envelope},
+    founding::load_image,
+    image::create_registry,
+};
 use crate::{OperatorSet, Property, Scenario, Violation};
 
 const GOVERNANCE_EXPIRY_MS: u64 = 10_000;
-
-/// One message on its way to one recipient.
-pub struct Envelope<'a> {
-    pub unix_ms: u64,
-    pub from: OperatorId,
-    pub to: OperatorId,
-    pub message: &'a Message,
-}
-
-/// What the network does with an `Envelope`.
-pub enum Delivery {
-    Deliver,
-    Drop,
-    Delay { delay_ms: u64 },
-    Replace(Box<Message>),
-}
-
-pub(super) type MessageFilter<'a> = Box<dyn FnMut(&Envelope) -> Delivery + 'a>;
 
 impl<'a> Cluster<'a> {
     /// Returns the cluster of `scenario` at the start of its load, with its faults scheduled. The

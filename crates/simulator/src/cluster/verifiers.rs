@@ -4,22 +4,13 @@ use rand::RngExt;
 use vidalia_replica::{Capability, Frontend};
 use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId};
 
-use super::{Cluster, machine::Machine};
+use super::{Cluster, client_state::LiveFetch, machine::Machine};
 use crate::{FaultKind, Property, Violation};
 
 /// Most by which voters let a block's timestamp exceed their clock.
 const MAX_BLOCK_LEAD_MS: u64 = 500;
 /// Longest time by which the latest proof or the state of an operator that answers may lag behind a write.
 const MAX_LATEST_LAG_MS: u64 = 5_500;
-
-/// A fetch that waits for the period which covers every block committed before `start_ms`.
-#[derive(Clone, Copy)]
-pub(super) struct LiveFetch {
-    start_ms: u64,
-    period: Period,
-    /// Whether the operator that named `period` had followed every step of a wall clock.
-    has_current_clock: bool,
-}
 
 impl Cluster<'_> {
     /// Asks a random operator for the proof of a random receipt.

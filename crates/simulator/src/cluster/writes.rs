@@ -1,113 +1,23 @@
 //! Clients' writes: the production failover policy, over a model of the HTTP API.
 
-use std::{collections::BTreeMap, rc::Rc};
-
 use rand::RngExt;
 use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic, WRITE_WAIT_MS};
 use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
-use vidalia_types::{Acknowledgment, OperatorId, RequestId};
+use vidalia_types::OperatorId;
 
-use super::{Cluster, events::Event, get_delay_ms};
-use crate::{OperatorSet, Violation};
+use super::{
+    Cluster,
+    client_state::{Client, OpenCall, Request, Write},
+    events::{CallKey, Event, WriteEvent},
+    get_delay_ms,
+};
+use crate::Violation;
 
 /// Time after which a client ends a call without an answer.
 const CALL_TIMEOUT_MS: u64 = WRITE_WAIT_MS + 2_000;
 /// Time for which a block may stay unsigned before an operator with a waiting call asks for shares.
 const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 const RETRY_AFTER_MS: u64 = 1_000;
-
-struct Client {
-    pool: Pool,
-    /// The index of the machine behind each operator of `pool`.
-    machines: Vec<usize>,
-}
-
-/// A signed request.
-#[derive(Clone)]
-pub(super) struct Request {
-    pub id: RequestId,
-    pub bytes: Rc<[u8]>,
-    pub created_ms: u64,
-    pub expires_at_ms: u64,
-}
-
-/// A request that waits for its acknowledgment.
-pub(super) struct Write {
-    pub request: Request,
-    client: usize,
-    attempts: Attempts,
-    /// The time of the one `WriteEvent::Poll` that is not stale.
-    next_poll_ms: u64,
-}
-
-/// The machine that is called, the write, and the operator's index in the client's pool.
-type CallKey = (usize, u64, usize);
-
-/// A call that has reached its machine and has no answer yet.
-struct OpenCall {
-    arrival_ms: u64,
-    boot_count: u64,
-    is_admitted: bool,
-    /// When the operator asks for the signature of the request's block.
-    signature_due_ms: Option<u64>,
-}
-
-pub(super) enum WriteEvent {
-    Poll(u64),
-    Call(CallKey),
-    Head(CallKey),
-    Failure(CallKey, CallResult),
-    Acknowledgment(CallKey, Box<Acknowledgment>),
-}
-
-/// Counts of the calls of all clients.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CallCounts {
-    pub total: u64,
-    pub refused: u64,
-}
-
-#[derive(Default)]
-pub(super) struct Writes {
-    clients: Vec<Client>,
-    pub pending: BTreeMap<u64, Write>,
-    write_count: u64,
-    calls: BTreeMap<CallKey, OpenCall>,
-    /// Each with the time of its acknowledgment.
-    pub acknowledged: Vec<(Write, u64, Box<Acknowledgment>)>,
-    /// Operators that accept requests and do not submit them.
-    pub dropping_operators: OperatorSet,
-    pub call_counts: CallCounts,
-}
-
-impl Writes {
-    /// Ends the write `key`. Operators notice that its calls are closed when they next serve them.
-    pub fn remove_write(&mut self, key: u64, now_ms: u64) -> Option<Write> {
-        let mut write = self.pending.remove(&key)?;
-        write
-            .attempts
-            .close_calls(&mut self.clients[write.client].pool, now_ms);
-        Some(write)
-    }
-
-    /// Returns the machine of `write` if its client knows no other.
-    pub fn find_pinned_machine(&self, write: &Write) -> Option<usize> {
-        let machines = &self.clients[write.client].machines;
-        (machines.len() == 1).then(|| machines[0])
-    }
-
-    /// Returns the first client that knows `machine_count` machines.
-    pub fn find_client(&self, machine_count: usize) -> Option<usize> {
-        self.clients
-            .iter()
-            .position(|client| client.machines.len() == machine_count)
-    }
-
-    fn find_policy(&mut self, key: u64) -> Option<(&mut Attempts, &mut Pool)> {
-        let write = self.pending.get_mut(&key)?;
-        Some((&mut write.attempts, &mut self.clients[write.client].pool))
-    }
-}
 
 impl Cluster<'_> {
     /// Returns the index of a new client that knows `machines`.

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Cluster, OperatorSet,
-    cluster::events::{Event, MachineEvent},
+    cluster::events::{Event, LinkKey, MachineEvent},
     cost::MILLISECOND_NS,
     get_delay_ms,
 };
@@ -29,22 +29,6 @@ const UNACKNOWLEDGED_TIMEOUT_MS: u64 = 3_000;
 const MAX_DIAL_INTERVAL_MS: u64 = 1_000;
 /// TCP, TLS and the hello message.
 const HANDSHAKE_ROUND_TRIPS: u64 = 3;
-
-/// A channel from one machine to another, by their indices.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkKey {
-    sender: usize,
-    receiver: usize,
-    channel: Channel,
-}
-
-/// When each queue of a network interface is empty.
-#[derive(Clone, Default)]
-pub struct Interface {
-    egress_end_ns: u64,
-    control_egress_end_ns: u64,
-    ingress_end_ns: u64,
-}
 
 /// Returns the bytes of `message`, whose encoding has `byte_count`, that grow with the request rate.
 fn count_payload_bytes(message: &Message, byte_count: usize) -> usize {

@@ -1,0 +1,100 @@
+//! The clients' pending writes, calls and fetches.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use vidalia_client::failover::{Attempts, Pool};
+use vidalia_types::{Acknowledgment, Period, RequestId};
+
+use super::events::CallKey;
+use crate::OperatorSet;
+
+pub(super) struct Client {
+    pub pool: Pool,
+    /// The index of the machine behind each operator of `pool`.
+    pub machines: Vec<usize>,
+}
+
+/// A signed request.
+#[derive(Clone)]
+pub(super) struct Request {
+    pub id: RequestId,
+    pub bytes: Rc<[u8]>,
+    pub created_ms: u64,
+    pub expires_at_ms: u64,
+}
+
+/// A request that waits for its acknowledgment.
+pub(super) struct Write {
+    pub request: Request,
+    pub client: usize,
+    pub attempts: Attempts,
+    /// The time of the one `WriteEvent::Poll` that is not stale.
+    pub next_poll_ms: u64,
+}
+
+/// A call that has reached its machine and has no answer yet.
+pub(super) struct OpenCall {
+    pub arrival_ms: u64,
+    pub boot_count: u64,
+    pub is_admitted: bool,
+    /// When the operator asks for the signature of the request's block.
+    pub signature_due_ms: Option<u64>,
+}
+
+/// Counts of the calls of all clients.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallCounts {
+    pub total: u64,
+    pub refused: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Writes {
+    pub clients: Vec<Client>,
+    pub pending: BTreeMap<u64, Write>,
+    pub write_count: u64,
+    pub calls: BTreeMap<CallKey, OpenCall>,
+    /// Each with the time of its acknowledgment.
+    pub acknowledged: Vec<(Write, u64, Box<Acknowledgment>)>,
+    /// Operators that accept requests and do not submit them.
+    pub dropping_operators: OperatorSet,
+    pub call_counts: CallCounts,
+}
+
+impl Writes {
+    /// Ends the write `key`. Operators notice that its calls are closed when they next serve them.
+    pub fn remove_write(&mut self, key: u64, now_ms: u64) -> Option<Write> {
+        let mut write = self.pending.remove(&key)?;
+        write
+            .attempts
+            .close_calls(&mut self.clients[write.client].pool, now_ms);
+        Some(write)
+    }
+
+    /// Returns the machine of `write` if its client knows no other.
+    pub fn find_pinned_machine(&self, write: &Write) -> Option<usize> {
+        let machines = &self.clients[write.client].machines;
+        (machines.len() == 1).then(|| machines[0])
+    }
+
+    /// Returns the first client that knows `machine_count` machines.
+    pub fn find_client(&self, machine_count: usize) -> Option<usize> {
+        self.clients
+            .iter()
+            .position(|client| client.machines.len() == machine_count)
+    }
+
+    pub(super) fn find_policy(&mut self, key: u64) -> Option<(&mut Attempts, &mut Pool)> {
+        let write = self.pending.get_mut(&key)?;
+        Some((&mut write.attempts, &mut self.clients[write.client].pool))
+    }
+}
+
+/// A fetch that waits for the period which covers every block committed before `start_ms`.
+#[derive(Clone, Copy)]
+pub(super) struct LiveFetch {
+    pub start_ms: u64,
+    pub period: Period,
+    /// Whether the operator that named `period` had followed every step of a wall clock.
+    pub has_current_clock: bool,
+}
