@@ -15,6 +15,7 @@ mod programs;
 mod read;
 mod recording;
 mod report;
+mod runtime;
 mod scenario;
 mod usage;
 mod workload;
@@ -30,10 +31,10 @@ use vidalia_cli::{
 };
 use vidalia_node::{files::read_json, shutdown::listen_for_shutdown};
 
-use crate::arguments::{Arguments, Command, LoadArguments, RunArguments};
-
-/// More threads only add wakeups on a machine that the driver shares with operators.
-const MAX_WORKER_THREADS: usize = 8;
+use crate::{
+    arguments::{Arguments, Command, LoadArguments, RunArguments},
+    runtime::create_runtime,
+};
 
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
@@ -66,14 +67,6 @@ fn run_command(command: Command, output: Output) -> Result<bool> {
         Command::Combine(arguments) => combine::combine_reports(&arguments, output).map(|()| true),
         Command::Check { history_files } => check_files(&history_files, output),
     }
-}
-
-fn create_runtime() -> Result<tokio::runtime::Runtime> {
-    let thread_count = std::thread::available_parallelism()?
-        .get()
-        .min(MAX_WORKER_THREADS);
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 
 /// Runs `future` on this thread. SIGINT and SIGTERM drop it, which stops its processes.

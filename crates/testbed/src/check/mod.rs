@@ -5,81 +5,15 @@ mod order;
 mod roots;
 #[cfg(test)]
 mod tests;
+mod violation;
 
-use std::collections::BTreeMap;
-
-use serde::Serialize;
-
+use self::violation::{Check, Violations};
 use crate::recording::{History, has_overlap};
+
+pub use self::violation::Violation;
 
 /// Longest time from the end of a period until a client has verified its checkpoint.
 const MAX_LAG_MS: u64 = vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
-/// Most violations that are listed for each check.
-const MAX_LISTED_VIOLATIONS: usize = 20;
-
-/// A property of histories.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Check {
-    /// A request has one outcome and one position, and a position has one request.
-    OneOutcome,
-    /// An executed request has a valid signature and has not expired.
-    RequestValidity,
-    /// A request that is sent after another was acknowledged executes after it.
-    RealTimeOrder,
-    /// Outcomes, and the states that later loads start from, equal the model's.
-    WriteModel,
-    EqualRoots,
-    OneRootPerPeriod,
-    /// Every checkpoint verifies under one group key.
-    GroupSignature,
-    /// A period's state has exactly the blocks with a timestamp before the period's end.
-    PeriodContent,
-    /// Proved receipts equal the model's.
-    ProofModel,
-    CheckpointLag,
-}
-
-impl Check {
-    fn get_promise(self) -> u8 {
-        match self {
-            Self::OneOutcome | Self::RequestValidity | Self::RealTimeOrder | Self::WriteModel => 1,
-            Self::EqualRoots => 2,
-            Self::OneRootPerPeriod => 3,
-            Self::GroupSignature | Self::PeriodContent | Self::ProofModel => 4,
-            Self::CheckpointLag => 5,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Violation {
-    pub promise: u8,
-    pub check: Check,
-    pub description: String,
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "promise {} is broken: {}",
-            self.promise, self.description
-        )
-    }
-}
-
-#[derive(Default)]
-struct Violations(BTreeMap<Check, Vec<String>>);
-
-impl Violations {
-    fn add_violation(&mut self, check: Check, description: String) {
-        let descriptions = self.0.entry(check).or_default();
-        if descriptions.len() < MAX_LISTED_VIOLATIONS {
-            descriptions.push(description);
-        }
-    }
-}
 
 /// Returns the violations in `histories`, which come from one registry. Drivers that ran at the
 /// same time on the same receipts must all be included.

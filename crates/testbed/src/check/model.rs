@@ -6,7 +6,7 @@
 use rayon::slice::ParallelSliceMut;
 use vidalia_types::{Height, Outcome, ReceiptId};
 
-use super::{Check, Violations};
+use super::violation::{Check, Violations};
 use crate::recording::{Change, History, ProofRecord, ReceiptState, WriteRecord};
 
 /// Orders events by receipt, height and index. Unknown writes have no height, and come first.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use rayon::slice::ParallelSliceMut;
 
-use super::{Check, Violations};
+use super::violation::{Check, Violations};
 use crate::recording::{History, WriteRecord};
 
 /// Returns one record for each request: its earliest submission, with the execution that any

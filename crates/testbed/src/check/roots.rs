@@ -9,7 +9,7 @@ use std::{
 use vidalia_types::{Checkpoint, Height, Period, StateRoot};
 use vidalia_verify::{GroupKey, Verifier};
 
-use super::{Check, Violations};
+use super::violation::{Check, Violations};
 use crate::recording::{BlockRecord, History, Statement};
 
 /// Where a root comes from.

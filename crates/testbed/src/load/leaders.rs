@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vidalia_simulator::FaultPlan;
 use vidalia_types::{Epoch, View};
 
-use crate::operator::{FaultStatus, view_log::EndedView};
+use crate::operator::{api::FaultStatus, view_log::EndedView};
 
 /// A leader that is replaced within this time after its fault has ended still counts as faulty.
 const FAULT_EFFECT_MS: u64 = 2_000;

@@ -39,9 +39,6 @@ use crate::{
     },
 };
 
-/// The query parameter of `GET /v1/status` that tells a testbed operator when the load starts.
-/// The product ignores it.
-pub const LOAD_START_PARAMETER: &str = "load_start_unix_ms";
 pub const DEFAULT_BATCH_INTERVAL_MS: u64 = 25;
 pub const DEFAULT_TIMEOUT_MS: u64 = 20_000;
 /// Most receipts whose final state is proved after the load.

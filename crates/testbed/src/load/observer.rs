@@ -11,9 +11,11 @@ use vidalia_client::Client;
 use vidalia_simulator::FaultPlan;
 use vidalia_types::api::{BlockResponse, StatusResponse};
 
-use super::{LOAD_START_PARAMETER, clock::LoadClock, faults::has_fault, leaders::LeaderReports};
-use crate::operator::FAULT_STATUS_PATH;
-use crate::recording::{CheckpointRecord, OperatorReport, Statement, iterate_periods};
+use super::{clock::LoadClock, faults::has_fault, leaders::LeaderReports};
+use crate::{
+    operator::api::{FAULT_STATUS_PATH, LOAD_START_PARAMETER},
+    recording::{CheckpointRecord, OperatorReport, Statement, iterate_periods},
+};
 
 const POLL_INTERVAL_MS: u64 = 2_000;
 /// Operators are asked for the roots at multiples of this height, so that their answers overlap.

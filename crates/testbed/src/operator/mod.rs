@@ -1,5 +1,7 @@
 //! `node`: one operator with the faults that name it.
 
+pub mod api;
+mod arguments;
 mod forgery;
 mod slow_disk;
 mod supervisor;
@@ -7,8 +9,6 @@ pub mod view_log;
 
 use std::{
     num::NonZero,
-    path::{Path, PathBuf},
-    process::Command,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -20,76 +20,22 @@ use axum::{
     response::Response,
     routing::get,
 };
-use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, files::read_json, run_node};
 use vidalia_replica::{Core, Environment, Replica};
 use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultReport};
-use vidalia_types::{Epoch, Genesis, OperatorId, RegistryId, View};
+use vidalia_types::{Genesis, OperatorId, RegistryId};
 
 use self::{
+    api::{FAULT_STATUS_PATH, FaultStatus, LOAD_START_PARAMETER},
     slow_disk::SlowDisk,
-    view_log::{EndedView, ViewLog},
+    view_log::ViewLog,
 };
-use crate::{
-    affinity::confine_process, cluster::injector::Injector, files::read_fault_plan,
-    load::LOAD_START_PARAMETER,
-};
+use crate::{affinity::confine_process, cluster::injector::Injector, files::read_fault_plan};
 
-/// The route of [`FaultStatus`].
-pub const FAULT_STATUS_PATH: &str = "/testbed/faults";
-
-#[derive(clap::Args)]
-pub struct NodeArguments {
-    /// The operator's configuration file.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// The fault file; every operator of the cluster needs the same one.
-    #[arg(long, value_name = "FILE")]
-    faults: Option<PathBuf>,
-    /// The Unix time from which faults count [default: the start of the first load].
-    #[arg(long, value_name = "MS")]
-    load_start_unix_ms: Option<u64>,
-    /// The parent process injects the process and disk faults.
-    #[arg(long, hide = true)]
-    supervised: bool,
-    /// Use only these cores, and size the thread pools for them.
-    #[arg(long = "core", hide = true)]
-    cores: Vec<usize>,
-}
-
-/// What a testbed operator reports about its faults and about leaders.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FaultStatus {
-    pub load_start_unix_ms: Option<u64>,
-    /// Whether it has led consensus during one of its leader faults.
-    pub has_led: bool,
-    pub ended_views: Vec<EndedView>,
-    /// The views that it ended to make a faulty operator the leader.
-    pub yielded_views: Vec<(Epoch, View)>,
-}
-
-/// Returns the command for an operator whose process and disk faults the caller injects.
-pub fn build_operator_command(
-    executable: &Path,
-    config_file: &Path,
-    fault_file: Option<&Path>,
-    load_start_unix_ms: Option<u64>,
-) -> Command {
-    let mut command = Command::new(executable);
-    command
-        .args(["node", "--supervised", "--config"])
-        .arg(config_file);
-    if let Some(path) = fault_file {
-        command.arg("--faults").arg(path);
-    }
-    if let Some(start_ms) = load_start_unix_ms {
-        command.arg(format!("--load-start-unix-ms={start_ms}"));
-    }
-    command
-}
+pub use self::arguments::{NodeArguments, build_operator_command};
 
 struct FaultState {
     operator: OperatorId,
@@ -208,7 +154,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
         }
         let injector = Injector::new(&plan, [config.operator]);
         if !injector.is_finished() {
-            return crate::create_runtime()?
+            return crate::runtime::create_runtime()?
                 .block_on(supervisor::supervise_operator(arguments, config, injector));
         }
     }

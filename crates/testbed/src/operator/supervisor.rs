@@ -13,7 +13,11 @@ use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, shutdown::listen_for_shutdown};
 use vidalia_types::OperatorId;
 
-use super::{FAULT_STATUS_PATH, FaultStatus, NodeArguments, build_operator_command};
+use super::{
+    NodeArguments,
+    api::{FAULT_STATUS_PATH, FaultStatus},
+    build_operator_command,
+};
 use crate::cluster::injector::{Injector, Processes};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
