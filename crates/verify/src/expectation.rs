@@ -3,12 +3,10 @@
 
 use vidalia_types::{Account, AccountId, Period, PublicKey, Receipt, ReceiptId, ReceiptStatus};
 
-use crate::VerifyError;
-
-/// Longest time since the end of its period for which a checkpoint is current.
-pub const MAX_CHECKPOINT_AGE_MS: u64 = 30_000;
-/// Longest time by which the end of a current checkpoint's period may be ahead of the local clock.
-pub const MAX_CLOCK_SKEW_MS: u64 = 2_000;
+use crate::{
+    VerifyError,
+    limits::{MAX_CHECKPOINT_AGE_MS, MAX_CLOCK_SKEW_MS},
+};
 
 /// The periods for which a checkpoint is accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
