@@ -12,7 +12,7 @@ use vidalia_devnet::{ClusterLayout, ClusterPlan, LocalCluster, build_node_comman
 use vidalia_node::shutdown::listen_for_shutdown;
 use vidalia_types::AccountId;
 
-use super::block_on;
+use super::runtime::block_on;
 use crate::key_file::KeyFile;
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);

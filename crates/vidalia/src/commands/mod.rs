@@ -17,6 +17,7 @@ mod node;
 mod registry;
 mod request_proof_file;
 mod restart;
+mod runtime;
 mod status;
 mod trader;
 mod writes;
@@ -24,14 +25,12 @@ mod writes;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use vidalia_cli::{
-    failure::{CommandResult, report_failure},
-    output::Output,
-};
+use vidalia_cli::{failure::report_failure, output::Output};
 
 use self::{
     clerk::{accounts, export, import, totals},
     documents::{prove, verify},
+    runtime::block_on,
     trader::{history, holdings, transfer_file},
 };
 
@@ -178,12 +177,4 @@ impl Arguments {
             .unwrap_or_else(|error| report_failure(&error, output))
             .into()
     }
-}
-
-/// Runs `command` on a runtime without worker threads.
-fn block_on(command: impl Future<Output = CommandResult>) -> CommandResult {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    runtime.block_on(command)
 }
