@@ -38,3 +38,12 @@ together with a reset, or committee changes.
 | Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
 | Competing documents | 2, 2, 2 | 515,328 | one number endorsed twice |
 | Reset | 4, 4, 1 | 582,659 | no exclusion |
+
+## Other checks
+
+| Check | Result |
+|---|---|
+| 1,100 schedules that end in restarts (every fifth seed from 503), at `93e9aac` | All pass. The faulty operators have stopped by then, so only scripted tests send old certificates, signatures and snapshots. |
+| The nine mutations in `scripts/check-mutations`, applied in a test build | Each fails its test or seed. Applying twice first survived, because the peers' probe replies also found the forgotten votes; the test now reads the log. |
+| Fuzz target `restart`, 90 s | 2,281,783 runs without a finding. |
+| Processes: 3 of 7 disks lost; 4 of 4 restored; 4 clocks a day ahead | Each resumes. The reset waits up to 60 s. Nothing ran with 100 operators. |
