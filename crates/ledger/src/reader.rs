@@ -164,6 +164,11 @@ impl LedgerReader {
         self.shared.tables.read().get_receipt(id)
     }
 
+    /// Like `get_receipt`, but returns `None` instead of waiting for execution.
+    pub fn try_get_receipt(&self, id: ReceiptId) -> Option<Receipt> {
+        self.shared.tables.try_read()?.get_receipt(id)
+    }
+
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
         self.shared.tables.read().get_account(id)
     }
