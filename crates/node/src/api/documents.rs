@@ -16,7 +16,7 @@ use vidalia_verify::{
 };
 
 use super::state::{Api, RECORDS_PER_PROOF};
-use crate::http::{ApiError, ApiResult};
+use crate::http::{ApiError, ApiResult, reserve_call_memory};
 
 pub fn prove_batch(
     ledger: &LedgerReader,
@@ -78,6 +78,7 @@ pub async fn list_portfolio(
             )
         });
         let page = page.await?;
+        reserve_call_memory(page.len() * size_of::<ReceiptId>())?;
         receipts.extend(page.iter().map(|receipt| receipt.id));
         if page.len() < MAX_PAGE_RECEIPTS {
             return Ok(PortfolioListing { counts, receipts });

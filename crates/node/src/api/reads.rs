@@ -30,7 +30,8 @@ use super::{
 };
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,
-    Query, build_unsigned_error, charge_call, charge_proof_read, check_count, encode_json,
+    Query, build_unsigned_error, charge_call, charge_proof_read, charge_read, check_count,
+    encode_json, reserve_call_memory,
 };
 
 /// A governance query costs about as much as this many proofs; a check may verify signatures.
@@ -235,6 +236,12 @@ async fn read_record<T: Serialize + Send + 'static>(
 }
 
 pub async fn get_receipt(State(api): State<Api>, Path(id): Path<ReceiptId>) -> ApiResult<Response> {
+    api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
+    charge_read(0).await?;
+    // Every write begins with this read, which costs less than waking a thread of the pool.
+    if let Some(receipt) = api.get_ledger()?.try_get_receipt(id) {
+        return Ok(build_unproved_response(receipt));
+    }
     read_record(&api, format!("receipt {id}"), move |ledger| {
         ledger.get_receipt(id)
     })
@@ -259,6 +266,7 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
     let (format, ReceiptsRequest { receipts }) = (body.format, body.parse_value()?);
     drop(body);
     check_count("receipts", receipts.len(), MAX_READ_RECEIPTS)?;
+    reserve_call_memory(receipts.capacity() * size_of::<ReceiptId>())?;
     api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
     api.run_read(receipts.len() / RECORDS_PER_PROOF, move |api| {
         let ledger = api.get_ledger()?;

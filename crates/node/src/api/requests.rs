@@ -1,9 +1,9 @@
 //! Submission of requests, and the wait for their acknowledgments.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
@@ -25,14 +25,16 @@ use super::{
     state::Api,
 };
 use crate::http::{
-    ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query, Reservation,
-    check_count, encode_gzip, is_gzip_accepted, limit_wait,
+    AddressBudget, ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query,
+    Reservation, check_count, encode_gzip, is_gzip_accepted, limit_wait,
 };
 
 /// The signatures of more requests than this are verified off the async threads.
 const MAX_INLINE_REQUESTS: usize = 128;
 /// From this many results on, gzip pays: they repeat their block, its signature and most of their path.
 const MIN_COMPRESSED_RESULTS: usize = 4;
+/// An invalid signature is verified twice, and costs as much as this many small HTTP requests.
+const INVALID_SIGNATURE_COST: usize = 3;
 /// Upper bound of the memory of one `RequestStatus`.
 const STATUS_BYTES: usize = 1_024;
 
@@ -40,12 +42,13 @@ const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 pub async fn submit_request(
     State(api): State<Api>,
+    Extension(budget): Extension<Arc<AddressBudget>>,
     Query(query): Query<WaitQuery>,
     body: Body,
 ) -> ApiResult<Response> {
     let SubmitRequest { request } = body.parse_json()?;
     drop(body);
-    let mut statuses = admit_requests(&api, &[&request.0]);
+    let mut statuses = admit_requests(&api, &budget, &[&request.0]);
     // A retry gets the first outcome, also after the request has expired.
     if matches!(&statuses[0], RequestStatus::Refused { error } if error.code == ErrorCode::InvalidExpiry)
         && let Ok(request) = RawRequest::parse(&request.0)
@@ -64,12 +67,13 @@ pub async fn submit_request(
 
 pub async fn submit_batch(
     State(api): State<Api>,
+    Extension(budget): Extension<Arc<AddressBudget>>,
     Query(query): Query<WaitQuery>,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Response> {
     let format = body.format;
-    let (mut results, reservation) = admit_body(&api, body)?;
+    let (mut results, reservation) = admit_body(&api, &budget, body)?;
     let is_transient = |status: &_| matches!(status, RequestStatus::Refused { error } if error.code.is_transient());
     if !results.is_empty() && results.iter().all(is_transient) {
         return build_status_response(results.remove(0));
@@ -149,7 +153,11 @@ fn build_status_response(status: RequestStatus) -> ApiResult<Response> {
 }
 
 /// Returns the status of each request of `body`, and the reservation of their memory.
-fn admit_body(api: &Api, mut body: Body) -> ApiResult<(Vec<RequestStatus>, Reservation)> {
+fn admit_body(
+    api: &Api,
+    budget: &AddressBudget,
+    mut body: Body,
+) -> ApiResult<(Vec<RequestStatus>, Reservation)> {
     let json: BatchRequest;
     let requests: Vec<&[u8]> = match body.format {
         Format::Binary => split_payload(&body.bytes)
@@ -166,19 +174,29 @@ fn admit_body(api: &Api, mut body: Body) -> ApiResult<(Vec<RequestStatus>, Reser
     check_count("requests", requests.len(), MAX_SUBMITTED_REQUESTS)?;
     body.reservation.add_bytes(requests.len() * STATUS_BYTES)?;
     let statuses = if requests.len() > MAX_INLINE_REQUESTS {
-        tokio::task::block_in_place(|| admit_requests(api, &requests))
+        tokio::task::block_in_place(|| admit_requests(api, budget, &requests))
     } else {
-        admit_requests(api, &requests)
+        admit_requests(api, budget, &requests)
     };
     Ok((statuses, body.reservation))
 }
 
 /// Passes the valid ones of `requests` to the core, and returns `Pending` or `Refused` for each.
-fn admit_requests(api: &Api, requests: &[&[u8]]) -> Vec<RequestStatus> {
+/// Admission limits only requests that enter the lane, so the other signatures are charged to `budget`.
+fn admit_requests(api: &Api, budget: &AddressBudget, requests: &[&[u8]]) -> Vec<RequestStatus> {
     let (results, submission) = api
         .core
         .frontend
         .admit_requests(api.core.clock.get_now(), requests);
+    let get_cost = |result: &_| match result {
+        Ok(_) => 1,
+        Err(Refusal::InvalidSignature) => INVALID_SIGNATURE_COST,
+        Err(_) => 0,
+    };
+    let admitted_count = submission
+        .as_ref()
+        .map_or(0, |submission| submission.count_requests());
+    budget.charge_requests(results.iter().map(get_cost).sum::<usize>() - admitted_count);
     if let Some(submission) = submission {
         api.core.inputs.send_item(Input::Submit(submission));
     }

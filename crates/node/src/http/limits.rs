@@ -1,15 +1,49 @@
 //! Limits on the connections and requests of one client address.
 
-use std::{collections::HashMap, net::IpAddr, num::NonZero, sync::Arc};
+use std::{collections::HashMap, net::IpAddr, num::NonZero, sync::Arc, time::Duration};
 
-use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use vidalia_types::api::ErrorCode;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vidalia_types::{TokenBucket, api::ErrorCode};
 
 use super::{ApiError, ApiResult, memory::MemoryBudget};
 use crate::listener::get_client_address;
 
 /// Addresses without a connection are forgotten after this many new ones.
 const ADDRESSES_PER_CLEANUP: usize = 4_096;
+/// A refusal costs as much as a small answer, so those beyond this rate wait for `REFUSAL_DELAY`.
+const REFUSALS_PER_SECOND: u64 = 100;
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// New connections of one address, after a burst of as many as it may hold.
+const CONNECTIONS_PER_SECOND: u64 = 1_000;
+
+struct AddressRates {
+    origin: Instant,
+    requests: Mutex<TokenBucket>,
+    refusals: Mutex<TokenBucket>,
+    connections: Mutex<TokenBucket>,
+}
+
+impl AddressRates {
+    fn new(requests_per_second: u64, max_connections: usize) -> Self {
+        let create_bucket = |rate, burst| Mutex::new(TokenBucket::new(rate, burst));
+        Self {
+            origin: Instant::now(),
+            requests: create_bucket(requests_per_second, requests_per_second),
+            refusals: create_bucket(REFUSALS_PER_SECOND, REFUSALS_PER_SECOND),
+            connections: create_bucket(
+                CONNECTIONS_PER_SECOND,
+                CONNECTIONS_PER_SECOND.max(max_connections as u64),
+            ),
+        }
+    }
+
+    fn try_take_token(&self, bucket: &Mutex<TokenBucket>) -> bool {
+        bucket
+            .lock()
+            .try_take(self.origin.elapsed().as_millis() as u64, 1)
+    }
+}
 
 /// The address of a request's client, or its IPv6 prefix.
 #[derive(Clone, Copy)]
@@ -18,7 +52,7 @@ pub struct ClientAddress(pub IpAddr);
 /// The request budget of one address. Each of its connections holds one clone.
 #[derive(Clone)]
 pub struct AddressBudget {
-    limiter: Option<Arc<DefaultDirectRateLimiter>>,
+    rates: Option<Arc<AddressRates>>,
     pub memory: MemoryBudget,
     pub address: ClientAddress,
 }
@@ -26,22 +60,33 @@ pub struct AddressBudget {
 impl AddressBudget {
     /// `AddressLimits` holds one clone itself.
     fn count_connections(&self) -> usize {
-        self.limiter
-            .as_ref()
-            .map_or(0, |limiter| Arc::strong_count(limiter) - 1)
+        (self.rates.as_ref()).map_or(0, |rates| Arc::strong_count(rates) - 1)
     }
 
     /// Counts one request.
-    pub fn check_rate(&self) -> ApiResult<()> {
-        if self
-            .limiter
-            .as_ref()
-            .is_some_and(|limiter| limiter.check().is_err())
+    pub async fn check_rate(&self) -> ApiResult<()> {
+        if let Some(rates) = &self.rates
+            && !rates.try_take_token(&rates.requests)
         {
+            if !rates.try_take_token(&rates.refusals) {
+                sleep(REFUSAL_DELAY).await;
+            }
             let message = "the client address exceeded requests_per_second_per_address";
             return Err(ApiError::new(ErrorCode::RateLimited, message));
         }
         Ok(())
+    }
+
+    /// Counts work that has been done as `request_count` further requests.
+    pub fn charge_requests(&self, request_count: usize) {
+        if let Some(rates) = &self.rates {
+            rates.requests.lock().charge(request_count);
+        }
+    }
+
+    /// Counts one new connection, and returns whether it may stay open.
+    pub fn check_connection_rate(&self) -> bool {
+        (self.rates.as_ref()).is_none_or(|rates| rates.try_take_token(&rates.connections))
     }
 }
 
@@ -73,13 +118,16 @@ impl AddressLimits {
         let key = get_client_address(address);
         let Some(rate) = self.requests_per_second else {
             return Some(Arc::new(AddressBudget {
-                limiter: None,
+                rates: None,
                 memory: self.memory.clone(),
                 address: ClientAddress(key),
             }));
         };
         let create_budget = || AddressBudget {
-            limiter: Some(Arc::new(RateLimiter::direct(Quota::per_second(rate)))),
+            rates: Some(Arc::new(AddressRates::new(
+                rate.get().into(),
+                self.max_connections,
+            ))),
             memory: self.memory.create_address_budget(),
             address: ClientAddress(key),
         };
@@ -99,6 +147,8 @@ impl AddressLimits {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     fn admit_text(limits: &mut AddressLimits, address: &str) -> Option<Arc<AddressBudget>> {
@@ -133,13 +183,34 @@ mod tests {
         assert!(held.iter().all(Option::is_some));
     }
 
-    #[test]
-    fn keep_request_budget_across_connections() {
+    #[tokio::test(start_paused = true)]
+    async fn limit_rate_of_new_connections_of_each_address() {
+        let mut limits = AddressLimits::new(1, 2_000);
+        let mut count_accepted = |address| {
+            let connect = |_: &_| {
+                admit_text(&mut limits, address)
+                    .unwrap()
+                    .check_connection_rate()
+            };
+            (0..3_000).filter(connect).count()
+        };
+        assert_eq!(
+            ["192.0.2.1", "192.0.2.1", "192.0.2.2"].map(&mut count_accepted),
+            [2_000, 0, 2_000]
+        );
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_accepted("192.0.2.1"), 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_request_budget_across_connections() {
         let mut limits = AddressLimits::new(1, 1);
         let mut send_request = |address| {
             admit_text(&mut limits, address)
                 .unwrap()
                 .check_rate()
+                .now_or_never()
+                .unwrap()
                 .is_ok()
         };
         assert!(send_request("192.0.2.1"));

@@ -27,6 +27,7 @@ pub use self::{
     error::*,
     extract::*,
     feed::*,
+    limits::AddressBudget,
     memory::Reservation,
     proved::*,
     read_budget::*,

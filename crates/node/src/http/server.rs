@@ -100,7 +100,8 @@ async fn handle_request(
     mut request: Request<Incoming>,
 ) -> ApiResult<Response> {
     let budget = budget?;
-    budget.check_rate()?;
+    budget.check_rate().await?;
+    request.extensions_mut().insert(budget.clone());
     request.extensions_mut().insert(budget.memory.clone());
     request.extensions_mut().insert(budget.address);
     let Ok(response) = router.oneshot(request).await;
@@ -189,17 +190,19 @@ pub async fn serve_http(
     let accept_clients = async {
         loop {
             let (socket, address) = accept_connection(&listener).await;
-            let (Some(budget), Ok(())) = (
-                addresses.lock().try_admit_connection(address.ip()),
-                configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT),
-            ) else {
+            let is_loopback = address.ip().to_canonical().is_loopback();
+            let budget = addresses.lock().try_admit_connection(address.ip());
+            let Some(budget) = budget.filter(|budget| {
+                (is_loopback || budget.check_connection_rate())
+                    && configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT).is_ok()
+            }) else {
                 continue;
             };
             let permit = acquire_permit(&permits, || open.evict_oldest(max_connections)).await;
             let limits = ConnectionLimits {
                 budget,
                 addresses: addresses.clone(),
-                is_loopback: address.ip().to_canonical().is_loopback(),
+                is_loopback,
             };
             let connection = serve_connection(
                 socket,

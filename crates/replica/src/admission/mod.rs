@@ -93,6 +93,12 @@ pub struct Submission {
     admission: Arc<Admission>,
 }
 
+impl Submission {
+    pub fn count_requests(&self) -> usize {
+        vidalia_types::split_payload(&self.payload).count()
+    }
+}
+
 impl Drop for Submission {
     fn drop(&mut self) {
         self.admission

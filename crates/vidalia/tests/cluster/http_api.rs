@@ -414,3 +414,41 @@ async fn compress_batch_response_only_for_client_that_accepts_gzip() {
     println!("{} bytes, {} compressed", plain.len(), compressed.len());
     assert!(3 * compressed.len() < plain.len());
 }
+
+#[tokio::test]
+async fn count_invalid_signatures_and_repeated_requests_toward_the_rate_of_an_address() {
+    let cluster = TestCluster::start_with(|cluster| {
+        let mut config = cluster.get_layout().load_config(OPERATOR).unwrap();
+        config.api.requests_per_second_per_address = 20;
+        let file = cluster.get_layout().get_config_file(OPERATOR);
+        config.save_file(&file).unwrap();
+    })
+    .await;
+    let expires_at_ms = get_unix_ms() + 50_000;
+    let valid = Vec::from_iter((0..40).map(|index| sign_transfer(&cluster, index, expires_at_ms)));
+    let mut forged = sign_transfer(&cluster, 0, expires_at_ms + 1);
+    forged.bytes[40] ^= 1;
+    let url = cluster.get_url(OPERATOR, "/v1/requests/batch?wait_ms=0");
+    // Returns the status of the call that follows a call with `requests`.
+    let submit_twice = async |client_address: &str, requests: &[SignedRequest]| {
+        let send_call = async |requests: &[SignedRequest]| {
+            let body = json!({"requests": Vec::from_iter(requests.iter().map(encode_hex))});
+            let call = create_http_client().post(&url).body(body.to_string());
+            call.header("x-forwarded-for", client_address)
+                .send()
+                .await
+                .unwrap()
+                .status()
+        };
+        assert_eq!(send_call(requests).await, 200);
+        send_call(&valid[..1]).await
+    };
+    assert_eq!(submit_twice("192.0.2.1", &valid).await, 200);
+    let path = format!("/v1/requests/{}?wait_ms=30000", valid[0].id);
+    assert_eq!(cluster.get_path(OPERATOR, &path).await.status, 200);
+    let statuses = [
+        submit_twice("192.0.2.2", &vec![forged; 200]).await,
+        submit_twice("192.0.2.3", &vec![valid[0].clone(); 600]).await,
+    ];
+    assert_eq!(statuses, [429, 429]);
+}

@@ -36,7 +36,11 @@ use self::{
     queue::{FairQueue, QueuedRead, ReadClass},
     rate::{ReadRate, read_cpu_times},
 };
-use super::{ApiError, ApiResult, limit_wait, limits::ClientAddress};
+use super::{
+    ApiError, ApiResult, limit_wait,
+    limits::ClientAddress,
+    memory::{MemoryBudget, Reservation},
+};
 
 /// The packets, system calls and wakeups of one call cost about as much as this many proofs.
 const CALL_COST: usize = 4;
@@ -104,6 +108,7 @@ struct Call {
     arrived_at: Instant,
     /// `CALL_COST` until the first charge.
     unpaid_cost: AtomicUsize,
+    memory: Mutex<Option<Reservation>>,
 }
 
 impl Call {
@@ -162,6 +167,15 @@ pub async fn charge_call() {
     charge_read(0).await.ok();
 }
 
+/// Charges `byte_count` bytes, which the current call holds while it waits, to its client's memory
+/// budget until the call ends.
+pub fn reserve_call_memory(byte_count: usize) -> ApiResult<()> {
+    let add_bytes = |call: &Arc<Call>| {
+        (call.memory.lock().as_mut()).map_or(Ok(()), |memory| memory.add_bytes(byte_count))
+    };
+    CURRENT_CALL.try_with(add_bytes).unwrap_or(Ok(()))
+}
+
 /// Puts every route of `router` under one budget for `cpu_count` cores. Spawns a task.
 pub fn apply_read_budget(router: Router, cpu_count: usize) -> Router {
     apply_read_rate(router, ReadRate::new(cpu_count, Box::new(read_cpu_times)))
@@ -188,6 +202,12 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
         uri: request.uri().clone(),
         arrived_at: Instant::now(),
         unpaid_cost: AtomicUsize::new(CALL_COST),
+        memory: Mutex::new(
+            request
+                .extensions()
+                .get()
+                .map(MemoryBudget::create_reservation),
+        ),
     });
     let response = CURRENT_CALL.scope(call.clone(), next.run(request)).await;
     let is_transient = response.headers().contains_key(header::RETRY_AFTER);

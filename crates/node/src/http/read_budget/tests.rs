@@ -171,6 +171,23 @@ async fn delay_uncharged_responses_malformed_submissions_and_stream_events() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn refuse_call_while_waiting_calls_hold_the_memory_of_its_address() {
+    let hold_memory = async || {
+        reserve_call_memory(40 << 20)?;
+        sleep(Duration::from_secs(1)).await;
+        ApiResult::Ok(())
+    };
+    let server = apply_read_budget(Router::new().route("/", get(hold_memory)), 1);
+    let server = server.layer(axum::Extension(
+        MemoryBudget::default().create_address_budget(),
+    ));
+    for _ in 0..2 {
+        let results = run_calls(&server, "/", 2).await;
+        assert_eq!([results[0].0, results[1].0], [200, 429]);
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn read_idle_time_only_of_allowed_cores() {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 /// A connection is kept at least this long, so that its first request can arrive.
-const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConnectionState {
@@ -15,8 +15,8 @@ pub enum ConnectionState {
     Busy,
 }
 
-/// When a connection entered its state, and its number.
-type ConnectionKey = (Instant, u64);
+/// When a connection entered its state, when it was accepted, and its number.
+type ConnectionKey = (Instant, Instant, u64);
 /// Holds the state in which a connection was evicted.
 type EvictionSignal = watch::Sender<Option<ConnectionState>>;
 /// Indexed by `ConnectionState`.
@@ -36,7 +36,7 @@ impl OpenConnections {
             maps: self.maps.clone(),
             entry: Mutex::new((
                 ConnectionState::Idle,
-                (Instant::now(), self.connection_count),
+                (Instant::now(), Instant::now(), self.connection_count),
             )),
             eviction: EvictionSignal::default(),
         });
@@ -46,16 +46,16 @@ impl OpenConnections {
 
     /// Evicts the oldest call if calls hold over three quarters of `max_connections`. That is a stream
     /// or a long poll, because a submission ends with its commit. Otherwise it evicts the connection
-    /// that has been idle for longest, if that is `MIN_IDLE_DURATION`.
+    /// that has been idle for longest, once it has `MIN_CONNECTION_AGE`.
     pub fn evict_oldest(&self, max_connections: usize) {
         let [idle, busy] = &mut *self.maps.lock();
-        let (map, state, min_duration) = if 4 * busy.len() > 3 * max_connections {
+        let (map, state, min_age) = if 4 * busy.len() > 3 * max_connections {
             (busy, ConnectionState::Busy, Duration::ZERO)
         } else {
-            (idle, ConnectionState::Idle, MIN_IDLE_DURATION)
+            (idle, ConnectionState::Idle, MIN_CONNECTION_AGE)
         };
         if let Some(oldest) = map.first_entry()
-            && oldest.key().0.elapsed() >= min_duration
+            && oldest.key().1.elapsed() >= min_age
         {
             oldest.remove().send_replace(Some(state));
         }

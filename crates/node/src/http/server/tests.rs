@@ -217,3 +217,49 @@ async fn truncate_input_that_an_error_repeats() {
     let byte_count = socket.read_to_end(&mut Vec::new()).await.unwrap();
     assert!(byte_count < 1_000, "{byte_count}");
 }
+
+#[tokio::test]
+async fn admit_new_client_while_all_connections_keep_sending_short_requests() {
+    let address = start_server(Router::new().route("/", get(async || ())), 2).await;
+    for _ in 0..2 {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(async move {
+            while socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let result = timeout(TEST_TIMEOUT, start_request(address, "/")).await;
+    assert_eq!(&result.unwrap().1, b"200");
+}
+
+#[tokio::test]
+async fn slow_down_client_that_ignores_its_rate_limit() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let config = ApiConfig {
+        requests_per_second_per_address: 1,
+        ..ApiConfig::default()
+    };
+    tokio::spawn(serve_http(
+        listener,
+        Router::new(),
+        config,
+        std::future::pending(),
+    ));
+    let (mut socket, mut bytes) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    let (requests, start) = (
+        "GET / HTTP/1.1\r\n\r\n".repeat(2_000),
+        std::time::Instant::now(),
+    );
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    socket.readable().await.unwrap();
+    timeout(Duration::from_secs(1), socket.read_to_end(&mut bytes))
+        .await
+        .ok();
+    let count = String::from_utf8_lossy(&bytes)
+        .matches("HTTP/1.1 429")
+        .count();
+    let max_count = 101 * (start.elapsed().as_secs() as usize + 2);
+    assert!((1..=max_count).contains(&count), "{count}");
+}
