@@ -30,6 +30,8 @@ ACCOUNT_COUNT = len(PROGRAMS) + 1
 SLOW_BITS_PER_SECOND = 2_000_000
 SLOW_TRANSFER_COUNT = 10_000
 SLOW_IMPORT_COUNT = 10_000
+SLOW_PLEDGE_COUNT = 1_024
+BUNDLE_LENGTH = 64
 
 
 class Benchmark:
@@ -120,6 +122,42 @@ class Benchmark:
                 cache_file.unlink()
             self.measure_command(f"{arguments[0]}, slow", self.build_command(*arguments))
 
+    def measure_lender_commands(self) -> None:
+        """Pledges receipts of account 0 to account 1, and proves them."""
+        holder, output = 0, self.devnet.directory / "portfolio.json"
+        receipts = range(holder, SLOW_PLEDGE_COUNT * ACCOUNT_COUNT, ACCOUNT_COUNT)
+        key = ["--key", self.devnet.write_key_file(holder)]
+        pledges = [f"pledge {receipt} 1" for receipt in receipts]
+        commands: list[list[object]] = [
+            *(
+                ["bundle", *key, *pledges[start : start + BUNDLE_LENGTH]]
+                for start in range(0, len(pledges), BUNDLE_LENGTH)
+            ),
+            ["collateral", "--pledgee=1", "--receipt", *receipts],
+            ["holdings", "--account", holder, "--output", output],
+        ]
+        for arguments in commands:
+            self.measure_command(f"{arguments[0]}, lender, slow", self.build_command(*arguments))
+
+    def measure_governance_commands(self) -> None:
+        url = json.loads(self.registry_file.read_text())["operators"][0]["api_url"]
+
+        def build_command(operator: int, *arguments: object) -> list[object]:
+            config = self.devnet.directory / f"operator-{operator}" / "config.toml"
+            options = ["--config", config, "--url", url, "--json"]
+            return [self.devnet.binary, "governance", arguments[0], *options, *arguments[1:]]
+
+        self.measure_command("governance propose, slow", build_command(0, "propose", "refresh"))
+        proposal = json.loads(run_command(*build_command(0, "list")))["proposals"][0]["id"]
+        commands: list[list[object]] = [
+            ["list"],
+            ["approve", proposal],
+            ["withdraw", proposal],
+            ["export", "--directory", self.devnet.directory / "governance"],
+        ]
+        for arguments in commands:
+            self.measure_command(f"governance {arguments[0]}, slow", build_command(1, *arguments))
+
 
 @contextmanager
 def freeze_operators(devnet: Devnet) -> Iterator[None]:
@@ -157,6 +195,9 @@ def run_benchmark() -> int:
         start_devnet(Path(directory), str(options.binary.resolve()), **sizes) as devnet,
     ):
         benchmark, names = Benchmark(devnet, link), options.runs * options.programs
+        if link:
+            benchmark.measure_governance_commands()
+            benchmark.measure_lender_commands()
         for name in names:
             benchmark.measure_transfers(name, "slow" if link else "healthy")
         if link:

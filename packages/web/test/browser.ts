@@ -8,7 +8,7 @@ import { type Browser, type Page, chromium, firefox } from "playwright-core";
 export const PHONE = { viewport: { width: 375, height: 720 }, isMobile: true, hasTouch: true };
 
 /** Starts Chromium, or the Firefox at the path `FIREFOX` if that variable is set. */
-export function launchBrowser(): Promise<Browser> {
+export function launchBrowser(chromiumOptions: string[] = []): Promise<Browser> {
   if (process.env.FIREFOX)
     return firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX });
   const directories = (process.env.PATH ?? "").split(delimiter);
@@ -17,7 +17,10 @@ export function launchBrowser(): Promise<Browser> {
     directories.map((directory) => join(directory, "chromium")).find(existsSync);
   if (executablePath === undefined)
     throw new Error("install chromium, or set CHROMIUM to its path");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({
+    executablePath,
+    args: ["--disable-gpu", "--disable-quic", ...chromiumOptions],
+  });
 }
 
 /** Fills the form fields with the given ids. */
