@@ -31,7 +31,11 @@ impl Governance {
         }
         if let Some(ceremony) = &mut state.ceremony {
             times_ms.push(&mut ceremony.started_ms);
-            times_ms.extend(ceremony.agreement.as_mut().map(|(_, agreed_ms)| agreed_ms));
+            // Lost blocks may have abandoned the attempt, after which its recipients erase their shares.
+            if !ceremony.is_switch_ready {
+                ceremony.reports.clear();
+                ceremony.agreement = None;
+            }
         }
         for time_ms in times_ms {
             *time_ms = now_ms.min(*time_ms);

@@ -326,7 +326,7 @@ impl Frontend {
             .retain(|period, _| !exclusions.contains_period(*period));
         published
             .blocks
-            .retain(|_, (digest, _)| !exclusions.is_ahead_of_reset(&digest.record));
+            .retain(|height, _| !exclusions.has_exclusion_above(*height));
     }
 
     /// Stops answering from a state that is about to be replaced.

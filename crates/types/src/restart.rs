@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockHash, BlockRecord, Epoch, Height, OperatorId, Period, QuorumCertificate,
-    RegistryId, Round, SealedPeriods, View, encode,
-    limits::{MAX_EXPIRY_MS, PERIOD_MS},
+    Block, BlockHash, Epoch, Height, OperatorId, Period, QuorumCertificate, RegistryId, Round,
+    SealedPeriods, View, encode,
+    limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS, PERIOD_MS},
 };
 
 /// The bits of a view above these count the restarts of its epoch.
@@ -194,27 +194,27 @@ impl Exclusions {
     /// Returns the last run of the periods of `sealed` that are not excluded. A state from before an
     /// exclusion has none: the idle periods that it has sealed may lie after a reset of block time.
     pub fn restrict_periods(&self, mut sealed: SealedPeriods) -> Option<SealedPeriods> {
-        if self
-            .0
-            .last()
-            .is_some_and(|last| sealed.height < last.height)
-        {
+        if self.has_exclusion_above(sealed.height) {
             return None;
         }
+        // A reset excludes only this many periods before a jump, also if it ends in an exclusion.
+        let min_first = Period(sealed.last.0.saturating_sub(MAX_BACKLOG_PERIODS - 1));
         while let Some(periods) = self
             .iterate_ranges()
             .find(|periods| periods.contains(&sealed.last))
         {
             sealed.last = Period(periods.start.0.checked_sub(1)?);
+            sealed.first = sealed.first.max(min_first);
         }
         let ends = self.iterate_ranges().map(|periods| periods.end);
         sealed.first = (ends.filter(|end| *end <= sealed.last)).fold(sealed.first, Period::max);
         (sealed.first <= sealed.last).then_some(sealed)
     }
 
-    /// Returns whether a later restart has reset block time to before the block of `record`.
-    pub fn is_ahead_of_reset(&self, record: &BlockRecord) -> bool {
-        self.clamp_timestamp(record.height, record.timestamp_ms) < record.timestamp_ms
+    /// Returns whether a restart with excluded periods follows the block at `height`. That block may
+    /// be ahead of time, and the group may have signed a lost block of the same height.
+    pub fn has_exclusion_above(&self, height: Height) -> bool {
+        self.0.last().is_some_and(|last| height < last.height)
     }
 
     /// Limits `timestamp_ms`, of the block at `height`, to the time of each later restart. The

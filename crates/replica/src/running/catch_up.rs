@@ -77,8 +77,14 @@ impl Running {
         from: OperatorId,
         message: vidalia_consensus::Message,
     ) {
-        if let Body::Progress(progress) = &message.body {
-            self.record_claim(host, now, from, progress.committed_height);
+        match &message.body {
+            Body::Progress(progress) => {
+                self.record_claim(host, now, from, progress.committed_height);
+                (self.signed_chain.restart_claims).record_progress(from, message.epoch, progress);
+            }
+            // Only catch-up checks that a restart has taken effect.
+            Body::Block(block) if block.round.is_restart() => return,
+            _ => {}
         }
         if !self.is_epoch_outdated(host)
             && let Some(consensus) = &mut self.consensus
@@ -119,6 +125,17 @@ impl Running {
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
             catch_up::Message::Blocks { last, page } => {
+                let (claims, committee) = (
+                    &self.signed_chain.restart_claims,
+                    self.governance.get_committee(),
+                );
+                // A page with `last` ends at a hash that is already trusted.
+                if let (None, Some(block)) = (last, page.blocks.last())
+                    && block.round.is_restart()
+                    && !claims.is_block_confirmed(committee, block)
+                {
+                    return;
+                }
                 // A certificate from before a restart may commit a block that the restart abandoned.
                 let min_id = self.signed_chain.restart_id;
                 let verify = |certificate: &QuorumCertificate| {

@@ -90,16 +90,14 @@ impl Running {
                 }
                 Event::ViewCreated(sealed) => self.schedule_snapshot(host, sealed),
                 Event::Executed(record) => {
-                    let block = record.digest.record;
-                    if !self
-                        .signed_chain
-                        .check_block(block.height, block.block_hash)
-                    {
-                        tracing::error!(height = %block.height, "the log holds another block than this operator has signed");
+                    let (height, hash) =
+                        (record.digest.record.height, record.digest.record.block_hash);
+                    if !self.signed_chain.check_block(height, hash) {
+                        tracing::error!(%height, "the log holds another block than this operator has signed");
                         return self.abandon_diverged_state(host, self.summary.height);
                     }
                     self.executed_request_count += record.digest.record.results.size;
-                    if !self.governance.get_exclusions().is_ahead_of_reset(&block) {
+                    if !self.governance.get_exclusions().has_exclusion_above(height) {
                         self.signer.handle_executed(now, record.digest);
                         host.frontend.publish_block(record.digest);
                     }

@@ -3,7 +3,7 @@
 use vidalia_checkpoint::SigningLimit;
 use vidalia_types::{Block, BlockHash, ChainPosition, Height, Period, RestartId};
 
-use super::{Running, RunningCompletion};
+use super::{Running, RunningCompletion, restarts::RestartClaims};
 use crate::{Capability, host::Host, signed_block::SignedBlock};
 
 pub(super) struct SignedChain {
@@ -14,6 +14,7 @@ pub(super) struct SignedChain {
     latest: SignedBlock,
     /// The consensus epoch of the last committed block.
     pub restart_id: RestartId,
+    pub restart_claims: RestartClaims,
     /// Whether the chain has reached the height that the file had when the state was loaded.
     pub has_reached_signed_block: bool,
     /// The chain has another block at that height, or a quorum has committed a conflicting one.
@@ -29,6 +30,7 @@ impl SignedChain {
             durable,
             latest: SignedBlock::default(),
             restart_id: RestartId::default(),
+            restart_claims: RestartClaims::default(),
             has_reached_signed_block: snapshot_height >= durable.height,
             has_conflict: false,
             uncertified_height: None,

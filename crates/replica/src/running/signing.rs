@@ -24,6 +24,7 @@ pub(super) fn restore_signer(
 ) -> ThresholdSigner {
     let (mut signer, governance) = (create_signer(host), ledger.get_governance());
     let exclusions = governance.get_exclusions();
+    host.frontend.remove_excluded(exclusions);
     // Periods below the snapshot may still be unsigned, but their records are not trusted if
     // they can stem from a state that has diverged.
     let min_height = host.frontend.get_log().get_diverged_end();
@@ -46,7 +47,9 @@ pub(super) fn restore_signer(
         signer.restore_checkpoint(checkpoint);
         host.frontend.publish_checkpoint(checkpoint);
     }
-    for digest in ledger.get_reader().get_recent_digests() {
+    let mut digests = ledger.get_reader().get_recent_digests();
+    digests.retain(|digest| !exclusions.has_exclusion_above(digest.record.height));
+    for digest in digests {
         signer.handle_executed(now, digest);
         host.frontend.publish_block(digest);
     }

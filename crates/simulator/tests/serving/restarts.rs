@@ -297,11 +297,9 @@ fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> R
 
 /// Stops all four operators, and restores the first three, which then hold the same blocks.
 fn halt_by_restoring(cluster: &mut Cluster, backups: Vec<Disks>) -> Result<(), Violation> {
-    let (all, restored) = (list_operators(0..4), list_operators(0..3));
-    stop_operators(cluster, &all);
-    for (operator, backup) in restored.iter().zip(backups) {
-        cluster.restore_data(*operator, backup);
-    }
+    let restored = list_operators(0..3);
+    cluster.stop_operator(OperatorId(3));
+    restore_disks(cluster, &restored, backups);
     start_operators(cluster, &restored)?;
     cluster.run_until_halted(&restored)?;
     stop_operators(cluster, &restored);
@@ -347,11 +345,7 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
         scenario.setup.protocol_version = protocol_version;
         let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
         let (restored, holder) = (list_operators(0..3), OperatorId(3));
-        let backups = Vec::from_iter(
-            restored
-                .iter()
-                .map(|id| cluster.get_disks(*id).copy_files()),
-        );
+        let backups = copy_disks(&mut cluster, &restored);
         cluster.run_for(1_000)?;
         let (id, request) = sign_transfer(&cluster, 1, cluster.get_unix_ms() + 59_000);
         assert!(cluster.submit_request(0, &request)?);
@@ -475,11 +469,7 @@ fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<
         list_operators(0..3),
         OperatorId(3),
     );
-    let backups = Vec::from_iter(
-        restored
-            .iter()
-            .map(|id| cluster.get_disks(*id).copy_files()),
-    );
+    let backups = copy_disks(&mut cluster, &restored);
     cluster.run_for(5_000)?;
     halt_by_restoring(&mut cluster, backups)?;
     cluster.restart_registry(&restored)?;
@@ -525,4 +515,186 @@ fn backfill_missed_checkpoints_below_the_future_ones_after_a_reset() -> Result<(
     cluster.run_until(60_000, |_| {
         frontend.get_checkpoint(period).unwrap().is_some()
     })
+}
+
+fn copy_disks(cluster: &mut Cluster, operators: &OperatorSet) -> Vec<Disks> {
+    Vec::from_iter(
+        operators
+            .iter()
+            .map(|id| cluster.get_disks(*id).copy_files()),
+    )
+}
+
+fn restore_disks(cluster: &mut Cluster, operators: &OperatorSet, backups: Vec<Disks>) {
+    stop_operators(cluster, operators);
+    for (operator, backup) in operators.iter().zip(backups) {
+        cluster.restore_data(*operator, backup);
+    }
+}
+
+#[test]
+fn keep_group_key_if_lost_blocks_have_retired_ready_newcomers() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 30_000;
+    })?;
+    let members = list_operators(0..4);
+    let newcomers = OperatorSet::from_iter((0..3).map(|_| cluster.create_newcomer()));
+    // The switch waits for operator 6, which withholds its report.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Forward(_) if envelope.from == OperatorId(6) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&newcomers, &OperatorSet::new());
+    cluster.run_until(80_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony()).is_some_and(|ceremony| ceremony.reports.len() == 6)
+    })?;
+    cluster.run_for(500)?;
+    let backups = copy_disks(&mut cluster, &members);
+    cluster.propose_membership(&OperatorSet::new(), &newcomers);
+    cluster.run_until(10_000, |cluster| {
+        (newcomers.iter()).all(|id| cluster.get_governance(*id).unwrap().is_retired(*id))
+    })?;
+    cluster.run_for(200)?;
+    stop_operators(&mut cluster, &newcomers);
+    restore_disks(&mut cluster, &members, backups);
+    // The administrators do not repeat the lost removal.
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    start_operators(&mut cluster, &members)?;
+    cluster.run_until_halted(&members)?;
+    stop_operators(&mut cluster, &members);
+    cluster.restart_registry(&members)?;
+    start_operators(&mut cluster, &members)?;
+    cluster.run_for(35_000)?;
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    assert_eq!(
+        governance.get_committee().members.len(),
+        members.len(),
+        "a committee with 4 shares and a quorum of 5 has taken over"
+    );
+    run_until_signing(&mut cluster, &members)
+}
+
+#[test]
+fn sign_no_earlier_period_when_block_time_jumps_into_an_exclusion() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let (future_ms, mut first_period) = (cluster.get_unix_ms() + 86_400_000, Period(u64::MAX));
+    for _ in 0..2 {
+        cluster.start_with_future_clocks(&all, (future_ms - cluster.get_unix_ms()) as i64)?;
+        cluster.run_for(6_000)?;
+        halt_by_correcting_clocks(&mut cluster, &all)?;
+        stop_operators(&mut cluster, &all);
+        let (file, _) = cluster.restart_registry(&all)?;
+        first_period = first_period.min(file.document.excluded_periods.start);
+        start_operators(&mut cluster, &all)?;
+        run_until_signing(&mut cluster, &all)?;
+    }
+    let log = cluster.get_frontend(OBSERVER).unwrap().get_log();
+    let periods = Period::from_timestamp(cluster.get_unix_ms())..first_period;
+    assert_eq!(
+        log.list_signed_periods(periods, 1).unwrap(),
+        [],
+        "a future period is signed and not excluded"
+    );
+    Ok(())
+}
+
+#[test]
+fn keep_state_despite_signature_of_lost_block_below_the_base() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    // The checker cannot follow two chains of unsigned blocks from one backup.
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    let now_ms = cluster.get_unix_ms();
+    cluster.run_for(Period::from_timestamp(now_ms).get_end_ms() + 400 - now_ms)?;
+    let earlier_backups = copy_disks(&mut cluster, &all);
+    cluster.run_for(1_200)?;
+    let later_backups = copy_disks(&mut cluster, &all);
+    let height = cluster.get_frontend(OBSERVER).unwrap().get_status().height;
+
+    restore_disks(&mut cluster, &all, earlier_backups);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(6_000)?;
+    cluster.deliver_input(0, vidalia_replica::Input::RequestBlockSignature(height))?;
+    cluster.run_for(1_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let lost_digest = frontend.get_block_digest(height).unwrap().unwrap();
+    let message = Message::Signing(vidalia_checkpoint::Message::Signatures(vec![
+        GroupSignature {
+            statement: Statement::Block(lost_digest),
+            signature: frontend.get_block_signature(height).unwrap(),
+        },
+    ]));
+
+    restore_disks(&mut cluster, &all, later_backups);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_until_halted(&all)?;
+    stop_operators(&mut cluster, &all);
+    assert!(cluster.restart_registry(&all)?.0.document.base_height >= height);
+    // The second start loads a state that already has the exclusion.
+    for _ in 0..2 {
+        start_operators(&mut cluster, &all)?;
+        run_until_signing(&mut cluster, &all)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        assert_ne!(
+            frontend.get_block_digest(height).unwrap().unwrap(),
+            lost_digest
+        );
+        cluster.inject_message(OperatorId(3), Recipient::All, &message)?;
+        cluster.run_for(3_000)?;
+        assert_eq!(frontend.get_status().rebuild_count, 0);
+        stop_operators(&mut cluster, &all);
+    }
+    Ok(())
+}
+
+#[test]
+fn forget_future_checkpoints_after_passing_a_reset_by_a_snapshot() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.start_with_future_clocks(&all, 86_400_000)?;
+    cluster.run_for(5_000)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
+    let (quorum, absent) = (list_operators(0..3), OperatorId(3));
+    cluster.set_filter(move |envelope| match envelope.to == absent {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    stop_operators(&mut cluster, &quorum);
+    cluster.restart_registry(&quorum)?;
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &quorum)?;
+    cluster.run_for(40_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    let frontend = cluster.get_frontend(absent).unwrap();
+    cluster.run_until(30_000, |_| frontend.get_status().rebuild_count == 1)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_signing(&mut cluster, &all)
+}
+
+#[test]
+fn ignore_superseded_document_that_a_withheld_endorsement_completes() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    let (absent, faulty) = (OperatorId(2), OperatorId(3));
+    let endorsers = &all - &[absent].into();
+    let superseded = cluster.draft_restart(&endorsers)?;
+    let endorsements = [0, 1, 3].map(|id| endorse_document(&cluster, id, &superseded).unwrap());
+    let faulty_disks = cluster.get_disks(faulty).copy_files();
+    cluster.restart_registry(&endorsers)?;
+    *cluster.get_disks(faulty) = faulty_disks;
+    cluster
+        .open_stopped_operator(faulty)?
+        .apply_document(&superseded, &endorsements)?;
+    cluster.mark_byzantine(faulty);
+    start_operators(&mut cluster, &[absent, faulty].into())?;
+    cluster.run_for(3_000)?;
+    start_operators(&mut cluster, &list_operators(0..2))?;
+    run_until_signing(&mut cluster, &list_operators(0..3))
 }

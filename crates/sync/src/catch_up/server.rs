@@ -96,12 +96,18 @@ impl Reader {
     /// Returns the height of the certified block that ends the page from `first`. It is beyond
     /// the largest page only if no block before it has a certificate.
     fn find_page_end(&mut self, first: Height) -> StorageResult<Option<Height>> {
-        let mut end = None;
+        let (mut end, mut is_end_restart) = (None, false);
         for (block_count, height) in (1..).zip((first.0..=u64::MAX).map(Height)) {
             let Some((block, certificate)) = self.read_block(height)? else {
                 break;
             };
-            end = certificate.map(|_| height).or(end);
+            if certificate.is_some() {
+                (end, is_end_restart) = (Some(height), block.round.is_restart());
+            }
+            // A client accepts endorsements only of the current restart, so the page continues.
+            if is_end_restart {
+                continue;
+            }
             if block.is_final
                 || (certificate.is_some() && block_count >= self.limits.min_page_blocks)
                 || (end.is_some() && block_count >= self.limits.max_page_blocks)

@@ -311,3 +311,24 @@ fn count_only_members_toward_the_honest_height() {
     }
     assert_eq!(client.get_claims().find_honest_height(0), Height(7));
 }
+
+#[test]
+fn end_page_at_restart_block_only_if_no_later_block_has_a_certificate() {
+    for (run_lengths, expected) in [(&[3][..], 3), (&[3, 1, 1], 4), (&[3, 4], 7)] {
+        let mut chain = build_chain(OperatorId(0), run_lengths, usize::MAX);
+        let document = RestartDocument {
+            number: 1,
+            ..RestartDocument::default()
+        };
+        Arc::make_mut(&mut chain[2].block).round = document.build_block().round;
+        let request = Request::Blocks {
+            first: Height(1),
+            last: None,
+        };
+        let job = create_server(&chain).build_job(Queue::Transfer, request);
+        let (Message::Blocks { page, .. }, _) = job.run().unwrap() else {
+            panic!("expected a page");
+        };
+        assert_eq!(page.blocks.last().unwrap().height, Height(expected));
+    }
+}
