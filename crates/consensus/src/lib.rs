@@ -11,7 +11,9 @@
     clippy::unwrap_used
 )]
 
+mod abbreviation;
 mod backoff;
+mod bounded_list;
 mod chain;
 mod context;
 mod engine;

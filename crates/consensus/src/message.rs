@@ -1,6 +1,6 @@
 //! Peer messages of lanes and consensus.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
@@ -9,9 +9,7 @@ use vidalia_types::{
     limits::MAX_OPERATORS,
 };
 
-use crate::{Proposal, limits::MAX_LANE_BATCHES};
-
-use crate::Progress;
+use crate::{Progress, Proposal, bounded_list::read_bounded_list, limits::MAX_LANE_BATCHES};
 
 /// Hash-to-curve domain separation tag of every `Statement`.
 pub const CONSENSUS_DST: &[u8] = b"VIDALIA_CONSENSUS_V1_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -61,18 +59,6 @@ pub struct ProbeReply {
 
 /// Most queries in one request: every uncommitted sequence of every lane.
 const MAX_QUERIES: usize = MAX_OPERATORS * MAX_LANE_BATCHES as usize;
-
-/// Decodes a list of at most `MAX_LENGTH` items, for items that are much larger than their encoding.
-pub(crate) fn read_bounded_list<T: BorshDeserialize, R: io::Read, const MAX_LENGTH: usize>(
-    reader: &mut R,
-) -> io::Result<Vec<T>> {
-    let length = u32::deserialize_reader(reader)? as usize;
-    if length > MAX_LENGTH {
-        let message = format!("expected a list of at most {MAX_LENGTH} items, got {length}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    (0..length).map(|_| T::deserialize_reader(reader)).collect()
-}
 
 /// The content of a `Message`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

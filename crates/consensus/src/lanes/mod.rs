@@ -8,12 +8,13 @@ mod repair;
 mod scheduler;
 mod serving;
 mod store;
+mod verdict;
 mod verification;
 
+pub use self::verdict::VerifiedBatches;
 pub(crate) use own::OwnLane;
 pub use own::sign_batch;
 pub(crate) use recent::RecentRequests;
 pub(crate) use repair::Repair;
 pub(crate) use scheduler::{Demand, ReceivedBatch, Scheduler};
 pub(crate) use store::{Lane, Lanes, Slot};
-pub use verification::VerifiedBatches;

@@ -19,7 +19,8 @@ use vidalia_types::{Batch, BatchDigest, ParsedBatch};
 use super::{
     Lanes,
     recent::SharedRequests,
-    verification::{Group, VerifiedBatches, start_job},
+    verdict::VerifiedBatches,
+    verification::{Group, start_job},
 };
 use crate::{
     context::Context,

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use rand::RngExt;
 use vidalia_crypto::{SignatureBatch, SignatureScheme};
 use vidalia_types::{
-    BATCH_NAMESPACE, Batch, Committee, Epoch, Job, ParsedBatch, Queue, REQUEST_NAMESPACE,
-    RegistryId,
+    BATCH_NAMESPACE, Batch, Committee, Job, ParsedBatch, Queue, REQUEST_NAMESPACE, RegistryId,
 };
 
-use super::recent::SharedRequests;
+use super::{
+    recent::SharedRequests,
+    verdict::{Verdict, VerifiedBatches},
+};
 use crate::context::{Action, Context};
 
 /// The batches that one sender contributed to a job.
@@ -32,21 +34,6 @@ struct JobParameters {
     recent: SharedRequests,
     now_ms: u64,
     seed: [u8; 32],
-}
-
-pub(super) struct Verdict {
-    pub sender: usize,
-    pub positions: Vec<(usize, u64)>,
-    /// `None` if any batch of the sender is invalid.
-    pub batches: Option<Vec<Arc<ParsedBatch>>>,
-}
-
-/// The result of a verification job.
-pub struct VerifiedBatches {
-    pub(super) epoch: Epoch,
-    pub(super) verdicts: Vec<Verdict>,
-    /// The signatures that the job has checked.
-    pub signature_count: usize,
 }
 
 pub(super) fn start_job(
