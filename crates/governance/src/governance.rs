@@ -14,7 +14,8 @@ use vidalia_types::{
 
 use crate::{
     CeremonyState, GenesisError, GovernanceError, GovernanceOperation,
-    genesis::build_genesis_roster, leaders::Leaders, proposals::ProposalState, roster::Roster,
+    genesis::build_genesis_roster, leader_state::Leaders, proposal_state::ProposalState,
+    roster::Roster,
 };
 
 /// Least time between two operations of one operator whose checks are expensive.

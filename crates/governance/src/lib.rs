@@ -14,15 +14,18 @@
 
 mod activation;
 mod ceremony;
+mod ceremony_state;
 mod epochs;
 mod error;
 mod genesis;
 mod governance;
 mod identity;
+mod leader_state;
 mod leaders;
 mod leaves;
 mod operation;
 mod parameters;
+mod proposal_state;
 mod proposals;
 mod restart;
 mod roster;
@@ -32,7 +35,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 
-pub use ceremony::{CeremonyState, DealingEntry};
+pub use ceremony_state::{CeremonyState, DealingEntry};
 pub use error::GovernanceError;
 pub use genesis::{GenesisError, validate_genesis};
 pub use governance::{Governance, SiteTable};
@@ -41,5 +44,6 @@ pub use identity::{
 };
 pub use leaves::LeavesError;
 pub use operation::*;
-pub use proposals::{MAX_PROPOSAL_LIFETIME_MS, ProposalStatus};
+pub use proposal_state::ProposalStatus;
+pub use proposals::MAX_PROPOSAL_LIFETIME_MS;
 pub use summary::*;

@@ -8,7 +8,9 @@ use vidalia_types::{
     limits::MAX_REQUEST_BYTES,
 };
 
-use crate::{CeremonyId, Change, Governance, Proposal, ProposalStatus, proposals::ProposalState};
+use crate::{
+    CeremonyId, Change, Governance, Proposal, ProposalStatus, proposal_state::ProposalState,
+};
 
 /// Most encoded bytes of the proposals whose content a summary includes unrequested. Any one
 /// proposal fits; the open proposals of faulty members can take 100 times as much.

@@ -7,7 +7,7 @@ use vidalia_types::{
 };
 
 use super::*;
-use crate::{leaders::FAILURE_MEMORY_TERMS, testing::derive_group_secret};
+use crate::{leader_state::FAILURE_MEMORY_TERMS, testing::derive_group_secret};
 
 const TERM_PERIODS: u64 = 300;
 
