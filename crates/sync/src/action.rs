@@ -3,9 +3,10 @@
 use std::{fmt, sync::Arc};
 
 use vidalia_ledger::{ChunkId, LedgerResult, Manifest, SnapshotAssembler};
+use vidalia_storage::TermsChunk;
 use vidalia_types::{Job, OperatorId, OperatorIdentity, Recipient};
 
-use crate::{Item, Message, backfill::BackfillEvent, scrub::ScrubCursor, terms::TermsEvent};
+use crate::{Item, Message, backfill::BackfillEvent, scrub_cursor::ScrubCursor};
 
 /// An output of a core.
 #[derive(Debug)]
@@ -66,4 +67,32 @@ pub(crate) enum Event {
     SnapshotStored,
     Backfill(BackfillEvent),
     Scrubbed(ScrubCursor),
+}
+
+/// The result of a job of a `TermsTransfer`.
+pub(crate) enum TermsEvent {
+    /// The local file of `segment` matches the manifest.
+    Intact {
+        segment: u64,
+        byte_count: u64,
+    },
+    /// Each chunk of `segment` is either complete and verified, or an unverified prefix.
+    Salvaged {
+        segment: u64,
+        chunks: Vec<TermsChunk>,
+    },
+    /// A complete chunk, of which `reused_bytes` were local.
+    Verified {
+        chunk: TermsChunk,
+        reused_bytes: u64,
+    },
+    /// A local prefix and a peer's suffix did not verify together, so either may be wrong.
+    Mismatched {
+        chunk_index: u64,
+    },
+    Written {
+        segment: u64,
+    },
+    /// These full segments of the manifest have no sealed file.
+    Listed(Vec<u64>),
 }

@@ -20,6 +20,7 @@ mod offers;
 mod progress;
 mod repair;
 mod scrub;
+mod scrub_cursor;
 mod server;
 mod serving_queue;
 mod survey;

@@ -17,7 +17,11 @@ use vidalia_storage::{
 };
 use vidalia_types::OperatorId;
 
-use crate::{Item, action::Event, worker::Worker};
+use crate::{
+    Item,
+    action::{Event, TermsEvent},
+    worker::Worker,
+};
 
 /// Most segments in memory. With several, a slow chunk delays only its own segment.
 const MAX_OPEN_SEGMENTS: u64 = 16;
@@ -28,34 +32,6 @@ const TYPICAL_ENTRY_BYTES: u64 = 500;
 /// Fewest pending segments that are worth deferring.
 const MIN_DEFERRED_SEGMENTS: usize = 4;
 const SEGMENT_CHUNKS: u64 = SEGMENT_TERMS / TERMS_PER_CHUNK;
-
-/// The result of a job of a `TermsTransfer`.
-pub(crate) enum TermsEvent {
-    /// The local file of `segment` matches the manifest.
-    Intact {
-        segment: u64,
-        byte_count: u64,
-    },
-    /// Each chunk of `segment` is either complete and verified, or an unverified prefix.
-    Salvaged {
-        segment: u64,
-        chunks: Vec<TermsChunk>,
-    },
-    /// A complete chunk, of which `reused_bytes` were local.
-    Verified {
-        chunk: TermsChunk,
-        reused_bytes: u64,
-    },
-    /// A local prefix and a peer's suffix did not verify together, so either may be wrong.
-    Mismatched {
-        chunk_index: u64,
-    },
-    Written {
-        segment: u64,
-    },
-    /// These full segments of the manifest have no sealed file.
-    Listed(Vec<u64>),
-}
 
 /// The segments that wait until the snapshot is stored. None has a sealed file, so after a kill
 /// `Ledger::load` fails and the transfer resumes.
