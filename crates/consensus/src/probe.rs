@@ -1,7 +1,7 @@
 //! Decides after a start whether the vote log is complete, and fences an operator whose is not.
 //!
 //! The operator asks every peer, with a nonce, for the latest vote of its own that the peer has
-//! seen. A vote beyond the log, or a missing log, means amnesia: the operator then abstains until
+//! seen. A vote beyond the log, or a missing log, marks the log incomplete: the operator abstains until
 //! a block beyond every round in which it can have voted is committed.
 //!
 //! A newcomer without a log does the same before it is a member. That commit shows that the epoch

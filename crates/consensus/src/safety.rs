@@ -117,7 +117,7 @@ pub fn compute_fence(view: View, certified_round: Round) -> Round {
     })
 }
 
-/// Ends amnesia if `committed_round`, the round of a committed block, is above `fence`.
+/// Ends abstention if `committed_round`, the round of a committed block, is above `fence`.
 /// `highest` is a certificate of at least `committed_round`.
 pub fn try_pass_fence(
     state: &mut SafetyState,

@@ -25,7 +25,7 @@ pub struct Model {
     pub max_uncertified_blocks: usize,
     /// Most power losses between a decision, its write and its message.
     pub restart_count: u8,
-    /// Most lost disks. One operator at a time has amnesia.
+    /// Most lost disks. One operator at a time has an incomplete vote log.
     pub wipe_count: u8,
     pub mutation: Option<Mutation>,
 }
@@ -51,6 +51,6 @@ pub enum Mutation {
     NoNewViewCertificate,
     /// Descendants of a final block are executed.
     DescendantsExecuted,
-    /// An epoch switch ends amnesia.
-    SwitchEndsAmnesia,
+    /// An epoch switch ends abstention.
+    SwitchEndsAbstention,
 }

@@ -104,7 +104,7 @@ fn check_epoch_handover() {
         &HANDOVER,
         &[
             (Mutation::DescendantsExecuted, Violation::ConflictingCommits),
-            (Mutation::SwitchEndsAmnesia, Violation::ContradictoryVote),
+            (Mutation::SwitchEndsAbstention, Violation::ContradictoryVote),
         ],
     );
 }

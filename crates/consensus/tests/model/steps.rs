@@ -16,7 +16,7 @@ pub enum Step {
     Wipe,
     /// Adopts the fence and the lock that the replies of the other honest operators give.
     SetFence(Round, Round),
-    /// Ends amnesia with a lock on a block that committed above the fence.
+    /// Ends abstention with a lock on a block that committed above the fence.
     Resume(Round),
     SwitchEpoch,
 }
@@ -222,7 +222,7 @@ impl Model {
             Step::SwitchEpoch => {
                 let start = Round::get_epoch_start(operator.view.epoch + 1);
                 let is_intact = operator.memory == Memory::Intact
-                    || self.has_mutation(Mutation::SwitchEndsAmnesia);
+                    || self.has_mutation(Mutation::SwitchEndsAbstention);
                 let memory = if is_intact {
                     Memory::Intact
                 } else {

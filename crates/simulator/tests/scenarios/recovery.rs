@@ -200,7 +200,7 @@ fn keep_signing_when_rebuilt_operators_replace_killed_ones() {
     (0..SEED_COUNT).for_each(|seed| run_wipe_and_kill(seed, OPERATOR_COUNT));
 }
 
-/// The peers have restarted since the operator's last vote, so only its missing log shows amnesia.
+/// The peers have restarted since the operator's last vote, so only its missing log shows the loss.
 #[test]
 fn abstain_after_a_wipe_that_no_peer_can_see() {
     let mut scenario = Scenario::new(0, Setup::new(4));
