@@ -30,9 +30,18 @@ its signed periods.
 | 1 year, local, empty files | 2.5 s | 93 us | 24 us | 0.19 ms | 187 MB, at most 340 |
 
 docs/history.md has the same on a real process. Its old segments have periods but no heights, because a real
-chain cannot be put at height 315 million. A year in one directory still takes 13 s to start and 26% of a core.
-I did not profile that; each start and each snapshot lists the directory several times. Subdirectories would
-fix it, but would change the layout for a case that needs 136 TB in one directory.
+chain cannot be put at height 315 million. A year in one directory took 13 s to start and 26% of a core, and the
+first guess was that listings caused both. A second model profiled it, at a load average of 45 to 70:
+
+| Cause | Cost | State |
+|---|---|---|
+| A start lists the 1,971,000 names at least eight times | over 60% of the first 6 s of CPU time | open |
+| Each snapshot lists them again | 7 s in the kernel's listing every 120 s, or 6% of a core | open |
+| `list_signed_periods` counted its results before each segment, in quadratic time | `status` still failed after 200 s and 152 s of CPU time; now it succeeds after 65 and 76 s, with 49 and 60 s (test profile) | fixed |
+| The search for checkpoint gaps opens every local segment | most of those 49 to 60 s | open |
+| The simulated segments have no checkpoints, so the scrubber reports 64 lost a second, and a loss restarts that search | 74% of a core in total | caused by the benchmark, but one real loss also costs a whole search |
+
+Subdirectories would fix the listings, but would change the layout for a case that needs 136 TB in one directory.
 
 ## Trust
 

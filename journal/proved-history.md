@@ -91,3 +91,10 @@ and to name the cause of a read that has taken 4.5 s.
 Playwright 1.66 sends a command that Firefox 153 ESR lacks, so the tests use 1.64. It reports no download
 there. One scripted run, which is not a test, served the page and a mock operator over HTTPS to both
 browsers, and found the file that Firefox saved.
+
+## Review by a second model
+
+The command line, JavaScript and Python gave the expected verdict on 1,383 cases from a running cluster, of
+which 24 were true. The defects were around the verifiers. `verify` checked each entry of a list by itself, so
+it accepted a `totals` file with a site removed, repeated or from another checkpoint. The page could not read
+a list, and its verdict on an old file omitted a suspension.
