@@ -2,20 +2,19 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::CeremonyError;
 use vidalia_consensus::ChainLimits;
 use vidalia_crypto::{EntropySource, SignatureScheme};
 use vidalia_ledger::{Ledger, LedgerError, LedgerResult};
 use vidalia_storage::{ArchiveStore, FileSystem, StorageError, StorageResult};
-use vidalia_sync::catch_up::{self, CatchUpLimits};
+use vidalia_sync::catch_up::CatchUpLimits;
 use vidalia_types::{
-    BlsPublicKey, Channel, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
+    BlsPublicKey, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
 
 use crate::{
-    Frontend, PeerDirectory, Submission, TimeMessage, VersionApproval, VersionReport,
-    running::RunningCompletion,
+    Frontend, PeerDirectory, Submission, VersionApproval, message::Message,
+    running::completion::RunningCompletion,
 };
 
 /// Limits on numbers of blocks, equal on all operators. A node always has the defaults; the
@@ -57,42 +56,6 @@ pub struct Environment {
     pub secrets: Arc<dyn FileSystem>,
     pub settings: Settings,
     pub entropy: EntropySource,
-}
-
-/// A message between operators.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    Consensus(vidalia_consensus::Message),
-    Signing(vidalia_checkpoint::Message),
-    Sync(vidalia_sync::Message),
-    CatchUp(catch_up::Message),
-    /// A governance request of a future member, which has no lane yet.
-    Forward(Vec<u8>),
-    Versions(VersionReport),
-    Time(TimeMessage),
-}
-
-impl Message {
-    pub fn get_channel(&self) -> Channel {
-        match self {
-            Self::Consensus(message) if message.is_lane_traffic() => Channel::Lane,
-            Self::Consensus(_)
-            | Self::Signing(_)
-            | Self::Versions(_)
-            | Self::Forward(_)
-            | Self::Time(_) => Channel::Control,
-            Self::CatchUp(message) => message.get_channel(),
-            Self::Sync(_) => Channel::Bulk,
-        }
-    }
-
-    /// Returns whether a round, a view change or a signature waits for this `Control` message.
-    pub fn is_urgent(&self) -> bool {
-        match self {
-            Self::Signing(message) => message.is_urgent(),
-            _ => matches!(self, Self::Consensus(_)),
-        }
-    }
 }
 
 /// The result of a job, which the driver returns unchanged.

@@ -1,28 +1,16 @@
 //! Following commits that consensus has missed.
 
-use rand::RngExt;
 use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
-use vidalia_sync::catch_up::{self, CatchUpClient};
+use vidalia_sync::catch_up;
 use vidalia_types::{
     ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
 };
 
-use super::{Running, RunningCompletion};
+use super::{Running, completion::RunningCompletion};
 use crate::{Message, host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
-
-pub(super) fn create_client(host: &mut Host, committee: &Committee) -> CatchUpClient {
-    let (local, limits) = (&host.local, host.settings.limits.catch_up);
-    CatchUpClient::new(
-        local.registry_id,
-        limits,
-        committee,
-        local.id,
-        host.rng.random(),
-    )
-}
 
 impl Running {
     /// Makes catch-up count the committee that continues from `position`.

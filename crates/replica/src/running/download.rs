@@ -3,27 +3,11 @@
 //! A snapshot needs a checkpoint, and a checkpoint may need this operator's share. An operator that
 //! stopped executing to wait for a snapshot could therefore stop checkpoints for ever.
 
-use vidalia_ledger::LedgerResult;
-use vidalia_sync::{Action, Completion, Item, Message as SyncMessage, SyncClient};
+use vidalia_sync::{Action, Item, Message as SyncMessage};
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
-use super::{Rebuild, Running, RunningCompletion};
+use super::{Rebuild, Running, completion::RunningCompletion, task_state::Download};
 use crate::{Message, host::Host};
-
-pub(crate) struct Download {
-    pub client: Box<SyncClient>,
-    /// The height of the offer that started the download, which ends if blocks reach it first.
-    height: Height,
-    /// The jobs that have started. The client also counts those that only its next poll returns.
-    running_job_count: usize,
-}
-
-impl Download {
-    pub(super) fn finish_job(&mut self, now: Now, completion: Completion) -> LedgerResult<()> {
-        self.running_job_count -= 1;
-        self.client.handle_completion(now, completion)
-    }
-}
 
 impl Running {
     pub(super) fn poll_download(&mut self, host: &mut Host, now: Now) {

@@ -4,7 +4,7 @@ use vidalia_consensus::CommittedBlock;
 use vidalia_storage::Record;
 use vidalia_types::{Height, Now, SealedPeriods};
 
-use super::{Rebuild, Running, RunningCompletion};
+use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{
     executor::{CompleteBlock, Event, Execution},
     host::Host,

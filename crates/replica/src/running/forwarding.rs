@@ -2,7 +2,6 @@
 
 use rand::seq::IndexedRandom;
 use vidalia_ceremony::MAX_RECIPIENT_REQUEST_BYTES;
-use vidalia_peers::RateLimiter;
 use vidalia_types::{
     Now, Operation, OperatorId, OperatorIdentity, RawRequest, Recipient, RequestBody, Signer,
     decode,
@@ -20,15 +19,6 @@ const AVERAGE_RATE_DIVISOR: usize = 16;
 const PEAK_RATE_DIVISOR: usize = 4;
 /// Least cost of a request, which bounds the signature checks on the core's thread.
 const MIN_COST_MS: usize = 250;
-
-/// The rates of the newcomers at this member. A token is one millisecond of a rate.
-pub(super) struct ForwardLimiter(RateLimiter<Option<OperatorId>>);
-
-impl Default for ForwardLimiter {
-    fn default() -> Self {
-        Self(RateLimiter::new(1_000, 1_000))
-    }
-}
 
 /// Returns whether `request` is one governance operation in the name of `sender`.
 fn is_own_operation(request: &[u8], sender: &OperatorIdentity) -> bool {

@@ -1,6 +1,8 @@
 //! An operator that has a ledger: from the replay of its log until the state must be replaced.
 
 mod catch_up;
+pub(crate) mod completion;
+mod components;
 mod download;
 mod execution;
 mod forwarding;
@@ -9,48 +11,31 @@ mod repair;
 mod restarts;
 mod restrictions;
 mod signed_chain;
+mod signed_chain_state;
 mod signing;
 mod snapshots;
+mod task_state;
 mod versions;
 
 use std::sync::Arc;
 
 use rand::RngExt;
 use vidalia_checkpoint::{Subject, ThresholdSigner};
-use vidalia_consensus::{Consensus, VerifiedBatches, VotedBlock};
+use vidalia_consensus::{Consensus, VotedBlock};
 use vidalia_governance::Governance;
-use vidalia_ledger::{Ledger, LedgerReader, LedgerResult, SnapshotWriter};
-use vidalia_storage::{Record, Recovered, StorageResult};
-use vidalia_sync::{
-    RepairClient, SnapshotSurvey,
-    catch_up::{CatchUpClient, FetchedBatches},
-};
+use vidalia_ledger::{Ledger, LedgerReader};
+use vidalia_storage::{Record, Recovered};
+use vidalia_sync::{RepairClient, SnapshotSurvey, catch_up::CatchUpClient};
 use vidalia_types::{
     Checkpoint, Height, Job, Now, OperatorId, Recipient, SealedPeriods, StateSummary, split_payload,
 };
 
+use self::completion::RunningCompletion;
 use crate::{
     Capability, CompletionKind, FatalError, Message, ServingState, Status, Submission,
-    executor::{Execution, Executor},
-    host::Host,
-    known_committee::KnownEpoch,
-    log_writer::Effect,
-    old_statements::{BacklogPage, BacklogScan},
-    signed_block::SignedBlock,
-    versions::VersionExchange,
+    executor::Executor, host::Host, known_committee::KnownEpoch, log_writer::Effect,
+    old_statements::BacklogScan, versions::VersionExchange,
 };
-
-pub(crate) enum RunningCompletion {
-    Verified(VerifiedBatches),
-    Executed(LedgerResult<Execution>),
-    Fetched(FetchedBatches),
-    SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
-    Repair(vidalia_sync::Completion),
-    Download(vidalia_sync::Completion),
-    SignedBlock(StorageResult<SignedBlock>),
-    BacklogPage(StorageResult<BacklogPage>),
-    Statements(StorageResult<old_statements::LoadedStatements>),
-}
 
 /// Why the ledger must be replaced by a snapshot from the peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +55,12 @@ pub(crate) struct Running {
     voted: Vec<VotedBlock>,
     catch_up: CatchUpClient,
     survey: SnapshotSurvey,
-    pub download: Option<download::Download>,
+    pub download: Option<task_state::Download>,
     /// Where consensus has started; absent during the replay.
     known_epoch: Option<KnownEpoch>,
     executor: Executor,
     signer: ThresholdSigner,
-    signed_chain: signed_chain::SignedChain,
+    signed_chain: signed_chain_state::SignedChain,
     backlog: BacklogScan,
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
@@ -89,15 +74,15 @@ pub(crate) struct Running {
     durable_governance: Option<Arc<Governance>>,
     /// The periods whose snapshot is written once the last of them is signed.
     due_snapshot: Option<SealedPeriods>,
-    snapshot: Option<snapshots::PacedSnapshot>,
+    snapshot: Option<task_state::PacedSnapshot>,
     /// Checkpoints that wait for the view from which their proofs are served.
     unpublished_checkpoints: Vec<Checkpoint>,
     /// The height of the latest snapshot, whose root is certified.
     snapshot_height: Height,
-    forward_limiter: forwarding::ForwardLimiter,
+    forward_limiter: task_state::ForwardLimiter,
     /// As of the start of the current poll.
     serving_state: ServingState,
-    recovery: restrictions::RecoveryProgress,
+    recovery: task_state::RecoveryProgress,
     executed_request_count: u64,
     job_count: usize,
     /// Once set, no more work starts, and the replica replaces this instance when it is idle.
@@ -112,7 +97,7 @@ impl Running {
             ledger.get_governance(),
             ledger.get_reader(),
         );
-        let signer = signing::restore_signer(host, now, &ledger, &recovered);
+        let signer = components::restore_signer(host, now, &ledger, &recovered);
         let due_snapshot = ledger.find_overdue_snapshot();
         let (context, scheme) = (host.context.clone(), host.local.scheme.clone());
         let repair = RepairClient::new(
@@ -129,7 +114,7 @@ impl Running {
         Self {
             consensus: None,
             voted: recovered.voted,
-            catch_up: catch_up::create_client(host, governance.get_committee()),
+            catch_up: components::create_client(host, governance.get_committee()),
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
             known_epoch: None,
@@ -140,7 +125,7 @@ impl Running {
                 (host.frontend.admission.clone(), host.local.id),
             ),
             signer,
-            signed_chain: signed_chain::SignedChain::new(
+            signed_chain: signed_chain_state::SignedChain::new(
                 host.signed_block_file.get_block(),
                 summary.height,
             ),
@@ -156,9 +141,9 @@ impl Running {
             snapshot: None,
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
-            forward_limiter: forwarding::ForwardLimiter::default(),
+            forward_limiter: task_state::ForwardLimiter::default(),
             serving_state: ServingState::default(),
-            recovery: restrictions::RecoveryProgress::default(),
+            recovery: task_state::RecoveryProgress::default(),
             executed_request_count: 0,
             job_count: 0,
             rebuild: None,

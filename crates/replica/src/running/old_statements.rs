@@ -1,10 +1,13 @@
 //! Runs the reads with which the signer reaches periods and blocks of any age.
 
-use vidalia_checkpoint::{StoredStatement, Subject};
+use vidalia_checkpoint::Subject;
 use vidalia_storage::StorageResult;
 use vidalia_types::{Job, Now, Queue};
 
-use super::{Running, RunningCompletion};
+use super::{
+    Running,
+    completion::{LoadedStatements, RunningCompletion},
+};
 use crate::{Capability, Restriction, host::Host, old_statements::read_statement};
 
 /// With `MIN_LOAD_PAUSE_MS`, at most 80 old statements a second are read and signed.
@@ -12,11 +15,6 @@ const MAX_STATEMENTS_PER_JOB: usize = 8;
 const MIN_LOAD_PAUSE_MS: u64 = 100;
 /// A pause lasts this many times as long as the job before it, which bounds the use of a slow disk.
 const LOAD_PAUSE_FACTOR: u64 = 3;
-
-pub(crate) struct LoadedStatements {
-    start_ms: u64,
-    statements: Vec<(Subject, Option<StoredStatement>)>,
-}
 
 impl Running {
     pub(super) fn poll_backlog(&mut self, host: &mut Host, now: Now) {

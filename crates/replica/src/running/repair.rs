@@ -3,7 +3,7 @@
 use vidalia_sync::Action;
 use vidalia_types::Now;
 
-use super::{Rebuild, Running, RunningCompletion};
+use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{Capability, Message, host::Host};
 
 impl Running {

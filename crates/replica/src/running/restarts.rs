@@ -1,31 +1,9 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use std::collections::BTreeMap;
+use vidalia_types::{Now, RestartId};
 
-use vidalia_consensus::Progress;
-use vidalia_types::{Block, Committee, Epoch, Height, Now, OperatorId, RestartId};
-
-use super::{Running, signing::create_signer};
+use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan};
-
-/// The consensus epoch and the committed height that each peer has last reported.
-#[derive(Default)]
-pub(super) struct RestartClaims(BTreeMap<OperatorId, (RestartId, Height)>);
-
-impl RestartClaims {
-    pub fn record_progress(&mut self, peer: OperatorId, epoch: Epoch, progress: &Progress) {
-        let id = RestartId::from_view(epoch, progress.view);
-        self.0.insert(peer, (id, progress.committed_height));
-    }
-
-    /// Returns whether an honest member has committed the restart `block`. Its endorsements do not
-    /// show that, because faulty members can complete those of a superseded document.
-    pub fn is_block_confirmed(&self, committee: &Committee, block: &Block) -> bool {
-        let holders = (self.0.iter())
-            .filter(|(_, (id, height))| *id == block.get_restart_id() && *height >= block.height);
-        (committee.count_members(holders.map(|(peer, _)| *peer))).has_honest_member()
-    }
-}
 
 impl Running {
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered a

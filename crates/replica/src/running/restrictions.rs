@@ -9,15 +9,6 @@ use crate::{
     serving_state::{ServingConditions, is_block_recent},
 };
 
-/// What the serving state depends on besides the present: how recently the operator was behind.
-#[derive(Default)]
-pub(super) struct RecoveryProgress {
-    /// Whether the state has been current since it was loaded.
-    has_caught_up: bool,
-    /// See `ServingConditions::Running`.
-    min_period: Period,
-}
-
 impl Running {
     pub(super) fn update_serving_state(&mut self, host: &Host, now: Now) {
         let conditions = self.observe_conditions(host, now);

@@ -6,7 +6,7 @@ use vidalia_ledger::{LedgerError, LedgerResult, SnapshotWriter};
 use vidalia_storage::StagedTerms;
 use vidalia_types::{Job, Now, Queue, limits::PERIOD_MS};
 
-use super::{Rebuild, Running, RunningCompletion};
+use super::{Rebuild, Running, completion::RunningCompletion, task_state::PacedSnapshot};
 use crate::{FatalError, host::Host};
 
 /// A snapshot takes a third of the snapshot interval, and at most this long. A longer time adds to
@@ -16,21 +16,6 @@ const MAX_SNAPSHOT_DURATION_MS: u64 = 40_000;
 /// The first step has a random delay of up to half the snapshot interval, and at most this long.
 /// It removes a large file, which can stall `fsync`, and a quorum must not stall together.
 const MAX_START_DELAY_MS: u64 = 15_000;
-
-/// A snapshot that is being written.
-pub(super) struct PacedSnapshot {
-    /// Absent while a job owns it.
-    writer: Option<Box<SnapshotWriter>>,
-    next_step_ms: u64,
-    end_ms: u64,
-}
-
-impl PacedSnapshot {
-    /// Lets the remaining steps run without pauses.
-    pub(super) fn disable_pacing(&mut self) {
-        (self.next_step_ms, self.end_ms) = (0, 0);
-    }
-}
 
 impl Running {
     pub(super) fn poll_snapshot(&mut self, host: &mut Host, now: Now) {

@@ -1,0 +1,43 @@
+//! The messages between replicas.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_sync::catch_up;
+use vidalia_types::Channel;
+
+use crate::{TimeMessage, VersionReport};
+
+/// A message between operators.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Consensus(vidalia_consensus::Message),
+    Signing(vidalia_checkpoint::Message),
+    Sync(vidalia_sync::Message),
+    CatchUp(catch_up::Message),
+    /// A governance request of a future member, which has no lane yet.
+    Forward(Vec<u8>),
+    Versions(VersionReport),
+    Time(TimeMessage),
+}
+
+impl Message {
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            Self::Consensus(message) if message.is_lane_traffic() => Channel::Lane,
+            Self::Consensus(_)
+            | Self::Signing(_)
+            | Self::Versions(_)
+            | Self::Forward(_)
+            | Self::Time(_) => Channel::Control,
+            Self::CatchUp(message) => message.get_channel(),
+            Self::Sync(_) => Channel::Bulk,
+        }
+    }
+
+    /// Returns whether a round, a view change or a signature waits for this `Control` message.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Signing(message) => message.is_urgent(),
+            _ => matches!(self, Self::Consensus(_)),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The record of the chain that the operator has signed.
+
+use std::collections::BTreeMap;
+
+use vidalia_consensus::Progress;
+use vidalia_types::{
+    Block, BlockHash, ChainPosition, Committee, Epoch, Height, OperatorId, Period, RestartId,
+};
+
+use crate::signed_block::SignedBlock;
+
+pub(super) struct SignedChain {
+    /// The block in the file.
+    pub durable: SignedBlock,
+    /// The last committed block that has requests, ends a period or is a restart block. No share
+    /// needs a later one.
+    pub latest: SignedBlock,
+    /// The consensus epoch of the last committed block.
+    pub restart_id: RestartId,
+    pub restart_claims: RestartClaims,
+    /// Whether the chain has reached the height that the file had when the state was loaded.
+    pub has_reached_signed_block: bool,
+    /// The chain has another block at that height, or a quorum has committed a conflicting one.
+    pub has_conflict: bool,
+    /// The height of the last replayed block, if the log has no certificate for it.
+    pub uncertified_height: Option<Height>,
+}
+
+impl SignedChain {
+    /// A snapshot at or above `durable` contains it if the group signed it: a quorum signed both.
+    pub fn new(durable: SignedBlock, snapshot_height: Height) -> Self {
+        Self {
+            durable,
+            latest: SignedBlock::default(),
+            restart_id: RestartId::default(),
+            restart_claims: RestartClaims::default(),
+            has_reached_signed_block: snapshot_height >= durable.height,
+            has_conflict: false,
+            uncertified_height: None,
+        }
+    }
+
+    /// Records a replayed or committed block, and returns false if it is not the signed one.
+    pub fn check_block(&mut self, height: Height, hash: BlockHash) -> bool {
+        self.has_reached_signed_block |= hash == self.durable.hash;
+        height != self.durable.height || hash == self.durable.hash
+    }
+
+    pub fn handle_commit(&mut self, block: &Block, hash: BlockHash) {
+        self.has_conflict |= !self.check_block(block.height, hash);
+        let period = Period::from_timestamp(block.timestamp_ms);
+        if !block.batches.is_empty() || period > self.latest.period || block.round.is_restart() {
+            self.latest = SignedBlock::new(block, hash);
+        }
+        self.restart_id = block.get_restart_id();
+    }
+
+    pub fn handle_epoch_start(&mut self, position: &ChainPosition) {
+        self.restart_id = RestartId::from_view(position.epoch, position.round.view);
+        // A final block that has just committed keeps its own epoch, because it may not be durable.
+        // An uncertified block is stored only through a committed descendant.
+        if self.latest.height == Height(0) && self.uncertified_height != Some(position.height) {
+            self.latest = SignedBlock {
+                height: position.height,
+                hash: position.block_hash,
+                period: Period::from_timestamp(position.timestamp_ms),
+                epoch: position.epoch,
+                round: position.round,
+            };
+        }
+    }
+
+    /// Returns whether the file has a block from restart `id` on, or `id` names no restart.
+    pub fn has_recorded_restart(&self, id: RestartId) -> bool {
+        id.number == 0 || id <= self.durable.get_restart_id()
+    }
+
+    pub fn get_signed_height(&self) -> Height {
+        self.durable.height
+    }
+
+    pub fn finish_write(&mut self, block: SignedBlock) {
+        self.durable = block;
+    }
+}
+
+/// The consensus epoch and the committed height that each peer has last reported.
+#[derive(Default)]
+pub(super) struct RestartClaims(BTreeMap<OperatorId, (RestartId, Height)>);
+
+impl RestartClaims {
+    pub fn record_progress(&mut self, peer: OperatorId, epoch: Epoch, progress: &Progress) {
+        let id = RestartId::from_view(epoch, progress.view);
+        self.0.insert(peer, (id, progress.committed_height));
+    }
+
+    /// Returns whether an honest member has committed the restart `block`. Its endorsements do not
+    /// show that, because faulty members can complete those of a superseded document.
+    pub fn is_block_confirmed(&self, committee: &Committee, block: &Block) -> bool {
+        let holders = (self.0.iter())
+            .filter(|(_, (id, height))| *id == block.get_restart_id() && *height >= block.height);
+        (committee.count_members(holders.map(|(peer, _)| *peer))).has_honest_member()
+    }
+}
