@@ -2,10 +2,10 @@
 
 A model that did not write the code made this review, as of f48ddaf. It is no outside audit.
 
-It read the product source of `replica`, `ledger`, `governance`, `ceremony`, `dealing`, `checkpoint`, `peers`, `sync` and
-`consensus`; the BLS, share and signer files of `crypto`; the log, terms and archive of `storage`; the transport, driver and
-job pools of `node`; the restart types and commands; the history index and its lookups; and the dating of title records.
-It did not read `merkle`, the curve and Ed25519 code, the disk layer, the rest of `types`, `history` and `verify`, or the HTTP server.
+It read the product source of `replica`, `ledger`, `governance`, `ceremony`, `dealing`, `checkpoint`, `peers`, `sync`,
+`consensus`, `merkle` and `crypto` (except `stack.rs`); the log, terms and archive of `storage`; the transport, driver and
+job pools of `node`; the block, batch, request, state and restart types; the restart commands; the history index and its lookups;
+and the dating of title records. It did not read the disk layer, the rest of `types`, `history` and `verify`, the mirror or the HTTP server.
 
 It found no halt, fork or key loss in a registry that has never needed a restart document. It found five defects around
 that document. Each test below failed in the simulator before its fix. No other model has read the fixes. With them, the 200
