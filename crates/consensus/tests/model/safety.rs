@@ -85,7 +85,7 @@ fn check_restart_rule() {
 }
 
 #[test]
-fn check_amnesia_fence() {
+fn check_abstention_fence() {
     let mutations = [
         Mutation::NoFence,
         Mutation::NoAbstention,
