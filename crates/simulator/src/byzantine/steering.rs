@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vidalia_consensus::{Body, Progress, Statement};
+use vidalia_consensus::{Body, CONSENSUS_DST, Progress, Statement};
+use vidalia_crypto::VerifyingKey;
 use vidalia_replica::{Input, Message};
 use vidalia_types::{
     BlsSignature, ComplaintCertificate, Epoch, Multisignature, Now, OperatorId, Recipient, View,
@@ -151,7 +152,7 @@ impl Steering {
     }
 
     /// Returns a peer's message with the certificate that ends `view`, if a quorum has complained.
-    fn build_certificate_input(&self, own: &Adversary, view: View) -> Option<Input> {
+    fn build_certificate_input(&mut self, own: &Adversary, view: View) -> Option<Input> {
         let governance = own.frontend.get_governance()?;
         let committee = governance.get_committee();
         let (mut signers, mut signatures, mut from) = (0, Vec::new(), None);
@@ -167,7 +168,25 @@ impl Steering {
         if signatures.len() < committee.get_quorum() {
             return None;
         }
-        let signature = own.scheme.aggregate(&signatures)?;
+        // The replica would ban `from` for an invalid certificate, although it did not send it.
+        let message = Statement::Complaint(view).build_message(&own.registry_id, own.epoch);
+        let is_valid = |signers: u128, signature: &BlsSignature| {
+            let members = (committee.members.iter().enumerate())
+                .filter(|(index, _)| signers >> index & 1 == 1);
+            let keys = Vec::from_iter(
+                members.flat_map(|(_, member)| VerifyingKey::parse(&member.vote_key)),
+            );
+            own.scheme
+                .verify(&Vec::from_iter(&keys), CONSENSUS_DST, &message, signature)
+        };
+        let aggregate = own.scheme.aggregate(&signatures);
+        let Some(signature) = aggregate.filter(|signature| is_valid(signers, signature)) else {
+            self.complaints.retain(|operator, (_, signature)| {
+                (committee.find_index(*operator))
+                    .is_some_and(|member| is_valid(1 << member, signature))
+            });
+            return None;
+        };
         let certificate = ComplaintCertificate {
             view: view.get_next(),
             complaints: Multisignature { signers, signature },
