@@ -117,18 +117,26 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
             Hardware::TUNNELED,
             vec![Byzantine(INVALID_VOTES), stale, DroppedRequests],
         ),
+        "degraded-banned" => (
+            Hardware::DEGRADED,
+            vec![
+                Byzantine(FaultKind::FaultyLane(LaneMode::InvalidSignatures)),
+                Equivocation,
+            ],
+        ),
         _ => return None,
     })
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 20] = [
+    pub const CASE_NAMES: [&str; 21] = [
         "healthy",
         "frozen",
         "degraded",
         "degraded-hot",
         "degraded-compound",
         "degraded-stall",
+        "degraded-banned",
         "saturated",
         "slow",
         "slow-saturated",
@@ -166,14 +174,17 @@ impl LoadTest {
             },
             copy_count: match name {
                 "copies" => 2,
-                "tunneled-burst" | "tunneled-compound" => 1,
+                "tunneled-burst" | "tunneled-compound" | "degraded-banned" => 1,
                 _ => 0,
             },
             burst_ms: match name {
                 "tunneled-burst" | "tunneled-compound" => 6_000..11_000,
                 _ => 0..0,
             },
-            has_hot_operators: matches!(name, "degraded-hot" | "degraded-compound"),
+            has_hot_operators: matches!(
+                name,
+                "degraded-banned" | "degraded-hot" | "degraded-compound"
+            ),
             faults,
             onset_ms,
             load_ms,
