@@ -162,6 +162,14 @@ async fn serve_only_verified_answers_from_mirror() {
     ))
     .await;
     assert_eq!(cached.json, json!(proof));
+    let mut registry = json!(cluster.registry);
+    registry["mirrors"] = json!([{"api_url": url}]);
+    write_json(&workspace.get_path("mirrors.json"), &registry).unwrap();
+    let options = format!(
+        "--receipt 3 --period {} --output proof.json",
+        proof.checkpoint.period
+    );
+    workspace.check_command(&format!("prove --registry mirrors.json {options}"), 0);
     check_mirror_metrics(&admin_address, proof.checkpoint.period.get_end_ms()).await;
 }
 
