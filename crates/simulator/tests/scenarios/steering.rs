@@ -42,7 +42,9 @@ fn assert_single_view_change(expected_ms: RangeInclusive<u64>, earlier_fault: Op
         );
         view.0 - views.next().map_or(0, |(previous, _)| previous.0) - 1
     };
-    assert!((0..8).map(count_skipped_views).max() >= Some(3));
+    // The schedule depends on the genesis, so further seeds run until one has skipped 3 views.
+    let max_skipped_count = (0..8).map(count_skipped_views).max();
+    assert!(max_skipped_count >= Some(3) || (8..64).any(|seed| count_skipped_views(seed) >= 3));
 }
 
 #[test]
