@@ -100,10 +100,12 @@ impl RepairClient {
         }
     }
 
-    /// Makes the committee of `governance` the peers. Call it at the start and in each new epoch.
+    /// Makes the committee of `governance` the peers. Call it at the start, in each new epoch and
+    /// after each new exclusion.
     pub fn set_governance(&mut self, governance: &Governance) {
         let committee = governance.get_committee();
         self.worker.fetcher.set_committee(committee, self.operator);
+        self.checkpoints.exclusions = governance.get_exclusions().clone();
         let group_key = governance.get_group_key();
         let verifier = group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));
         self.sources = verifier.map(|verifier| Sources {

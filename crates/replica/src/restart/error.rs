@@ -37,7 +37,7 @@ pub enum RestartError {
     )]
     OmittedBlock { height: Height },
     #[error(
-        "this operator's log ends at height {height}, which does not lead to the base block; run it beside the operator that holds that block until it has caught up"
+        "this operator's log ends at height {height}, which does not lead to the base block; run it beside the operator that holds that block until it has caught up, or apply the document that this holder has applied"
     )]
     MissingBase { height: Height },
     #[error("uncommitted_blocks must be certified, have their batches and end at base_hash")]

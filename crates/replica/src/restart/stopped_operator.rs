@@ -86,22 +86,21 @@ impl StoppedOperator {
         self.log.get_maintenance().set_archive_store(store);
     }
 
-    /// Returns the latest consensus epoch that this operator has endorsed or reached.
-    fn get_latest_id(&self) -> RestartId {
+    /// Returns the latest consensus epoch that this operator has reached.
+    fn get_reached_id(&self) -> RestartId {
         let epoch_start = RestartId {
             epoch: self.committee.epoch,
             number: 0,
         };
-        let reached = [
-            self.chain.committed.get_restart_id(),
-            self.signed_block_file.get_block().get_restart_id(),
-        ];
-        (self
-            .record
-            .iter()
-            .map(RestartDocument::get_id)
-            .chain(reached))
-        .fold(epoch_start, RestartId::max)
+        epoch_start
+            .max(self.chain.committed.get_restart_id())
+            .max(self.signed_block_file.get_block().get_restart_id())
+    }
+
+    /// Returns the latest consensus epoch that this operator has endorsed or reached.
+    fn get_latest_id(&self) -> RestartId {
+        (self.record.iter().map(RestartDocument::get_id))
+            .fold(self.get_reached_id(), RestartId::max)
     }
 
     /// Reports what the operator holds at Unix time `now_ms`.
@@ -260,6 +259,9 @@ impl StoppedOperator {
     /// Commits the restart of `file` if `endorsements` are a quorum's. It may be repeated, and only
     /// the first time lets an operator that has lost its votes vote again. Returns whether the log
     /// has the restart block; otherwise the operator fetches it.
+    ///
+    /// An operator that has endorsed a later document keeps abstaining. It needs the restart block
+    /// because those that have applied `file` endorse only its descendants.
     pub fn apply_document(
         mut self,
         file: &RestartFile,
@@ -269,8 +271,8 @@ impl StoppedOperator {
         self.check_committee(document)?;
         let (certificate, view_certificate) =
             combine_endorsements(&*self.scheme, &self.committee, document, endorsements)?;
-        if id < self.get_latest_id() {
-            return Err(RestartError::Superseded(self.get_latest_id()));
+        if id < self.get_reached_id() {
+            return Err(RestartError::Superseded(self.get_reached_id()));
         }
         let (block, height) = (
             Arc::new(document.build_block()),
@@ -299,7 +301,9 @@ impl StoppedOperator {
                 self.build_safety_state(certificate, view_certificate),
             ));
         }
-        write_restart_record(&*self.secrets_directory, document)?;
+        if id >= self.get_latest_id() {
+            write_restart_record(&*self.secrets_directory, document)?;
+        }
         self.log.append(&records, true)?;
         if is_first_time {
             let signed = SignedBlock::new(&block, certificate.data.block_hash);

@@ -40,6 +40,10 @@ impl Running {
             .remove_excluded(self.governance.get_exclusions());
         (self.signer, self.due_snapshot) = (create_signer(host), None);
         self.unpublished_checkpoints.clear();
+        // The backfill starts only after the replay.
+        if self.consensus.is_some() {
+            self.repair.set_governance(&self.governance);
+        }
         self.backlog = BacklogScan::default();
         self.backlog.retain_results(now.monotonic_ms);
     }

@@ -1,10 +1,13 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
+use std::sync::{Arc, OnceLock};
+
 use vidalia_checkpoint::{GroupSignature, Statement};
 use vidalia_replica::{
     AcknowledgmentLookup, Endorsement, Message, RestartError, RestartFile, Restriction,
 };
 use vidalia_simulator::{Delivery, Disks};
+use vidalia_storage::{FileSystem, replace_file};
 use vidalia_types::{Acknowledgment, Height, Period, ProtocolVersion, Recipient, RestartDocument};
 
 use crate::*;
@@ -697,4 +700,176 @@ fn ignore_superseded_document_that_a_withheld_endorsement_completes() -> Result<
     cluster.run_for(3_000)?;
     start_operators(&mut cluster, &list_operators(0..2))?;
     run_until_signing(&mut cluster, &list_operators(0..3))
+}
+
+/// Operator 3 reveals its endorsement of the first document once operators 1 and 2 have endorsed a
+/// second one, and operator 0 applies the first. Returns both with their endorsements.
+fn apply_superseded_document(
+    cluster: &mut Cluster,
+) -> Result<[(RestartFile, [Endorsement; 3]); 2], Violation> {
+    let all = list_operators(0..4);
+    halt_by_wiping(cluster, &all, 2)?;
+    let documents = [[0, 1, 3], [1, 2, 3]].map(|endorsers| {
+        let file = cluster.draft_restart(&all).unwrap();
+        let endorsements = endorsers.map(|id| endorse_document(cluster, id, &file).unwrap());
+        (file, endorsements)
+    });
+    let (file, endorsements) = &documents[0];
+    (cluster.open_stopped_operator(OBSERVER)?).apply_document(file, endorsements)?;
+    Ok(documents)
+}
+
+#[test]
+fn resume_without_the_member_that_divided_the_others_between_documents() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, honest) = (Cluster::open(&scenario)?, list_operators(0..3));
+    let [(first, endorsements), (second, _)] = apply_superseded_document(&mut cluster)?;
+    assert_refusal(endorse_document(&cluster, 0, &second), "neither keeps");
+    start_operators(&mut cluster, &honest)?;
+    cluster.run_for(10_000)?;
+    stop_operators(&mut cluster, &honest);
+    let third = cluster.draft_restart(&honest)?;
+    assert_refusal(endorse_document(&cluster, 1, &third), "does not lead");
+
+    for operator in list_operators(1..3) {
+        (cluster.open_stopped_operator(operator)?).apply_document(&first, &endorsements)?;
+    }
+    start_operators(&mut cluster, &honest)?;
+    cluster.run_until_halted(&honest)?;
+    // Operator 3 can still complete the second document.
+    for id in list_operators(1..3) {
+        assert!(has_restriction(&cluster, id, Restriction::RestartPending));
+    }
+    stop_operators(&mut cluster, &honest);
+    cluster.restart_registry(&honest)?;
+    assert_refusal(
+        (cluster.open_stopped_operator(OBSERVER)?).apply_document(&first, &endorsements),
+        "reached restart 3",
+    );
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
+}
+
+#[test]
+fn replace_applied_document_with_its_complete_successor() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let [_, (second, endorsements)] = apply_superseded_document(&mut cluster)?;
+    for operator in list_operators(1..3) {
+        (cluster.open_stopped_operator(operator)?).apply_document(&second, &endorsements)?;
+    }
+    // The checker allows one block at each height, and this operator has the first restart block.
+    cluster.mark_byzantine(OBSERVER);
+    start_operators(&mut cluster, &list_operators(0..3))?;
+    cluster.run_for(5_000)?;
+    discard_lost_blocks(&mut cluster, OBSERVER, &second, &endorsements)?;
+    run_until_signing(&mut cluster, &list_operators(0..3))
+}
+
+#[test]
+fn backfill_no_checkpoint_of_lost_blocks() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, holder) = (list_operators(0..3), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(8_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let (file, _) = cluster.restart_registry(&restored)?;
+    cluster.mark_byzantine(holder);
+    start_operators(&mut cluster, &list_operators(0..4))?;
+    run_until_signing(&mut cluster, &restored)?;
+    cluster.run_for(15_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let periods = (frontend.get_log()).list_signed_periods(file.document.excluded_periods, 10);
+    assert_eq!(periods.unwrap(), []);
+    assert!(frontend.get_status().is_history_complete);
+    Ok(())
+}
+
+#[test]
+fn declare_loss_and_reset_block_time_in_one_document() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let restored = list_operators(0..3);
+    cluster.start_with_future_clocks(&all, FUTURE_MS as i64)?;
+    cluster.run_for(6_000)?;
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(6_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let (file, endorsements) = cluster.restart_registry(&restored)?;
+    assert!(file.document.lost_height > file.document.base_height);
+    assert!(file.document.timestamp_ms < cluster.get_unix_ms() + FUTURE_MS / 2);
+    start_operators(&mut cluster, &all)?;
+    discard_lost_blocks(&mut cluster, OperatorId(3), &file, &endorsements)?;
+    run_until_signing(&mut cluster, &all)?;
+    cluster.run_for(file.document.excluded_periods.end.get_end_ms() - cluster.get_unix_ms())?;
+    run_until_signing(&mut cluster, &all)?;
+    cluster.check_history()
+}
+
+#[test]
+fn recover_operator_that_followed_the_commit_of_an_abandoned_final_block() -> Result<(), Violation>
+{
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+    let faulty = withhold_final_commit(&mut cluster)?;
+    let members = &list_operators(0..4) - &[faulty].into();
+    let honest = &members | &[newcomer].into();
+    stop_operators(&mut cluster, &honest);
+    let follower = *members.first().unwrap();
+    // The checker allows one block at each height, and these operators execute the final block.
+    [faulty, follower]
+        .into_iter()
+        .for_each(|id| cluster.mark_byzantine(id));
+    cluster.set_filter(|_| Delivery::Deliver);
+    let file = cluster.draft_restart(&members)?;
+    let endorsements = Vec::from_iter(
+        members
+            .iter()
+            .map(|id| endorse_document(&cluster, id.0, &file).unwrap()),
+    );
+    let apply_document = |cluster: &Cluster, id| {
+        (cluster.open_stopped_operator(id)?).apply_document(&file, &endorsements)
+    };
+    cluster.start_operator(follower)?;
+    cluster.run_for(5_000)?;
+    cluster.stop_operator(follower);
+    cluster.get_disks(follower).wipe_data();
+    assert_refusal(apply_document(&cluster, follower), "base block in epoch 2");
+
+    let name = "committee.public";
+    let source = cluster
+        .get_disks(*members.last().unwrap())
+        .secrets
+        .open_file(name);
+    let bytes = source.unwrap().unwrap().read_all().unwrap();
+    let secrets = &cluster.get_disks(follower).secrets;
+    replace_file(secrets, name, |file| file.append(&bytes)).unwrap();
+    for operator in &honest {
+        apply_document(&cluster, *operator)?;
+    }
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
+}
+
+/// Runs until a leader has committed a final block, drops its messages from then on, and returns it.
+fn withhold_final_commit(cluster: &mut Cluster) -> Result<OperatorId, Violation> {
+    let leader = Arc::new(OnceLock::new());
+    let filtered_sender = leader.clone();
+    cluster.set_filter(move |envelope| {
+        if let Message::Consensus(message) = envelope.message
+            && let vidalia_consensus::Body::Certificate(certificate) = &message.body
+            && certificate.data.block_hash == certificate.data.parent_hash
+        {
+            filtered_sender.get_or_init(|| envelope.from);
+        }
+        match filtered_sender.get() == Some(&envelope.from) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        }
+    });
+    cluster.run_until(80_000, |_| leader.get().is_some())?;
+    Ok(*leader.get().unwrap())
 }

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::VecDeque, ops::Range};
 
 use vidalia_peers::Verdict;
 use vidalia_storage::{LogReader, Record, StorageResult};
-use vidalia_types::{Checkpoint, OperatorId, Period};
+use vidalia_types::{Checkpoint, Exclusions, OperatorId, Period};
 
 use super::{
     event::{BackfillEvent, CheckpointEvent},
@@ -65,6 +65,8 @@ pub(crate) struct CheckpointBackfill {
     required_end: Period,
     /// The end of each scan. The log has later checkpoints only if block time was reset.
     max_end: Period,
+    /// Their periods are not stored, because the checkpoints of lost blocks stay valid.
+    pub(crate) exclusions: Exclusions,
     unscanned: Option<Range<Period>>,
     /// The gaps for which the members have not been asked, each with its `gap_deadline_ms`.
     new_gaps: Vec<(Range<Period>, u64)>,
@@ -159,6 +161,7 @@ impl CheckpointBackfill {
             scanned_end: Period(0),
             required_end: snapshot_period.get_next(),
             max_end: Period(u64::MAX),
+            exclusions: Exclusions::default(),
             unscanned: None,
             new_gaps: Vec::new(),
             overdue_gaps: Vec::new(),
@@ -345,7 +348,7 @@ impl CheckpointBackfill {
         context: &mut Context,
         periods: Range<Period>,
         provider: Option<OperatorId>,
-        checkpoints: Vec<Checkpoint>,
+        mut checkpoints: Vec<Checkpoint>,
     ) {
         let last_of_full_list = checkpoints.get(MAX_LIST_LENGTH - 1);
         let start = last_of_full_list.map_or(periods.start, |checkpoint| checkpoint.period);
@@ -369,6 +372,9 @@ impl CheckpointBackfill {
                 self.step = start_survey(context, periods);
                 return;
             }
+        }
+        for exclusion in &self.exclusions.0 {
+            checkpoints.retain(|checkpoint| !exclusion.periods.contains(&checkpoint.period));
         }
         let is_required = context.now_ms < self.gap_deadline_ms;
         self.has_required_records |= is_required && !checkpoints.is_empty();
