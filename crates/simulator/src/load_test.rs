@@ -44,6 +44,8 @@ pub struct LoadTest {
     pub requests_per_second: u64,
     /// Further operators to which a client sends each request at once.
     pub copy_count: usize,
+    /// Makes each copy a write of the same client, this long after the original, as in the testbed.
+    pub copy_delay_ms: Option<u64>,
     /// Whether half of the requests choose their first operator by Zipf's law.
     pub has_hot_operators: bool,
     /// In this interval the rate is 1.5 times as high, and every request first goes to one of a few operators.
@@ -177,6 +179,7 @@ impl LoadTest {
                 "tunneled-burst" | "tunneled-compound" | "degraded-banned" => 1,
                 _ => 0,
             },
+            copy_delay_ms: (name == "degraded-banned").then_some(500),
             burst_ms: match name {
                 "tunneled-burst" | "tunneled-compound" => 6_000..11_000,
                 _ => 0..0,

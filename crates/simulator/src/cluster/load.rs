@@ -260,6 +260,12 @@ impl LoadRun<'_> {
                 cluster.machines.len(),
                 self.test.copy_count,
             ) {
+                if let Some(delay_ms) = test.copy_delay_ms {
+                    let mut copy = request.clone();
+                    copy.created_ms += delay_ms;
+                    cluster.start_write(client, copy, Some(index));
+                    continue;
+                }
                 let delay_ms = cluster.rng.random_range(0..PROOF_FETCH_MS);
                 let bytes = request.bytes.clone();
                 cluster
@@ -333,16 +339,19 @@ impl LoadRun<'_> {
         for (write, time_ms, acknowledgment) in std::mem::take(&mut cluster.writes.acknowledged) {
             let period = Period::from_timestamp(acknowledgment.block.record.timestamp_ms);
             cluster.check_acknowledgment(&write.request.id, *acknowledgment)?;
-            results.push((write.request.created_ms, time_ms, Some(period)));
+            results.push((write.request, time_ms, Some(period)));
         }
         while let Some((key, write)) = cluster.writes.pending.first_key_value()
             && let (key, created_ms) = (*key, write.request.created_ms)
             && cluster.queue.now_ms >= created_ms + TIMEOUT_MS
         {
-            cluster.writes.remove_write(key, cluster.queue.now_ms);
-            results.push((created_ms, created_ms + TIMEOUT_MS, None));
+            let write = cluster.writes.remove_write(key, cluster.queue.now_ms);
+            results.extend(write.map(|write| (write.request, created_ms + TIMEOUT_MS, None)));
         }
-        for (created_ms, end_ms, period) in results {
+        // A copy has the expiry of its original, and is not measured.
+        results.retain(|(request, ..)| request.expires_at_ms == request.created_ms + EXPIRY_MS);
+        for (request, end_ms, period) in results {
+            let created_ms = request.created_ms;
             self.periods.push(period);
             self.report.requests.push(RequestSample {
                 created_ms: created_ms - self.start_ms,
