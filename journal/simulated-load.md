@@ -56,7 +56,7 @@ Means of three seeds with 16 operators and 10 s of load; proof p99 unless stated
 
 Three of these show almost nothing, so the mutations remove both cures of copies together, and every
 obligation but one. The first test of pacing ran at 120 Mbit/s with a bound of 5 s, which the mutation
-survived. Tests judge the median of three seeds, because one seed can have several faulty leaders in a row.
+survived. It survived a stricter test too, and now also removes the limit of the backlog. Tests judge the median of three seeds, because one seed can have several faulty leaders in a row.
 
 ## The failover policy in every seed
 
@@ -65,7 +65,8 @@ operator, faulty operators that refused at once stayed connected, and the policy
 until the request expired. The policy now chooses among all operators after repeated failures.
 
 One error was the simulator's own: clients also wrote while the registry of a load test was founded, so the
-model began with a wrong holder.
+model began with a wrong holder. Another broke promise 5 in seed 274: to hand over the lead, a wrapper
+aggregated a mutated signature unverified, and its replica banned the honest peer that seemed to send it.
 
 ## Checks that had been relaxed
 

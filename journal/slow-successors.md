@@ -67,5 +67,22 @@ a partition:
 A backlog is not answered in order, so the third row probably hedged honest operators. Under overload, 852
 simulated requests expire instead of 502, at the same committed rate. The case still misses its target of 4 s.
 
+On 100 degraded machines, 33 banned lanes then caused a p99 of 22 s under a healthy leader. Some honest operators
+were nearly idle while others refused. The simulator showed no collapse until copies went through the same
+client, at 45,000 requests a second. Their quick answers made honest operators look overtaken, as often as faulty
+ones. That this is also the real run's cause is inferred. With 25 operators and 3 or 4 seeds:
+
+| Client policy | Mean p99 |
+|---|---|
+| Unchanged | 14.5 s |
+| No failure for a skipped write; none for an operator that has refused | 15.8; 13.6 s |
+| No failure for any late call, as a bound | 6.3 s |
+| An answer counts as at least 40% of its deadline | 9.6 s |
+| Also call avoided operators after one wait, if they sent a head | 6.4 s, but too many calls went to operators that drop writes |
+| The same, if they answered within 1 s; **within 10 s** | 8.2; 6.1 s |
+
+Under overload with a third frozen, the committed rate fell from 36,900 to 35,300 a second, in 2 seeds and across
+other changes.
+
 Voters also no longer all relay their blocks to the new leader, which by calculation received 1.4 MB ahead
 of the `NewView` messages. That gain was not measured by itself.

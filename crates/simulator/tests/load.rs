@@ -156,6 +156,14 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
 }
 
 #[test]
+fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
+    let runs = Runs::run_case("degraded-banned", |test| {
+        (test.requests_per_second, test.load_ms) = (45_000, 15_000)
+    });
+    runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+}
+
+#[test]
 fn prove_on_time_when_banned_operators_lead_and_inform_a_subset() {
     let runs = Runs::run_case("subset-after-ban", |test| {
         test.load_ms = test.onset_ms + 7_000

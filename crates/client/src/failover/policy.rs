@@ -17,6 +17,8 @@ const MAX_SPECULATIVE_HEDGES: usize = 8;
 const BUDGET_DURATION_MS: u64 = 500;
 /// An honest operator rarely answers a write before one that began this much earlier.
 const MAX_REORDERING_MS: u64 = 400;
+/// An avoided operator that answered within this time is better than none.
+const RECENT_ANSWER_MS: u64 = 10_000;
 /// A response that is still arriving becomes late after this time.
 const MAX_TRANSFER_MS: u64 = 5_000;
 /// Time for which a part of a large response marks the client's link as busy.
@@ -187,14 +189,22 @@ impl Attempts {
         Vec::from_iter((pool.operator_count..pool.operators.len()).filter(is_candidate))
     }
 
-    /// An exchange that needs only one honest operator waits for a trusted one.
+    /// An exchange that needs only one honest operator waits for a trusted one, but only once while
+    /// others answer. False suspicions would otherwise overload the remaining operators.
     fn list_operators(&self, pool: &Pool, now_ms: u64) -> Vec<usize> {
         let needs_trust = !self.plan.needs_agreement
             && self.unconfirmed.is_empty()
             && !self.ignores_health()
             && pool.has_enough_trusted(now_ms);
         let is_candidate = |index: &usize| {
-            (!needs_trust || pool.operators[*index].is_trusted(now_ms))
+            let operator = &pool.operators[*index];
+            (!needs_trust
+                || operator.is_trusted(now_ms)
+                || (self.wait_count > 0
+                    && operator.has_passed(
+                        (self.plan.traffic, Phase::Answer),
+                        now_ms.saturating_sub(RECENT_ANSWER_MS),
+                    )))
                 && self.is_available(pool, now_ms, *index)
         };
         Vec::from_iter((0..pool.operator_count).filter(is_candidate))
@@ -350,9 +360,11 @@ impl Attempts {
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
                 admission.record_answer();
-                if self.plan.traffic == Traffic::Write && !self.calls.is_empty() {
-                    // Another call may have committed the write, so this one proves no speed.
-                    let latest_start_ms = now_ms.saturating_sub(call.timeout_ms / 2);
+                if self.plan.traffic == Traffic::Write {
+                    // Another call or a copy may have committed the write, so a quick answer proves
+                    // no speed, or only a little. Half of the timeout is the median latency.
+                    let percent = if self.calls.is_empty() { 40 } else { 50 };
+                    let latest_start_ms = now_ms.saturating_sub(call.timeout_ms * percent / 100);
                     call.started_at_ms = call.started_at_ms.min(latest_start_ms);
                 }
                 self.record_latency(pool, now_ms, call);

@@ -6,6 +6,7 @@ const COLD_CALL_COUNT = 3;
 const MAX_SPECULATIVE_HEDGES = 8;
 const MAX_MIRROR_CALLS = 2;
 const BUDGET_DURATION_MS = 500;
+const RECENT_ANSWER_MS = 10_000;
 const MAX_REORDERING_MS = 400;
 const MAX_TRANSFER_MS = 5_000;
 const BUSY_DURATION_MS = 250;
@@ -102,8 +103,10 @@ export class Attempts {
     const admission = call.operator.admissions[this.plan.traffic];
     if (result === "accepted" || result === "unconfirmed") {
       admission.recordAnswer();
-      if (this.plan.traffic === "write" && this.#calls.length > 0)
-        call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - call.timeoutMs / 2, 0));
+      if (this.plan.traffic === "write") {
+        const minLatencyMs = Math.floor((call.timeoutMs * (this.#calls.length ? 50 : 40)) / 100);
+        call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - minLatencyMs, 0));
+      }
       this.#recordLatency(nowMs, call);
       if (result === "unconfirmed") this.#unconfirmed.add(call.operator);
       else if (!call.isReplaced) {
@@ -183,7 +186,16 @@ export class Attempts {
       this.pool.hasEnoughTrusted(nowMs);
     return this.pool.operators.filter(
       (operator) =>
-        (!needsTrust || operator.isTrusted(nowMs)) && this.#isAvailable(nowMs, operator),
+        (!needsTrust ||
+          operator.isTrusted(nowMs) ||
+          (this.#waitCount > 0 &&
+            this.pool.hasPassed(
+              operator,
+              this.plan.traffic,
+              "answer",
+              nowMs - RECENT_ANSWER_MS,
+            ))) &&
+        this.#isAvailable(nowMs, operator),
     );
   }
 

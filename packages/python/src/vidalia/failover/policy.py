@@ -10,6 +10,7 @@ _COLD_CALL_COUNT = 3
 _MAX_SPECULATIVE_HEDGES = 8
 _MAX_MIRROR_CALLS = 2
 _BUDGET_DURATION_MS = 500
+_RECENT_ANSWER_MS = 10_000
 _MAX_REORDERING_MS = 400
 _MAX_TRANSFER_MS = 5_000
 _BUSY_DURATION_MS = 250
@@ -99,8 +100,9 @@ class Attempts:
         admission = call.operator.admissions[self._plan.traffic]
         if result in ("accepted", "unconfirmed"):
             admission.record_answer()
-            if self._plan.traffic == "write" and self._calls:
-                call.started_at_ms = min(call.started_at_ms, max(now_ms - call.timeout_ms // 2, 0))
+            if self._plan.traffic == "write":
+                min_latency_ms = call.timeout_ms * (50 if self._calls else 40) // 100
+                call.started_at_ms = min(call.started_at_ms, max(now_ms - min_latency_ms, 0))
             self._record_latency(now_ms, call)
             if result == "unconfirmed":
                 self._unconfirmed.add(call.operator)
@@ -174,7 +176,16 @@ class Attempts:
         return [
             operator
             for operator in self._pool.operators
-            if (not needs_trust or operator.is_trusted(now_ms))
+            if (
+                not needs_trust
+                or operator.is_trusted(now_ms)
+                or (
+                    self._wait_count > 0
+                    and self._pool.has_passed(
+                        operator, self._plan.traffic, "answer", now_ms - _RECENT_ANSWER_MS
+                    )
+                )
+            )
             and self._is_available(now_ms, operator)
         ]
 
