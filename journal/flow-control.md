@@ -122,6 +122,10 @@ Half the rounds lowered the drain after a partition to below 60,000/s, and faile
 of the lanes probably do not cover such commits. The rule was then weighted by the active lanes, and the pacer's
 growth raised from 1.6% to 2.5%; the table is from before both.
 
+On 100 degraded machines with 33 banned and forked lanes, operators sent 40 batch requests a second on average, and 270
+unicast batches. Repair did not know of the bans, so it asked senders whose replies were dropped. No honest lane carried
+over 1,240 requests/s, and the stuck batches of forked lanes counted against idle capacity. Both are fixed, and neither fix is measured there.
+
 ## Fairness among accounts
 
 Four accounts could fill every lane. Admission now compares the logarithm of a sender's recent use with the

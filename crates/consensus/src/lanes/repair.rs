@@ -166,6 +166,7 @@ impl Repair {
         self.next_scan_ms = now_ms + context.timing.repair_scan_ms;
         let reports: Vec<_> = peers
             .iterate_live(now_ms, context.timing.max_report_age_ms)
+            .filter(|(peer, _)| !scheduler.is_banned(context, now_ms, *peer))
             .filter(|(_, progress)| {
                 progress.committed_height.0 <= committed_height.0 + MAX_HEIGHT_LEAD
             })

@@ -118,6 +118,11 @@ impl Scheduler {
             .map(|(_, batch)| batch)
     }
 
+    /// Returns whether every batch from `sender` is dropped.
+    pub fn is_banned(&self, context: &Context, now_ms: u64, sender: usize) -> bool {
+        self.score.is_banned(now_ms, context.get_operator(sender))
+    }
+
     fn get_sender_bytes(&mut self, received: &ReceivedBatch) -> &mut usize {
         &mut self.sender_bytes[received.sender][usize::from(received.sender != received.lane)]
     }
@@ -145,9 +150,7 @@ impl Scheduler {
         };
         if *self.get_sender_bytes(&received) >= max_bytes
             || self.queues[received.lane].batches.contains_key(&key)
-            || self
-                .score
-                .is_banned(now_ms, context.get_operator(received.sender))
+            || self.is_banned(context, now_ms, received.sender)
         {
             return false;
         }
@@ -228,7 +231,10 @@ impl Scheduler {
                 first.is_some_and(|(key, _)| key.1 <= lanes.lanes[lane].held_sequence + 1);
             usize::from(is_next) * self.queues[lane].byte_count
         };
-        let queued_bytes = (0..self.queues.len()).map(get_queued_bytes).sum();
+        let queued_bytes = (0..self.queues.len())
+            .filter(|lane| !lanes.lanes[*lane].is_forked(now_ms))
+            .map(get_queued_bytes)
+            .sum();
         lanes.compute_room(
             context,
             now_ms,

@@ -192,6 +192,8 @@ pub(crate) struct Lanes {
     /// In committee order.
     pub lanes: Vec<Lane>,
     max_lane_bytes: usize,
+    /// The part of `byte_count` in throttled lanes, as of the last scan. It hardly commits.
+    forked_bytes: usize,
     /// The times and weights of the blocks that committed within `Timing::load_ms` of the last one.
     committed_blocks: VecDeque<(u64, usize)>,
     /// The part of the ordering rate that they used.
@@ -228,6 +230,7 @@ impl Lanes {
             committed_blocks: VecDeque::new(),
             load_percent: 0,
             has_long_rounds: false,
+            forked_bytes: 0,
             is_window_closed: false,
             byte_count: 0,
             required: BTreeMap::new(),
@@ -235,7 +238,7 @@ impl Lanes {
     }
 
     /// Returns the bytes by which `lane` may grow after `added_bytes` more in it and in all lanes:
-    /// up to `quota_bytes`, or until half of the window is in use.
+    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window.
     ///
     /// A closed window still admits a batch now and then. Otherwise a leader could hide an omission
     /// by keeping execution busy.
@@ -254,8 +257,9 @@ impl Lanes {
             let is_starved = commit_ms.is_none_or(|ms| now_ms >= ms + context.timing.starvation_ms);
             return usize::from(lane_bytes == 0 && is_starved);
         }
-        (context.limits.window_bytes / 2)
-            .saturating_sub(self.byte_count + added_bytes.1)
+        let idle_bytes = usize::from(!lane.is_forked(now_ms)) * context.limits.window_bytes / 2;
+        idle_bytes
+            .saturating_sub(self.byte_count.saturating_sub(self.forked_bytes) + added_bytes.1)
             .max(quota_bytes.saturating_sub(lane_bytes))
             .min(self.max_lane_bytes.saturating_sub(lane_bytes))
     }
@@ -275,6 +279,8 @@ impl Lanes {
 
     /// Marks the held batches that a quorum reports as ready.
     pub fn scan_reports(&mut self, context: &Context, now_ms: u64, peers: &Peers) {
+        let forked = self.lanes.iter().filter(|lane| lane.is_forked(now_ms));
+        self.forked_bytes = forked.map(|lane| lane.byte_count).sum();
         for index in 0..self.lanes.len() {
             if self.lanes[index].unready_bytes == 0 {
                 continue;

@@ -506,3 +506,11 @@ fn send_in_every_second_round_while_the_registry_is_busy() {
     // The load takes 16 rounds to show.
     assert_eq!(counts, [30, 16 + 14 / 2]);
 }
+
+#[test]
+fn leave_the_window_of_a_forked_lane_to_busy_ones() {
+    let mut harness = start_flooded();
+    assert_eq!(harness.read_held_sequences(), [0, 5, 3, 0]);
+    harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(1, 0))));
+    assert_eq!(harness.read_held_sequences(), [0, 5, 5, 0]);
+}

@@ -233,3 +233,17 @@ fn accept_batch_of_leader_whose_relayed_batches_fill_the_queue() {
     }
     assert!(harness.throttled_peers.is_empty());
 }
+
+#[test]
+fn fetch_nothing_from_a_banned_sender() {
+    let mut harness = Harness::start_fresh(3);
+    let mut forged = build_batch(1, 1, &build_request(0, 0));
+    forged.signature.0[0] ^= 1;
+    harness.deliver_message(1, Body::Batch(forged));
+    harness.advance_time(100);
+    for (reporter, expected_query) in [(1, false), (2, true)] {
+        harness.deliver_reports(&[reporter], [1, 1, 0, 0]);
+        harness.advance_time(500);
+        assert_eq!(!take_queries(&mut harness).is_empty(), expected_query);
+    }
+}
