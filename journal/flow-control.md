@@ -126,6 +126,10 @@ On 100 degraded machines with 33 banned and forked lanes, operators sent 40 batc
 unicast batches. Repair did not know of the bans, so it asked senders whose replies were dropped. No honest lane carried
 over 1,240 requests/s, and the stuck batches of forked lanes counted against idle capacity. Both are fixed, and neither fix is measured there.
 
+The drain after a partition then failed its test again, at 48,000 to 58,000/s in 8 seeds; before, it had passed by
+chance, with 52,000 to 66,000. Every draining lane reached its pacer's rate and so got the short backlog, and refused clients paused.
+The short backlog now applies only to a lane that is far busier than the others.
+
 ## Fairness among accounts
 
 Four accounts could fill every lane. Admission now compares the logarithm of a sender's recent use with the

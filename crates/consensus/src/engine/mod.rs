@@ -271,8 +271,11 @@ impl Consensus {
 
     /// Returns the part of `compute_admission_budget` that waits unbatched.
     pub fn get_backlog_limit(&self) -> usize {
-        (self.own_lane.pacer.compute_backlog_limit(&self.context))
-            .min(self.context.limits.quota_bytes)
+        (self
+            .own_lane
+            .pacer
+            .compute_backlog_limit(&self.context, &self.lanes))
+        .min(self.context.limits.quota_bytes)
     }
 
     /// Returns one lane's equal share of the ordering rate.

@@ -178,7 +178,7 @@ impl OwnLane {
         }
         let max_bytes = self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own)
             + limits.quota_bytes;
-        let max_bytes = max_bytes.min(self.pacer.compute_backlog_limit(context));
+        let max_bytes = max_bytes.min(self.pacer.compute_backlog_limit(context, lanes));
         let free_bytes = max_bytes.saturating_sub(self.backlog.waiting_bytes);
         free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::store::Lanes;
 use crate::context::Context;
 
 /// While it binds without a queue, the rate grows by this fraction in each round interval.
@@ -50,16 +51,21 @@ impl Pacer {
         self.sent.push_back((now_ms, byte_count as u64));
     }
 
-    /// Returns the backlog beyond which a client is served sooner by another operator. That is likelier
-    /// for a lane that carries more than an equal share.
-    pub fn compute_backlog_limit(&self, context: &Context) -> usize {
-        let (rate, timing) = (self.bytes_per_second, &context.timing);
-        let duration_ms = match self.is_binding {
+    /// Returns the backlog beyond which a client is served sooner by another operator. It is short if
+    /// the rate limits a lane that has far more in flight than the average one.
+    pub fn compute_backlog_limit(&self, context: &Context, lanes: &Lanes) -> usize {
+        let own_bytes = context
+            .own_member
+            .map_or(0, |own| lanes.lanes[own].byte_count);
+        let is_hot = 2 * own_bytes * lanes.lanes.len() > 5 * lanes.byte_count;
+        let duration_ms = match self.is_binding && is_hot {
             _ if self.is_congested => 0,
-            true if rate > context.limits.share_bytes_per_second => timing.max_batch_ms.max(1),
-            _ => timing.timeout_ms,
+            true => context.timing.max_batch_ms.max(1),
+            false => context.timing.window_ms,
         };
-        rate.saturating_mul(duration_ms).div_ceil(1_000) as usize
+        self.bytes_per_second
+            .saturating_mul(duration_ms)
+            .div_ceil(1_000) as usize
     }
 
     /// Adapts the rate, once in a round interval, to the result of `find_queue_delay_ms`.
