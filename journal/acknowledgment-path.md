@@ -90,3 +90,24 @@ guess that gzip was the cost was wrong. The cost follows the number of calls, no
 Under twice the ordering rate, the same threads spent over half of their time on signatures, including those of requests that a
 signer's rate then refused. Admission now refuses first. A call that is refused as a whole is charged to the read budget, which paces
 retries; its effect on the committed rate was not measured.
+
+## Fewer calls
+
+A second profile, at 700 requests/s for each operator, gave 30 ms/s with calls every 25 ms and 106 ms/s with calls every 2 ms: about
+170 us for a further call. It is flat: the kernel has 37%, signatures 19%, hyper, axum and tokio about 15%, and gzip 1%. A call makes five
+system calls. At 10,000 requests/s in full pages, a request costs 23 us. Rejected on paper:
+
+- Sending the head with the body saves one packet of five, because the request then needs its own TCP acknowledgment, and clients
+  lose their evidence that the operator is alive.
+- HTTP/2 would share packets, but only for clients with many calls to one operator, and one lost packet would stall them all.
+
+The Rust client now lets small submissions share a call, only while acknowledgments are slow. Four operators with
+`round_interval_ms=400`, 2,800 transfers/s for 8 s, alternating runs of 1e368ea and 4391cc8:
+
+| | Calls | Acknowledgment, p99, ms |
+|---|---|---|
+| Before | 1,442; 1,441; 1,430 | 1,064; 1,055; 1,039 |
+| After | 920; 928; 1,103 | 1,166; 1,118; 1,045 |
+
+With slower acknowledgments the limit is a quarter of the driver's calls. Under saturation the driver is thus a milder load than in
+0.1.0. Transient refusals no longer wait for the read budget: they waited up to 4 s, and kept a burst from moving elsewhere.

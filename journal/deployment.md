@@ -38,3 +38,21 @@ its connections, all healthy.
   processes that draw hedges are suspected. At 250 a second no job failed.
 
 The final figures are in `docs/performance/https.md`.
+
+## Handshakes against latency
+
+Python, 300 jobs a cell, the three variants at the same time, load average about 60, one run:
+
+| Operators that a new client asks | p99, healthy; 33 frozen, s | CPU time, healthy; 33 frozen, ms |
+|---|---|---|
+| 1 | 2.68; 3.25 | 3.8; 4.6 |
+| 2 | 2.66; 2.99 | 5.5; 5.4 |
+| **3** | 2.70; 2.71 | 7.2; 6.3 |
+
+No count meets both targets here. Three stays, because 100 machines add about 0.3 s and users see the latency. A race of TCP
+connections cannot replace the race of calls: a frozen process accepts connections, and its proxy completes handshakes.
+
+nginx settings, Rust, 200 jobs a cell, at the same time. CPU time of the proxies, healthy and with 33 frozen: 4.9 and 4.2 ms
+unchanged; 4.7 and 3.9 without session tickets; 4.9 and 3.6 with deferred accepts too; 4.7 and 3.9 with AES-128 too. The first two
+changes stay, because they remove two writes and a wakeup from each connection, but their gain is near the noise. Reading a version
+without the thread pool took the operators from about 2.0 to 1.8 ms, in runs at different times.

@@ -24,3 +24,17 @@ once is never idle either, and the oldest call needs no classification.
 Behind a proxy, all clients shared one address limit and one position in the read queue. The server now takes the last address
 of `X-Forwarded-For` on loopback connections. Cleanup counted connections, and would then have reset each rate every 4,096
 requests, so it counts new addresses.
+
+## Review by a second model
+
+| One address could | Change |
+|---|---|
+| Have invalid signatures and repeated requests verified without limit, because a batch call that holds them succeeds | They count toward its rate afterwards. That needs a bucket with debt, so `TokenBucket` replaced `governor`. |
+| Get refusals as fast as it could pipeline requests | Beyond 100 a second, each waits 1 s. |
+| Hold 512 KiB of parsed ids in each waiting `POST /v1/receipts`, outside the memory budget | A call reserves them, and the ids of a portfolio. Peak memory under 1,500 such calls fell from 934 to 311 MB. |
+| Open connections at any rate | 1,000 a second. |
+| With three others, block all new clients by sending one request a second on each connection | The minimum of 1 s applies to a connection's age, not its idle time. |
+
+A total rate of accepts was rejected: a few addresses could use it up and fill the listen backlog, which is a cheaper lockout than
+saturating the thread. Beside 9,000 to 13,000 new loopback connections a second, transfers took at most 0.7 s. Left open: many addresses
+together can saturate the HTTP threads, an IPv6 /48 has 65,536 of them, and 16,384 partial headers can hold about 1 GiB (calculated).
