@@ -11,6 +11,7 @@ fn list_consensus_bodies(lane: OperatorId, first: u64, second: u64) -> Vec<Body>
     let build_progress = |length| Progress {
         view: View(second),
         committed_height: Height(first),
+        restart_number: second as u16,
         is_voting: true,
         held_sequences: vec![second; length],
         sent_ms: second as u16,

@@ -84,13 +84,16 @@ impl SignedChain {
     }
 }
 
-/// The consensus epoch and the committed height that each peer has last reported.
+/// The consensus epoch and the height of the last committed block that each peer has reported.
 #[derive(Default)]
 pub(super) struct RestartClaims(BTreeMap<OperatorId, (RestartId, Height)>);
 
 impl RestartClaims {
     pub fn record_progress(&mut self, peer: OperatorId, epoch: Epoch, progress: &Progress) {
-        let id = RestartId::from_view(epoch, progress.view);
+        let id = RestartId {
+            epoch,
+            number: progress.restart_number,
+        };
         self.0.insert(peer, (id, progress.committed_height));
     }
 

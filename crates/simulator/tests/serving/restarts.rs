@@ -873,3 +873,40 @@ fn withhold_final_commit(cluster: &mut Cluster) -> Result<OperatorId, Violation>
     cluster.run_until(80_000, |_| leader.get().is_some())?;
     Ok(*leader.get().unwrap())
 }
+
+#[test]
+fn count_no_holder_of_lost_blocks_as_having_committed_a_restart() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, faulty, holder) = (list_operators(0..3), OperatorId(2), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(3_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let file = cluster.draft_restart(&restored)?;
+    let endorsements = [0, 1, 2].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    (cluster.open_stopped_operator(faulty)?).apply_document(&file, &endorsements)?;
+    cluster.mark_byzantine(faulty);
+    // The holder enters the view of the withheld endorsements, and its blocks arrive late.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::CatchUp(_) if envelope.from == holder => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    start_operators(&mut cluster, &[faulty, holder].into())?;
+    cluster.run_for(2_000)?;
+    start_operators(&mut cluster, &list_operators(0..2))?;
+    cluster.run_for(3_000)?;
+    let log = cluster.get_frontend(OBSERVER).unwrap().get_log();
+    assert_eq!(log.get_last_height(), file.document.base_height);
+
+    let honest = &list_operators(0..4) - &[faulty].into();
+    cluster.stop_operator(faulty);
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until_halted(&honest)?;
+    stop_operators(&mut cluster, &honest);
+    assert_eq!(
+        cluster.restart_registry(&honest)?.0.document.lost_height,
+        Height(0)
+    );
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
+}

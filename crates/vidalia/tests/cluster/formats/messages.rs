@@ -115,6 +115,7 @@ fn encode_consensus_messages() -> Samples {
     let progress = Progress {
         view,
         committed_height: HEIGHT,
+        restart_number: 23,
         is_voting: true,
         held_sequences: vec![20],
         sent_ms: 21,
