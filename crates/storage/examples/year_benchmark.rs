@@ -2,8 +2,9 @@
 //!
 //! Usage: `year_benchmark DIRECTORY DAY_COUNT (archived | local) [fill]`
 //!
-//! It writes only the catalog of that many days at 30,000 transfers a second: manifest files, or
-//! segments that have only an index. With `fill`, it measures nothing and gives the segments
+//! It writes that many days at 30,000 transfers a second: the manifest files of an archive, or shards
+//! of segments that have checkpoints and an index but no blocks.
+//! With `fill`, it measures nothing and gives the segments
 //! past periods but no heights, so that DIRECTORY can be that of a stopped test operator.
 
 #[path = "../tests/common/mod.rs"]
@@ -15,7 +16,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use common::{REGISTRY_ID, append_rounds};
+use common::{REGISTRY_ID, append_rounds, build_checkpoint};
 use vidalia_storage::{
     BlockLog, DiskFileSystem, FileFormat, FileSystem, MANIFEST_PREFIX, append_checksum,
 };
@@ -31,7 +32,7 @@ const CALL_COUNT: u64 = 200;
 type Segment = (u64, Range<u64>, Range<u64>);
 
 /// Writes a manifest file as `docs/protocol/storage.md` specifies it.
-fn write_manifest(directory: &dyn FileSystem, index: usize, segments: &[Segment]) {
+fn write_manifest(directory: &dyn FileSystem, name: &str, file_length: u32, segments: &[Segment]) {
     let (first, last) = (&segments[0], &segments[segments.len() - 1]);
     let join_ranges = |start, end| Vec::from_iter((start < end).then_some(start..end));
     let heights = join_ranges(first.1.start, last.1.end);
@@ -48,7 +49,7 @@ fn write_manifest(directory: &dyn FileSystem, index: usize, segments: &[Segment]
             heights,
             heights,
             periods,
-            64u32 << 20,
+            file_length,
             [0u8; 32],
             vec![periods],
         )
@@ -61,9 +62,7 @@ fn write_manifest(directory: &dyn FileSystem, index: usize, segments: &[Segment]
     }
     .encode_header();
     let offset = (header.len() + 4 + parts[0].len()) as u32;
-    let file = directory
-        .create_file(&format!("{MANIFEST_PREFIX}{index:06}"))
-        .unwrap();
+    let file = directory.create_file(name).unwrap();
     file.append_parts(&[&header, &offset.to_le_bytes(), &parts[0], &parts[1]])
         .unwrap();
 }
@@ -93,28 +92,59 @@ fn write_catalog(
                 .map(build_segment),
         );
         if is_archived {
-            write_manifest(directory, index, &segments);
+            write_manifest(
+                directory,
+                &format!("{MANIFEST_PREFIX}{index:06}"),
+                64 << 20,
+                &segments,
+            );
             continue;
         }
+        let mut path = directory.get_location();
+        if segments.len() == MANIFEST_ENTRIES {
+            write_manifest(
+                directory,
+                &format!("log-shard-{index:06}.manifest"),
+                0,
+                &segments,
+            );
+            path += &format!("/log-shard-{index:06}");
+        }
+        let shard = DiskFileSystem::open(path).unwrap();
         segments
             .iter()
-            .for_each(|segment| write_segment(directory, segment));
+            .for_each(|segment| write_segment(&shard, segment));
     }
 }
 
 fn write_segment(directory: &dyn FileSystem, (number, heights, periods): &Segment) {
-    const INDEX_OFFSET: u32 = 24;
+    const CHECKPOINT_TAG: u8 = 6;
     const INDEX_TAG: u8 = 8;
-    let list_spans =
-        |keys: &Range<u64>, step| Vec::from_iter(keys.clone().step_by(step).map(|key| (key, 0u64)));
-    let bounds = list_spans(heights, SEGMENT_BLOCKS as usize - 1);
-    let body = encode(&(INDEX_TAG, &bounds, &bounds, list_spans(periods, 1)));
-    let checksum = crc32fast::hash(&[&INDEX_OFFSET.to_le_bytes()[..], &body].concat());
-    let header = FileFormat {
+    let format = FileFormat {
         magic: *b"VDLBKLOG",
         version: 2,
-    }
-    .encode_header();
+    };
+    let mut bytes = encode(&(format.encode_header(), 0u64));
+    let mut push_frame = |body: Vec<u8>| {
+        let offset = bytes.len() as u32;
+        let checksum = crc32fast::hash(&[&offset.to_le_bytes()[..], &body].concat());
+        bytes.extend(encode(&(body.len() as u32, checksum)));
+        bytes.extend(body);
+        (offset, bytes.len() as u32 - offset)
+    };
+    let checkpoints = Vec::from_iter(periods.clone().map(|period| {
+        (
+            period,
+            push_frame(encode(&(CHECKPOINT_TAG, build_checkpoint(period)))),
+        )
+    }));
+    let bounds = Vec::from_iter(
+        heights
+            .clone()
+            .step_by(SEGMENT_BLOCKS as usize - 1)
+            .map(|height| (height, 0u64)),
+    );
+    let (index_offset, _) = push_frame(encode(&(INDEX_TAG, &bounds, &bounds, checkpoints)));
     let [heights, periods] =
         [heights, periods].map(|range| format!("{}_{}", range.start, range.end));
     let file = directory
@@ -122,13 +152,8 @@ fn write_segment(directory: &dyn FileSystem, (number, heights, periods): &Segmen
             "log-{number:08}-{heights}-{heights}-{periods}.sealed"
         ))
         .unwrap();
-    file.append_parts(&[
-        &header,
-        &encode(&(0u64, body.len() as u32, checksum)),
-        &body,
-        &INDEX_OFFSET.to_le_bytes(),
-    ])
-    .unwrap();
+    file.append_parts(&[&bytes, &index_offset.to_le_bytes()])
+        .unwrap();
 }
 
 fn time_calls(name: &str, run_call: impl Fn(u64)) {
@@ -168,7 +193,7 @@ fn main() {
     time_calls("read a recent block", |_| {
         _ = reader.read_block(Height(old_count + 1)).unwrap().unwrap()
     });
-    // No old segment has content, so the read fails once it has found the segment.
+    // No old segment has blocks, so the read fails once it has found the segment.
     time_calls("find an old segment", |index| {
         _ = reader
             .read_block(Height(1 + index * old_count / CALL_COUNT))

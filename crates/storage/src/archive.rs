@@ -26,7 +26,9 @@ pub trait ArchiveStore: Debug + Send + Sync {
 }
 
 /// What must be kept to verify an archived file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) struct ObjectDigest {
     pub(crate) file_length: u32,
     /// The hash of the list of chunk hashes.

@@ -1,12 +1,15 @@
 //! A directory of the operating system.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, OpenOptions, Permissions},
     io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+use parking_lot::Mutex;
 
 use crate::{
     File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX, build_short_read_error,
@@ -17,6 +20,8 @@ use crate::{
 pub struct DiskFileSystem {
     path: PathBuf,
     file_mode: u32,
+    /// The subdirectories that have changed since the last `sync_directory`.
+    unsynced_subdirectories: Mutex<BTreeSet<String>>,
 }
 
 impl DiskFileSystem {
@@ -28,6 +33,7 @@ impl DiskFileSystem {
         Ok(Self {
             path,
             file_mode: 0o666,
+            unsynced_subdirectories: Mutex::default(),
         })
     }
 
@@ -39,6 +45,21 @@ impl DiskFileSystem {
             fs::set_permissions(path, Permissions::from_mode(0o700))
         })?;
         Ok(directory)
+    }
+
+    /// Runs `change` on the files `names`, after creating their subdirectories.
+    fn change_files(
+        &self,
+        names: &[&str],
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut unsynced = None;
+        for (subdirectory, _) in names.iter().filter_map(|name| name.split_once('/')) {
+            let unsynced = unsynced.get_or_insert_with(|| self.unsynced_subdirectories.lock());
+            create_directory(&self.path.join(subdirectory))?;
+            unsynced.insert(subdirectory.to_owned());
+        }
+        change()
     }
 
     fn access_path<T>(
@@ -118,15 +139,19 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn list_files_with_prefix(&self, prefix: &str) -> StorageResult<Vec<String>> {
-        self.access_path("list", "", |path| {
+        let (subdirectory, prefix) = prefix.split_at(prefix.find('/').map_or(0, |index| index + 1));
+        self.access_path("list", subdirectory, |path| {
             let mut names = Vec::new();
+            if !subdirectory.is_empty() && !path.try_exists()? {
+                return Ok(names);
+            }
             for entry in fs::read_dir(path)? {
                 let entry = entry?;
                 if let Ok(name) = entry.file_name().into_string()
                     && name.starts_with(prefix)
                     && !entry.file_type()?.is_dir()
                 {
-                    names.push(name);
+                    names.push([subdirectory, &name].concat());
                 }
             }
             names.sort_unstable();
@@ -140,16 +165,28 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> StorageResult<()> {
-        self.access_path("rename", from, |path| fs::rename(path, self.path.join(to)))
+        self.access_path("rename", from, |path| {
+            self.change_files(&[from, to], || fs::rename(path, self.path.join(to)))
+        })
     }
 
     fn remove_file(&self, name: &str) -> StorageResult<()> {
         self.access_path("remove", name, |path| {
-            ignore_missing(fs::remove_file(path)).map(drop)
+            self.change_files(&[name], || ignore_missing(fs::remove_file(path)).map(drop))
         })
     }
 
     fn sync_directory(&self) -> StorageResult<()> {
+        let mut unsynced = self.unsynced_subdirectories.lock();
+        while let Some(subdirectory) = unsynced.pop_first() {
+            self.access_path("sync", &subdirectory, |path| {
+                fs::File::open(path)?.sync_all()?;
+                fs::read_dir(path)?
+                    .next()
+                    .map_or_else(|| fs::remove_dir(path), |_| Ok(()))
+            })?;
+        }
+        drop(unsynced);
         self.access_path("sync", "", |path| fs::File::open(path)?.sync_all())
     }
 

@@ -16,7 +16,10 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 /// whose files must be left as they are.
 const MAX_UNREADABLE_SECTORS: usize = 256;
 
-/// One flat directory. A creation, rename or removal is durable after `sync_directory`.
+/// One directory. A creation, rename or removal is durable after `sync_directory`.
+///
+/// A file can be renamed to `subdirectory/name`. Only a listing whose prefix starts with
+/// `subdirectory/` must include it.
 pub trait FileSystem: Send + Sync {
     /// Creates the empty file `name`. An existing one is unlinked, never overwritten.
     fn create_file(&self, name: &str) -> StorageResult<Arc<dyn File>>;

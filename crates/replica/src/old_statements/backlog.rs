@@ -62,7 +62,7 @@ fn read_page(
     }
     Ok(BacklogPage {
         unsigned,
-        first: end,
+        first: log.skip_signed_periods(periods.start..end),
         has_gap,
     })
 }

@@ -116,7 +116,7 @@ impl BlockLog {
             let scanned = ScannedSegment::read(&*data, *number)?;
             let (is_damaged, name) = (scanned.is_damaged, scanned.seal(&*data)?);
             if let Some(name) = name {
-                catalog.set_local(name, true);
+                catalog.set_local([name], true);
             }
             damaged_names.extend(name.filter(|_| is_damaged));
         }

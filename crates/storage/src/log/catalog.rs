@@ -1,8 +1,9 @@
 //! Which records the log holds, according to its segment names, its manifest files and what reads
 //! have found.
 //!
-//! Segments are in groups of thousands: the local ones by height, and the archived ones by manifest
-//! file. A search skips a group by its coverage, so it stays short with millions of segments.
+//! Segments are in groups of thousands: those in the archive or a shard by manifest file, and the
+//! local ones, which are directly in the data or bulk directory, by height.
+//! A search skips a group by its coverage, so it stays short with millions of segments.
 
 use std::{
     cmp::Reverse,
@@ -14,9 +15,9 @@ use std::{
 use vidalia_types::Height;
 
 use super::{
-    coverage::{Coverage, Ranges, has_overlap, subtract_ranges},
+    coverage::{Coverage, Ranges, has_overlap, merge_ranges, subtract_ranges},
     index::{Index, SealedName, Table},
-    manifest::{ManifestEntry, compute_coverage},
+    manifest::{ManifestEntry, ManifestId, compute_coverage},
 };
 use crate::{File, archive::ObjectDigest};
 
@@ -35,8 +36,8 @@ pub(super) struct SegmentCopy {
 /// Reads prefer a greater value.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Location {
-    /// The archive, with the number of the manifest file that has the digest.
-    Archive(u64, ObjectDigest),
+    /// The archive or a shard, with the manifest file that has the digest.
+    Manifest(ManifestId, ObjectDigest),
     Local,
 }
 
@@ -48,10 +49,17 @@ impl SegmentCopy {
         }
     }
 
-    pub(super) fn from_entry(manifest_number: u64, entry: &ManifestEntry) -> Self {
+    pub(super) fn from_shard(number: u64, name: SealedName) -> Self {
+        Self {
+            name,
+            location: Location::Manifest(ManifestId::Shard(number), ObjectDigest::default()),
+        }
+    }
+
+    pub(super) fn from_entry(id: ManifestId, entry: &ManifestEntry) -> Self {
         Self {
             name: entry.name,
-            location: Location::Archive(manifest_number, entry.digest),
+            location: Location::Manifest(id, entry.digest),
         }
     }
 }
@@ -69,8 +77,8 @@ pub(super) struct Group {
 pub(super) struct Catalog {
     /// The ascending names of each group of local segments.
     local: BTreeMap<GroupKey, (Vec<SealedName>, Group)>,
-    /// By the number of the manifest file. A corrupt file has an empty group.
-    pub(super) archived: BTreeMap<u64, Group>,
+    /// A corrupt manifest file has an empty group.
+    pub(super) manifests: BTreeMap<ManifestId, Group>,
     /// Sealed segments that are missing, or whose index is corrupt or that of another segment.
     pub(super) corrupt: BTreeSet<SegmentCopy>,
     /// Records within the range of another segment, of which a read found no intact copy.
@@ -98,17 +106,7 @@ fn get_group_key(name: &SealedName) -> GroupKey {
 impl Catalog {
     pub(super) fn from_local(names: Vec<SealedName>) -> Self {
         let mut catalog = Self::default();
-        for name in names {
-            catalog
-                .local
-                .entry(get_group_key(&name))
-                .or_default()
-                .0
-                .push(name);
-        }
-        for key in Vec::from_iter(catalog.local.keys().copied()) {
-            catalog.edit_local_group(key, Vec::shrink_to_fit);
-        }
+        catalog.set_local(names, true);
         catalog
     }
 
@@ -131,30 +129,54 @@ impl Catalog {
             .is_some_and(|(names, _)| names.binary_search(&name).is_ok())
     }
 
-    /// Records that the local file `name` has been written, or with `is_present` false, removed.
-    pub(super) fn set_local(&mut self, name: SealedName, is_present: bool) {
-        self.corrupt.remove(&SegmentCopy::from_local(name));
-        self.edit_local_group(get_group_key(&name), |names| {
-            names.retain(|other| *other != name);
-            names.extend(is_present.then_some(name));
-        });
+    /// Records that the local files `names` have been written, or with `is_present` false, removed.
+    pub(super) fn set_local(
+        &mut self,
+        names: impl IntoIterator<Item = SealedName>,
+        is_present: bool,
+    ) {
+        let mut groups = BTreeMap::<GroupKey, Vec<SealedName>>::new();
+        for name in names {
+            self.corrupt.remove(&SegmentCopy::from_local(name));
+            groups.entry(get_group_key(&name)).or_default().push(name);
+        }
+        for (key, mut changed) in groups {
+            changed.sort();
+            self.edit_local_group(key, |names| {
+                names.retain(|name| changed.binary_search(name).is_err());
+                if is_present {
+                    names.extend(changed);
+                }
+            });
+        }
     }
 
-    /// Records that the manifest file `number` has `entries`.
-    pub(super) fn set_archived(&mut self, number: u64, entries: &[ManifestEntry]) {
-        let is_intact = |entry: &&ManifestEntry| {
-            !self
-                .corrupt
-                .contains(&SegmentCopy::from_entry(number, entry))
-        };
+    /// Records that the manifest file `id` has `entries`.
+    pub(super) fn set_manifest(&mut self, id: ManifestId, entries: &[ManifestEntry]) {
+        let is_intact =
+            |entry: &&ManifestEntry| !self.corrupt.contains(&SegmentCopy::from_entry(id, entry));
         let group = Group {
             listed: compute_coverage(entries.iter()),
             intact: compute_coverage(entries.iter().filter(is_intact)),
         };
-        self.archived.insert(number, group);
+        self.manifests.insert(id, group);
     }
 
-    /// Records whether `copy` could be opened. An archived one needs `set_archived` afterwards.
+    pub(super) fn remove_manifest(&mut self, id: ManifestId) {
+        self.manifests.remove(&id);
+        (self.corrupt)
+            .retain(|copy| !matches!(copy.location, Location::Manifest(other, _) if other == id));
+    }
+
+    /// Iterates over the ascending numbers of the shards, and their keys.
+    pub(super) fn iterate_shards(&self) -> impl Iterator<Item = (u64, &Coverage)> {
+        self.manifests.iter().filter_map(|(id, group)| match id {
+            ManifestId::Shard(number) => Some((*number, &group.listed)),
+            ManifestId::Archive(_) => None,
+        })
+    }
+
+    /// Records whether `copy` could be opened. One in a manifest needs `set_manifest` afterwards.
     pub(super) fn set_corrupt(&mut self, copy: SegmentCopy, is_corrupt: bool) {
         if !is_corrupt {
             self.corrupt.remove(&copy);
@@ -203,8 +225,17 @@ impl Catalog {
         Some((start, copies))
     }
 
+    /// Returns those of `periods` that are signed in an intact segment of a manifest file.
+    pub(super) fn list_manifest_periods(&self, periods: Range<u64>) -> Ranges {
+        let ranges = self
+            .manifests
+            .values()
+            .flat_map(|group| &group.intact.checkpoints);
+        merge_ranges(ranges.map(|range| range.start.max(periods.start)..range.end.min(periods.end)))
+    }
+
     fn iterate_groups(&self) -> impl Iterator<Item = &Group> {
-        self.archived
+        self.manifests
             .values()
             .chain(self.local.values().map(|(_, group)| group))
     }
@@ -237,6 +268,29 @@ impl Catalog {
     /// Records that the frames of `index` have just been written.
     pub(super) fn mark_stored(&mut self, index: &Index) {
         (self.lost).retain(|(table, key)| index.find_span(*table, *key).is_none());
+    }
+
+    /// Returns whether a gap has heights that were stored and then found corrupt or missing.
+    pub(super) fn has_damage(&self) -> bool {
+        let mut damaged = Vec::from_iter(
+            self.corrupt
+                .iter()
+                .map(|copy| copy.name.get_range(Table::Commits)),
+        );
+        let lost = self.lost.range(..(Table::Checkpoints, 0));
+        damaged.extend(lost.map(|(_, height)| *height..height + 1));
+        // The heights of a corrupt manifest file are unknown.
+        if self
+            .manifests
+            .values()
+            .any(|group| group.listed.last_number.is_none())
+        {
+            damaged.push(0..u64::MAX);
+        }
+        !damaged.is_empty() && {
+            let gaps = self.list_gaps();
+            damaged.iter().any(|heights| has_overlap(&gaps, heights))
+        }
     }
 
     /// Returns the ascending, maximal ranges of heights that lack a block or an execution record.

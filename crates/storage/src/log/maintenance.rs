@@ -7,9 +7,8 @@ use vidalia_types::Height;
 use super::{
     Record,
     catalog::SegmentCopy,
-    coverage::merge_ranges,
     frame::{Entry, FrameBuffer},
-    index::{BACKFILL_NUMBER, SealedName, Table},
+    index::{BACKFILL_NUMBER, SealedName},
     manifest::ManifestEntry,
     sealed::{MaintenanceState, Shared},
     segment::{FRAMES_OFFSET, Uncommitted, append_index, write_segment},
@@ -51,13 +50,22 @@ impl LogMaintenance {
         Ok(())
     }
 
-    /// Removes one of the segments of `prune_below`. Returns false if none is left.
+    /// Does one step of `prune_below`. Returns false if no segment is left to remove.
     pub fn prune_oldest_segment(&self, height: Height) -> StorageResult<bool> {
         let _maintenance = self.shared.maintenance.lock();
-        let mut catalog = self.shared.catalog.write();
-        let Some(name) = catalog.iterate_local_below(height).next() else {
+        let name = self
+            .shared
+            .catalog
+            .read()
+            .iterate_local_below(height)
+            .next();
+        if self.shared.remove_older_shard(height, name)? {
+            return Ok(true);
+        }
+        let Some(name) = name else {
             return Ok(false);
         };
+        let mut catalog = self.shared.catalog.write();
         (catalog.lost).retain(|(table, key)| !name.get_range(*table).contains(key));
         drop(catalog);
         self.remove_local(name).map(|()| true)
@@ -65,7 +73,7 @@ impl LogMaintenance {
 
     fn remove_local(&self, name: SealedName) -> StorageResult<()> {
         let shared = &self.shared;
-        shared.catalog.write().set_local(name, false);
+        shared.catalog.write().set_local([name], false);
         shared.data.remove_file(&name.to_string())?;
         shared.bulk.remove_file(&name.to_string())?;
         shared.open_segments.remove(SegmentCopy::from_local(name));
@@ -74,10 +82,19 @@ impl LogMaintenance {
 
     /// Declares that a restart replays no block below `height`. The sealed segments below it may
     /// then be archived, and move to the bulk directory if it differs from the data directory.
+    /// Without an archive, they move on to a shard once they fill one.
     pub fn move_below(&self, height: Height) -> StorageResult<()> {
-        let (data, bulk) = (&*self.shared.data, &*self.shared.bulk);
         let mut maintenance = self.shared.maintenance.lock();
         maintenance.replay_start = height;
+        self.move_to_bulk_directory(height)?;
+        match self.shared.archive.get() {
+            Some(_) => Ok(()),
+            None => self.shared.create_shard(height),
+        }
+    }
+
+    fn move_to_bulk_directory(&self, height: Height) -> StorageResult<()> {
+        let (data, bulk) = (&*self.shared.data, &*self.shared.bulk);
         if data.get_location() == bulk.get_location() {
             return Ok(());
         }
@@ -103,7 +120,11 @@ impl LogMaintenance {
     pub fn archive_oldest_segment(&self) -> StorageResult<Option<u64>> {
         let shared = &self.shared;
         let mut maintenance = shared.maintenance.lock();
-        let Some(name) = self.select_upload(&mut maintenance) else {
+        let name = self.select_upload(&mut maintenance);
+        if shared.remove_older_shard(maintenance.replay_start, name)? {
+            return Ok(Some(0));
+        }
+        let Some(name) = name else {
             return Ok(None);
         };
         let Some((file, index)) =
@@ -120,15 +141,9 @@ impl LogMaintenance {
         let mut maintenance = shared.maintenance.lock();
         maintenance.failed_uploads.remove(&name);
         if maintenance.replacement_count == replacement_count {
-            let periods = index.iterate_keys_descending(Table::Checkpoints, 0..u64::MAX);
-            let signed_periods = merge_ranges(periods.map(|period| period..period + 1));
             // The rename that sealed the segment must not be undone afterwards.
             shared.data.sync_directory()?;
-            shared.add_manifest_entry(ManifestEntry {
-                name,
-                digest,
-                signed_periods,
-            })?;
+            shared.add_manifest_entry(ManifestEntry::new(name, &index, digest))?;
             self.remove_local(name)?;
         }
         Ok(Some(digest.file_length.into()))
@@ -200,7 +215,7 @@ impl LogMaintenance {
             // The replaced segment may have had other checkpoints between the same bounds.
             catalog.checkpoint_loss_count += 1;
         }
-        catalog.set_local(name, true);
+        catalog.set_local([name], true);
         catalog.mark_stored(&frames.index);
         Ok(())
     }

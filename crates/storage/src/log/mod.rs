@@ -17,6 +17,7 @@ mod recovery;
 mod scan;
 mod sealed;
 mod segment;
+mod shards;
 
 pub use block_log::*;
 pub use maintenance::LogMaintenance;

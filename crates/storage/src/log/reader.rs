@@ -10,9 +10,9 @@ use vidalia_types::{Batch, Block, Checkpoint, ExecutionRecord, Height, Period, Q
 use super::{
     LogMaintenance,
     catalog::{Catalog, SegmentCopy},
-    coverage::merge_ranges,
     frame::{BlockEntry, CommitEntry, Entry, read_entry, read_indexed_entry},
     index::{Index, SealedName, Table},
+    manifest::ManifestId,
     record::Summary,
     sealed::Shared,
 };
@@ -44,8 +44,13 @@ impl LogReader {
 
     fn is_key_archived(&self, table: Table, key: u64) -> bool {
         let keys = key..key.saturating_add(1);
-        (self.shared.catalog.read().archived.values())
-            .any(|group| group.listed.has_any_key(table, &keys))
+        (self
+            .shared
+            .catalog
+            .read()
+            .manifests
+            .range(..ManifestId::Shard(0)))
+        .any(|(_, group)| group.listed.has_any_key(table, &keys))
     }
 
     /// Returns a handle for slow maintenance, which runs beside appends.
@@ -142,18 +147,12 @@ impl LogReader {
             }
             end = start;
         }
-        // Last, so that it includes a segment that has been archived meanwhile.
+        // Last, so that it includes a segment that has moved to a manifest file meanwhile.
         let catalog = self.shared.catalog.read();
-        let archived = catalog
-            .archived
-            .values()
-            .flat_map(|group| &group.intact.checkpoints);
-        let archived = merge_ranges(
-            archived.map(|range| range.start.max(keys.start)..range.end.min(keys.end)),
-        );
+        let listed = catalog.list_manifest_periods(keys.clone());
         let is_intact = |key: &u64| !catalog.lost.contains(&(table, *key));
         signed.extend(
-            archived
+            listed
                 .into_iter()
                 .flatten()
                 .rev()
@@ -163,6 +162,24 @@ impl LogReader {
         Ok(Vec::from_iter(
             signed.into_iter().rev().take(max_count).map(Period),
         ))
+    }
+
+    /// Returns the lowest of `periods` from which the manifest files list a checkpoint for all of
+    /// them, or their end. A search for unsigned periods can continue below it.
+    pub fn skip_signed_periods(&self, periods: Range<Period>) -> Period {
+        let (catalog, table) = (self.shared.catalog.read(), Table::Checkpoints);
+        let last = catalog
+            .list_manifest_periods(periods.start.0..periods.end.0)
+            .pop();
+        (last.filter(|run| run.end == periods.end.0)).map_or(periods.end, |run| {
+            let mut lost = catalog.lost.range((table, run.start)..(table, run.end));
+            Period(lost.next_back().map_or(run.start, |(_, period)| period + 1))
+        })
+    }
+
+    /// Returns whether corruption, rather than pruning or a state transfer, has caused a gap.
+    pub fn has_damage(&self) -> bool {
+        self.shared.catalog.read().has_damage()
     }
 
     /// Returns a number that grows whenever the log turns out to have lost checkpoints.
@@ -284,7 +301,7 @@ impl LogReader {
     /// Publishes that the active segment is now `sealed_name`, and `active_file` follows it.
     pub(super) fn replace_active(&self, sealed_name: SealedName, active_file: Arc<dyn File>) {
         let mut catalog = self.shared.catalog.write();
-        catalog.set_local(sealed_name, true);
+        catalog.set_local([sealed_name], true);
         catalog.active_file = Some(active_file);
         catalog.active_index = Index::default();
     }

@@ -13,14 +13,15 @@ use super::{
     catalog::{Catalog, Group, Location, SegmentCopy},
     index::{Index, PREFIX, SealedName, Table, parse_active_name},
     manifest::{
-        MANIFEST_PREFIX, MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestFile, compute_coverage,
+        MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestFile, ManifestId, compute_coverage,
         write_manifest,
     },
     segment::read_index,
+    shards::format_shard_prefix,
 };
 use crate::{
     ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
-    archive::ArchivedFile, cache::SegmentCache, ignore_corruption, parse_file_number,
+    archive::ArchivedFile, cache::SegmentCache, ignore_corruption,
 };
 
 /// Most sealed segments that are open, with their indexes in memory.
@@ -29,7 +30,7 @@ const MAX_OPEN_SEGMENTS: usize = 16;
 const MAX_LOADED_MANIFESTS: usize = 8;
 
 pub(super) type OpenSegment = (Arc<dyn File>, Arc<Index>);
-type ManifestCache = SegmentCache<u64, Arc<Vec<ManifestEntry>>>;
+type ManifestCache = SegmentCache<ManifestId, Arc<Vec<ManifestEntry>>>;
 
 /// The state of `LogMaintenance`.
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(super) struct Shared {
     /// Held while local files of sealed segments change, and never while the archive is accessed.
     pub(super) maintenance: Mutex<MaintenanceState>,
     /// Held while a manifest file is read or written, so that it agrees with the catalog.
-    manifests: Mutex<ManifestCache>,
+    pub(super) manifests: Mutex<ManifestCache>,
     pub(super) catalog: RwLock<Catalog>,
     pub(super) open_segments: SegmentCache<SegmentCopy, OpenSegment>,
 }
@@ -62,7 +63,7 @@ impl Shared {
         data: Arc<dyn FileSystem>,
         bulk: Arc<dyn FileSystem>,
     ) -> StorageResult<(Self, BTreeSet<u64>)> {
-        let (mut sealed_names, mut active_numbers, mut manifest_numbers) =
+        let (mut sealed_names, mut active_numbers, mut manifest_ids) =
             (Vec::new(), BTreeSet::new(), Vec::new());
         let is_separate = data.get_location() != bulk.get_location();
         let directories = [(&data, true, !is_separate), (&bulk, false, true)];
@@ -75,18 +76,17 @@ impl Shared {
                 }
                 sealed_names.extend(SealedName::parse(&name));
                 active_numbers.extend(parse_active_name(&name).filter(|_| is_data));
-                manifest_numbers
-                    .extend(parse_file_number(&name, MANIFEST_PREFIX, "").filter(|_| is_bulk));
+                manifest_ids.extend(ManifestId::parse(&name).filter(|_| is_bulk));
             }
         }
         let mut catalog = Catalog::from_local(sealed_names);
-        for number in manifest_numbers {
-            let coverage = ManifestFile::open(&*bulk, number)
+        for id in manifest_ids {
+            let coverage = ManifestFile::open(&*bulk, id)
                 .and_then(|file| file.read_coverage())
                 .inspect_err(|error| tracing::warn!(%error, "cannot read a manifest file"));
             let listed = ignore_corruption(coverage)?.unwrap_or_default();
-            catalog.archived.insert(
-                number,
+            catalog.manifests.insert(
+                id,
                 Group {
                     intact: listed.clone(),
                     listed,
@@ -118,32 +118,39 @@ impl Shared {
         let catalog = self.catalog.read();
         let mut copies = catalog.find_local(table, keys);
         let groups =
-            (catalog.archived.iter()).filter(|(_, group)| group.listed.has_any_key(table, keys));
-        let numbers = Vec::from_iter(groups.map(|(number, _)| *number));
+            (catalog.manifests.iter()).filter(|(_, group)| group.listed.has_any_key(table, keys));
+        let ids = Vec::from_iter(groups.map(|(id, _)| *id));
         drop(catalog);
-        for number in numbers {
-            let entries = self.load_manifest(&self.manifests.lock(), number)?;
+        for id in ids {
+            let entries = self.load_manifest(&self.manifests.lock(), id)?;
+            let Some(entries) = entries else {
+                return self.find_copies(table, keys);
+            };
             let matching = entries
                 .iter()
                 .filter(|entry| entry.has_any_key(table, keys));
-            copies.extend(matching.map(|entry| SegmentCopy::from_entry(number, entry)));
+            copies.extend(matching.map(|entry| SegmentCopy::from_entry(id, entry)));
         }
         copies.sort_unstable();
         Ok(copies)
     }
 
-    /// Returns the entries of the manifest file `number`. If it is corrupt, its keys become gaps.
+    /// Returns the entries of the manifest file `id`, or `None` if its shard has been removed. If
+    /// it is corrupt, its keys become gaps.
     fn load_manifest(
         &self,
         cache: &ManifestCache,
-        number: u64,
-    ) -> StorageResult<Arc<Vec<ManifestEntry>>> {
-        let result = cache.get_or_load(number, || {
-            let entries = ManifestFile::open(&*self.bulk, number)?.read_entries()?;
+        id: ManifestId,
+    ) -> StorageResult<Option<Arc<Vec<ManifestEntry>>>> {
+        if !self.catalog.read().manifests.contains_key(&id) {
+            return Ok(None);
+        }
+        let result = cache.get_or_load(id, || {
+            let entries = ManifestFile::open(&*self.bulk, id)?.read_entries()?;
             let coverage = compute_coverage(entries.iter());
-            if coverage != self.catalog.read().archived[&number].listed {
+            if coverage != self.catalog.read().manifests[&id].listed {
                 return Err(StorageError::from_corruption(
-                    format!("manifest file {number}"),
+                    id,
                     "its key ranges have changed",
                 ));
             }
@@ -152,38 +159,45 @@ impl Shared {
         if let Err(error @ StorageError::Corrupt { .. }) = &result {
             tracing::warn!(%error, "cannot read a manifest file");
             let mut catalog = self.catalog.write();
-            catalog.set_archived(number, &[]);
+            catalog.set_manifest(id, &[]);
             catalog.checkpoint_loss_count += 1;
         }
-        result
+        result.map(Some)
     }
 
     /// Durably adds `entry` to the last manifest file, or to a new one if that is full or corrupt.
     pub(super) fn add_manifest_entry(&self, entry: ManifestEntry) -> StorageResult<()> {
         let cache = self.manifests.lock();
-        let last_number = self.catalog.read().archived.keys().next_back().copied();
-        let (mut number, mut entries) = (0, Vec::new());
-        if let Some(last_number) = last_number {
-            (number, entries) = match ignore_corruption(self.load_manifest(&cache, last_number))? {
+        let catalog = self.catalog.read();
+        let last_id = catalog
+            .manifests
+            .range(..ManifestId::Shard(0))
+            .next_back()
+            .map(|(id, _)| *id);
+        drop(catalog);
+        let (mut id, mut entries) = (ManifestId::Archive(0), Vec::new());
+        if let Some(last_id @ ManifestId::Archive(number)) = last_id {
+            (id, entries) = match ignore_corruption(self.load_manifest(&cache, last_id))?.flatten()
+            {
                 Some(entries) if entries.len() < MAX_MANIFEST_ENTRIES => {
-                    (last_number, entries.to_vec())
+                    (last_id, entries.to_vec())
                 }
-                _ => (last_number + 1, Vec::new()),
+                _ => (ManifestId::Archive(number + 1), Vec::new()),
             };
         }
-        let copy = SegmentCopy::from_entry(number, &entry);
+        let copy = SegmentCopy::from_entry(id, &entry);
         entries.retain(|other| *other != entry);
         entries.push(entry);
-        write_manifest(&*self.bulk, number, &entries)?;
-        cache.remove(number);
+        write_manifest(&*self.bulk, id, &entries)?;
+        cache.remove(id);
         let mut catalog = self.catalog.write();
         catalog.corrupt.remove(&copy);
-        catalog.set_archived(number, &entries);
+        catalog.set_manifest(id, &entries);
         Ok(())
     }
 
     /// Opens `copy`, and records whether it is corrupt. Returns `None` if it has been pruned or
-    /// archived since it was found.
+    /// moved since it was found.
     pub(super) fn open_segment(&self, copy: SegmentCopy) -> StorageResult<Option<OpenSegment>> {
         let result = self.open_segments.get_or_load(copy, || {
             let file = self.open_file(copy)?;
@@ -194,12 +208,14 @@ impl Shared {
         if (is_corrupt || result.is_ok())
             && is_corrupt != self.catalog.read().corrupt.contains(&copy)
         {
-            if let Location::Archive(number, _) = copy.location {
+            if let Location::Manifest(id, _) = copy.location {
                 let cache = self.manifests.lock();
-                let entries = self.load_manifest(&cache, number)?;
+                let Some(entries) = self.load_manifest(&cache, id)? else {
+                    return Ok(None);
+                };
                 let mut catalog = self.catalog.write();
                 catalog.set_corrupt(copy, is_corrupt);
-                catalog.set_archived(number, &entries);
+                catalog.set_manifest(id, &entries);
             } else {
                 let mut catalog = self.catalog.write();
                 if !catalog.has_local(copy.name) {
@@ -216,12 +232,21 @@ impl Shared {
 
     fn open_file(&self, copy: SegmentCopy) -> StorageResult<Arc<dyn File>> {
         let name = copy.name.to_string();
-        if let Location::Archive(_, digest) = copy.location {
+        if let Location::Manifest(ManifestId::Archive(_), digest) = copy.location {
             return Ok(Arc::new(ArchivedFile::open(
                 self.get_archive_store()?.clone(),
                 &name,
                 digest,
             )?));
+        }
+        if let Location::Manifest(ManifestId::Shard(number), _) = copy.location {
+            // A concurrent rename can move the file in either direction.
+            let path = format_shard_prefix(number) + &name;
+            for path in [&path, &name, &path] {
+                if let Some(file) = self.bulk.open_file(path)? {
+                    return Ok(file);
+                }
+            }
         }
         // A move creates the file in `bulk` before it removes the one in `data`.
         for directory in [&self.data, &self.bulk] {

@@ -1,0 +1,121 @@
+//! Shards: subdirectories of the bulk directory for old segments of a log without an archive.
+//!
+//! Each has a manifest file, so its segments are neither listed at the start nor kept in memory.
+//! That file is durable before the first segment moves in, and until the last has moved out.
+
+use vidalia_types::Height;
+
+use super::{
+    catalog::SegmentCopy,
+    index::{SealedName, Table},
+    manifest::{MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestId, write_manifest},
+    sealed::Shared,
+};
+use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
+
+/// Returns the start of the path of each file in the shard `number`.
+pub(super) fn format_shard_prefix(number: u64) -> String {
+    format!("log-shard-{number:06}/")
+}
+
+/// The caller of each method holds the `maintenance` lock.
+impl Shared {
+    /// Moves the oldest segments to a new shard if those below `height` fill one. They must be in
+    /// the bulk directory. A shard with a corrupt manifest file is removed first, and so rebuilt.
+    pub(super) fn create_shard(&self, height: Height) -> StorageResult<()> {
+        let catalog = self.catalog.read();
+        let corrupt = (catalog.iterate_shards()).filter(|(_, keys)| keys.last_number.is_none());
+        let corrupt_numbers = Vec::from_iter(corrupt.map(|(number, _)| number));
+        let number = (catalog.iterate_shards().last()).map_or(0, |(number, _)| number + 1);
+        drop(catalog);
+        (corrupt_numbers.into_iter()).try_for_each(|number| self.remove_shard(number))?;
+
+        let catalog = self.catalog.read();
+        let copies = (catalog.iterate_local_below(height))
+            .map(SegmentCopy::from_local)
+            .filter(|copy| !catalog.corrupt.contains(copy));
+        let copies = Vec::from_iter(copies.take(MAX_MANIFEST_ENTRIES));
+        drop(catalog);
+        if copies.len() < MAX_MANIFEST_ENTRIES {
+            return Ok(());
+        }
+        let mut entries = Vec::new();
+        for copy in copies {
+            if let Some((_, index)) = ignore_corruption(self.open_segment(copy))?.flatten() {
+                entries.push(ManifestEntry::new(
+                    copy.name,
+                    &index,
+                    ObjectDigest::default(),
+                ));
+            }
+        }
+        let (id, names) = (
+            ManifestId::Shard(number),
+            entries.iter().map(|entry| entry.name),
+        );
+        // The renames that sealed the segments must not be undone afterwards.
+        self.data.sync_directory()?;
+        let cache = self.manifests.lock();
+        write_manifest(&*self.bulk, id, &entries)?;
+        let mut catalog = self.catalog.write();
+        catalog.set_manifest(id, &entries);
+        catalog.set_local(names.clone(), false);
+        drop((catalog, cache));
+        for name in names {
+            let path = format!("{}{name}", format_shard_prefix(number));
+            self.bulk.rename_file(&name.to_string(), &path)?;
+            self.open_segments.remove(SegmentCopy::from_local(name));
+        }
+        self.bulk.sync_directory()
+    }
+
+    /// Removes the oldest shard if it holds only heights below `height`, and none above the
+    /// segment `next`. Returns whether it did. Its segments can then be pruned or archived.
+    pub(super) fn remove_older_shard(
+        &self,
+        height: Height,
+        next: Option<SealedName>,
+    ) -> StorageResult<bool> {
+        let end = next.map_or(height, |name| name.get_end_height());
+        let catalog = self.catalog.read();
+        let oldest = (catalog.iterate_shards())
+            .map(|(number, keys)| (keys.get_last_key(Table::Commits), number))
+            .filter(|(last_height, _)| *last_height < end.0)
+            .min();
+        drop(catalog);
+        oldest.map_or(Ok(false), |(_, number)| {
+            self.remove_shard(number).map(|()| true)
+        })
+    }
+
+    /// Moves the segments of the shard `number` back to the bulk directory.
+    fn remove_shard(&self, number: u64) -> StorageResult<()> {
+        let (id, prefix) = (ManifestId::Shard(number), format_shard_prefix(number));
+        let mut names = Vec::new();
+        for path in self.bulk.list_files_with_prefix(&prefix)? {
+            let Some(name) = SealedName::parse(&path[prefix.len()..]) else {
+                continue;
+            };
+            if self.catalog.read().has_local(name) {
+                // A backfill has replaced it.
+                self.bulk.remove_file(&path)?;
+            } else {
+                self.bulk.rename_file(&path, &name.to_string())?;
+                names.push(name);
+            }
+        }
+        self.bulk.sync_directory()?;
+        let cache = self.manifests.lock();
+        self.bulk.remove_file(&id.to_string())?;
+        cache.remove(id);
+        let mut catalog = self.catalog.write();
+        catalog.remove_manifest(id);
+        catalog.set_local(names.iter().copied(), true);
+        drop((catalog, cache));
+        for name in names {
+            self.open_segments
+                .remove(SegmentCopy::from_shard(number, name));
+        }
+        self.bulk.sync_directory()
+    }
+}
