@@ -11,6 +11,8 @@ pub enum HistoryError {
     Behind(Height),
     #[error("this operator is repairing its history: {0}")]
     Damaged(StorageError),
+    #[error("this operator has no history at height {0} until it has repaired its log")]
+    Repairing(Height),
     #[error("the log does not determine the results of the block at height {0}")]
     Ambiguous(Height),
     #[error(transparent)]

@@ -60,6 +60,7 @@ pub(crate) fn spawn_indexer(
 
 pub struct HistoryService {
     start_signal: StartSignal,
+    log: LogReader,
     index: Option<Arc<HistoryIndex>>,
     threads: ThreadPool,
     permits: Arc<Semaphore>,
@@ -71,9 +72,10 @@ impl From<HistoryError> for ApiError {
             HistoryError::Pruned(_) | HistoryError::Ambiguous(_) => {
                 Self::new(ErrorCode::PeriodExpired, error)
             }
-            HistoryError::Behind(_) | HistoryError::Damaged(_) | HistoryError::Unavailable(_) => {
-                Self::new(ErrorCode::NotReady, error)
-            }
+            HistoryError::Behind(_)
+            | HistoryError::Damaged(_)
+            | HistoryError::Repairing(_)
+            | HistoryError::Unavailable(_) => Self::new(ErrorCode::NotReady, error),
             HistoryError::Storage(_) => Self::from_internal(error),
         }
     }
@@ -93,7 +95,7 @@ impl HistoryService {
                 .saturating_mul(1 << 20),
         );
         let index = (settings.max_bytes > 0)
-            .then(|| HistoryIndex::open(log, directory, settings).map(Arc::new));
+            .then(|| HistoryIndex::open(log.clone(), directory, settings).map(Arc::new));
         let index = index.transpose().map_err(io::Error::other)?;
         let maintained = index.clone();
         let start_signal = spawn_indexer("index", config, move || {
@@ -109,6 +111,7 @@ impl HistoryService {
             .map_err(io::Error::other)?;
         Ok(Self {
             start_signal,
+            log,
             index,
             threads,
             permits: Arc::new(Semaphore::new(MAX_QUERIES)),
@@ -140,10 +143,11 @@ impl HistoryService {
         loop {
             let (permit, query, (sender, receiver)) =
                 (permit.clone(), query.clone(), oneshot::channel());
+            let log = self.log.clone();
             self.threads.spawn_fifo(move || {
                 let _permit = permit;
                 if !sender.is_closed() {
-                    sender.send(query()).ok();
+                    sender.send(run_on_log(&log, query)).ok();
                 }
             });
             match receiver.await.map_err(ApiError::from_internal)? {
@@ -156,6 +160,20 @@ impl HistoryService {
             }
         }
     }
+}
+
+/// Runs `query`. Queries do not cross a gap of `log`, so damage makes all older history look pruned.
+fn run_on_log<T>(log: &LogReader, query: impl FnOnce() -> HistoryResult<T>) -> HistoryResult<T> {
+    // The query can find damage, and a repair can end while it runs.
+    let had_damage = log.has_damage();
+    query().map_err(|error| match error {
+        HistoryError::Pruned(height) | HistoryError::Ambiguous(height)
+            if had_damage || log.has_damage() =>
+        {
+            HistoryError::Repairing(height)
+        }
+        error => error,
+    })
 }
 
 /// The index is derived data, so its errors never end the process.

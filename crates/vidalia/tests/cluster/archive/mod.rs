@@ -196,3 +196,30 @@ async fn repair_corrupt_truncated_and_missing_objects_from_peers() {
     }
     check_history(&cluster, &transfer).await;
 }
+
+#[tokio::test]
+async fn refuse_proofs_with_transient_error_while_only_archive_is_corrupt() {
+    let (mut cluster, transfer) = start_cluster(1).await;
+    let archive = set_directory_archive(&cluster);
+    cluster.processes.start_operator(TARGET).unwrap();
+    wait_until_archived(&cluster).await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    let paths = list_objects(&archive);
+    let objects = Vec::from_iter(paths.iter().map(|path| (path, fs::read(path).unwrap())));
+    paths.iter().for_each(|path| fs::write(path, "").unwrap());
+    cluster.processes.start_operator(TARGET).unwrap();
+    wait_for_success(&cluster.get_url(TARGET, "/readyz")).await;
+    cluster.workspace.check_receipt(1, "--holder 2");
+    for path in ["/v1/receipts/1/history", "/v1/receipts/1/title"] {
+        let reply = cluster.get_path(TARGET, path).await;
+        assert_eq!(reply.status, 503, "{path}: {reply:?}");
+    }
+
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    objects
+        .iter()
+        .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    cluster.processes.start_operator(TARGET).unwrap();
+    check_history(&cluster, &transfer).await;
+    check_proofs(&cluster, &transfer);
+}
