@@ -48,6 +48,10 @@ impl RequestRouting {
         (self.slice_count.replace(count)).is_some_and(|previous| previous < count)
     }
 
+    pub(crate) fn is_sample_complete(&self) -> bool {
+        self.peers.len() <= SAMPLE_SIZE
+    }
+
     /// Returns `last_responder` and the next peers in round-robin order, `SAMPLE_SIZE` in all.
     pub(crate) fn take_sample(&mut self) -> Vec<OperatorId> {
         let mut sample = Vec::from_iter(self.last_responder.filter(|id| self.peers.contains(id)));

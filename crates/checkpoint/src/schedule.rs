@@ -58,6 +58,19 @@ impl Schedule {
         );
     }
 
+    /// Returns whether a request for heights would exceed the limit of one per `HEIGHT_RETRY_MS`.
+    pub(crate) fn has_recent_height_request(&self, now_ms: u64) -> bool {
+        now_ms < self.next_height_tick_ms
+    }
+
+    /// Counts a collector's request against the limit of one per `HEIGHT_RETRY_MS`.
+    pub(crate) fn record_collection(&mut self, now_ms: u64) {
+        let start_ms = self
+            .next_height_tick_ms
+            .clamp(now_ms, now_ms + 2 * HEIGHT_RETRY_MS);
+        self.next_height_tick_ms = start_ms + HEIGHT_RETRY_MS;
+    }
+
     pub(crate) fn cancel_timer(&mut self, subject: Subject) {
         self.timers.remove(&subject);
     }
@@ -71,7 +84,7 @@ impl Schedule {
         }
         self.timers.retain(|subject, _| store.is_pending(*subject));
         let newest_period = store.find_newest_period();
-        let height_limit = if now_ms < self.next_height_tick_ms {
+        let height_limit = if self.has_recent_height_request(now_ms) {
             0
         } else {
             MAX_HEIGHTS_PER_TICK

@@ -221,3 +221,22 @@ fn keep_suspect_of_periods_that_sends_valid_block_shares() {
         [OperatorId(1)]
     );
 }
+
+#[test]
+fn request_late_blocks_at_most_once_per_retry_interval() {
+    let (mut network, _, [requester, peer, _]) = create_network();
+    let request_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = request_count.clone();
+    network.set_filter(move |from, to, message| {
+        if (from, to) == (requester, peer) && matches!(message, Message::Requests(_)) {
+            counter.set(counter.get() + 1);
+        }
+        false
+    });
+    for height in 1..=30 {
+        network.execute_block(0..4, height, 1);
+        (1..=height).for_each(|height| request_signature(&mut network, requester, height));
+        network.run_for(100);
+    }
+    assert_eq!(request_count.get(), 10);
+}

@@ -6,7 +6,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use common::*;
 use vidalia_checkpoint::*;
-use vidalia_types::Height;
+use vidalia_types::{Epoch, Height, OperatorId, hash_value};
 
 const MEMBER_COUNT: usize = 31;
 const FAULTY_COUNT: usize = 10;
@@ -84,13 +84,40 @@ fn keep_combiner_and_bound_traffic_when_last_share_is_late() {
 fn deliver_every_signature_while_silent_combiner_is_replaced() {
     let (mut network, combiner, _) = create_network(|distance, _| distance >= FAULTY_COUNT);
     run_load(&mut network, combiner, 0);
+    let mut order = Vec::from_iter(0..MEMBER_COUNT);
+    order.sort_by_key(|index| {
+        hash_value(
+            "vidalia/collector/v1",
+            &(Epoch(1), OperatorId(*index as u16)),
+        )
+        .0
+    });
+    let start_ms = network.now.unix_ms - network.now.monotonic_ms;
+    let has_honest_collector = |time_ms: &u64| {
+        let slice = ((start_ms + time_ms) / 100) as usize % MEMBER_COUNT;
+        let collector = order[(MEMBER_COUNT - slice) % MEMBER_COUNT];
+        (collector + MEMBER_COUNT - combiner) % MEMBER_COUNT >= FAULTY_COUNT
+    };
+    let find_collection_ms = |height: u64| {
+        (100 * height + 200..)
+            .step_by(100)
+            .find(has_honest_collector)
+            .unwrap()
+    };
     for index in (FAULTY_COUNT..MEMBER_COUNT).map(|distance| (combiner + distance) % MEMBER_COUNT) {
-        let latency_ms = compute_max_latency_ms(&network, index);
-        // The collection delay, the time slices of three silent collectors, and three messages.
-        assert!(
-            latency_ms <= 200 + 300 + 3 * STEP_MS,
-            "operator {index} waited {latency_ms} ms"
-        );
+        for height in 0..BLOCK_COUNT {
+            // Three messages follow the collection, and a poll combines three blocks.
+            let collection_ms = find_collection_ms(height);
+            let earlier_count = (0..height)
+                .filter(|other| find_collection_ms(*other) == collection_ms)
+                .count() as u64;
+            let deadline_ms = collection_ms + (3 + earlier_count / 3) * STEP_MS;
+            let signed_ms = network.operators[index].signed_at_ms[&Subject::Height(Height(height))];
+            assert!(
+                signed_ms <= deadline_ms,
+                "operator {index} got height {height} at {signed_ms} ms, after {deadline_ms} ms"
+            );
+        }
         assert_ne!(network.get_combiner(index), combiner);
     }
 }
@@ -111,7 +138,8 @@ fn ask_three_peers_per_retry_interval_and_all_once_per_cycle() {
     }
     let trace = trace.borrow();
     let requests = (trace.iter()).filter(|(_, message)| matches!(message, Message::Requests(_)));
-    assert_eq!(requests.count(), 31 * 3 + 3 * (MEMBER_COUNT - 1));
+    // Each of the three collections replaces one of 31 samples.
+    assert_eq!(requests.count(), (31 - 3) * 3 + 3 * (MEMBER_COUNT - 1));
 }
 
 #[test]

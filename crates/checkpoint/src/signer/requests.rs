@@ -21,7 +21,9 @@ impl ThresholdSigner {
         let Some(active) = &mut self.active else {
             return;
         };
-        if !active.routing.poll_collection(now) {
+        let has_asked_all = active.routing.is_sample_complete()
+            && self.schedule.has_recent_height_request(now.monotonic_ms);
+        if !active.routing.poll_collection(now) || has_asked_all {
             return;
         }
         let quorum = active.keys.committee.get_quorum();
@@ -37,6 +39,12 @@ impl ThresholdSigner {
             .chain(self.store.find_newest_period())
             .filter(is_late)
             .collect();
+        if subjects
+            .iter()
+            .any(|subject| matches!(subject, Subject::Height(_)))
+        {
+            self.schedule.record_collection(now.monotonic_ms);
+        }
         let mut requests = Vec::new();
         for subject in subjects {
             requests.extend(self.build_request(subject));
