@@ -16,8 +16,8 @@ use vidalia_types::{
 const REPORT_INTERVAL_MS: u64 = 2_000;
 /// Report intervals between two reports to a member that needs none.
 const REFRESH_INTERVAL_COUNT: u64 = 15;
-/// A member counts as connected for this long after its last report.
-const REPORT_LIFETIME_MS: u64 = (REFRESH_INTERVAL_COUNT + 5) * REPORT_INTERVAL_MS;
+/// A member counts as connected for this long after its last message of any kind.
+const REPORT_LIFETIME_MS: u64 = 3 * REPORT_INTERVAL_MS;
 
 /// The message that a member sends to another every `REPORT_INTERVAL_MS` while either needs a
 /// reply, and otherwise once in `REFRESH_INTERVAL_COUNT` intervals.
@@ -29,7 +29,8 @@ pub struct VersionReport {
     pub approvers: u128,
     /// The approvals that the recipient's last report lacked.
     pub approvals: Vec<VersionApproval>,
-    /// Whether the sender has no report of the recipient with the same `approvers`.
+    /// Whether the sender has no report of the recipient with the same `approvers`, or no message
+    /// of it from the last interval.
     pub needs_reply: bool,
 }
 
@@ -173,6 +174,14 @@ impl VersionExchange {
         }
     }
 
+    /// Records that a message of `from` has arrived, which keeps its last report valid.
+    pub fn record_message(&mut self, now_ms: u64, from: OperatorId) {
+        if let Some(mut report) = self.reports.remove_value(from) {
+            report.received_ms = now_ms;
+            self.reports.set_value(from, report);
+        }
+    }
+
     /// Returns the actions that are due under the executed state `governance`.
     pub fn poll_actions(&mut self, now: Now, governance: &Arc<Governance>) -> Vec<VersionAction> {
         if !Arc::ptr_eq(governance, &self.governance) {
@@ -203,7 +212,9 @@ impl VersionExchange {
         let build_report = |peer: OperatorId| {
             let known = (self.reports.get_value(peer)).and_then(|report| report.approvers);
             let approvers = held.iter().map(|(bit, _)| bit).sum();
-            let needs_reply = known != Some(approvers);
+            let is_silent = (self.reports.get_value(peer))
+                .is_none_or(|report| now_ms > report.received_ms + REPORT_INTERVAL_MS);
+            let needs_reply = known != Some(approvers) || is_silent;
             // The offset spreads the refreshes of each sender and each recipient over the intervals.
             let offset = u64::from(self.operator.0) + u64::from(peer.0);
             let is_refresh_due =

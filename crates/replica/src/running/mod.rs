@@ -177,6 +177,7 @@ impl Running {
         from: OperatorId,
         message: Message,
     ) {
+        self.versions.record_message(now.monotonic_ms, from);
         match message {
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),

@@ -1,6 +1,4 @@
-use vidalia_governance::testing::{
-    TestChain, build_activation, derive_genesis, derive_identity_key,
-};
+use vidalia_governance::testing::{TestChain, derive_genesis, derive_identity_key};
 use vidalia_types::{Operation, RawRequest, RequestBody, decode};
 
 use super::*;
@@ -11,6 +9,8 @@ struct Network {
     exchanges: Vec<VersionExchange>,
     now: Now,
     delivered_count: usize,
+    /// Whether members send other messages, such as checkpoint shares, in each interval.
+    has_other_traffic: bool,
 }
 
 fn create_exchange(chain: &TestChain, id: u16) -> VersionExchange {
@@ -25,6 +25,7 @@ impl Network {
             exchanges: (0..4).map(|id| create_exchange(&chain, id)).collect(),
             chain,
             delivered_count: 0,
+            has_other_traffic: true,
             now: Now {
                 monotonic_ms: 0,
                 unix_ms: 0,
@@ -53,6 +54,10 @@ impl Network {
             self.now.monotonic_ms += REPORT_INTERVAL_MS;
             let governance = Arc::new(self.chain.governance.clone());
             for &id in online {
+                for &from in online.iter().filter(|_| self.has_other_traffic) {
+                    self.exchanges[usize::from(id)]
+                        .record_message(self.now.monotonic_ms, OperatorId(from));
+                }
                 for action in self.exchanges[usize::from(id)].poll_actions(self.now, &governance) {
                     match action {
                         VersionAction::Send(to, report) if online.contains(&to.0) => {
@@ -78,13 +83,12 @@ impl Network {
         let [Operation::Governance(payload)] = body.operations.as_slice() else {
             panic!("expected one governance operation, got {body:?}");
         };
-        let mut chain = self.chain.clone();
-        let can_activate = chain.governance.build_activation_statement().is_some()
-            && (chain.apply_operation(OperatorId(signer), &build_activation(&chain.governance)))
-                .is_ok();
+        // A block checks the activation of its proposer.
+        self.chain.block.proposer = OperatorId(signer);
+        let is_first = self.chain.governance.build_activation_statement().is_some();
         let result =
             (self.chain).apply_payload(OperatorId(signer), &request.get_public_key(), &payload.0);
-        assert_eq!(result.is_ok(), can_activate);
+        assert_eq!(result.is_ok(), is_first);
     }
 
     fn get_progress(&self, index: usize) -> (u8, Vec<u16>) {
@@ -159,7 +163,7 @@ fn list_only_connected_members_that_lack_a_version() {
         network.exchanges[0].handle_report(network.now.monotonic_ms, from, &report);
     }
     assert_eq!(list_members(&network), [OperatorId(3)]);
-    (0..5).for_each(|_| network.run_members(&[0, 1, 2]));
+    network.run_members(&[0, 1, 2]);
     assert_eq!(list_members(&network), []);
 }
 
@@ -176,5 +180,17 @@ fn report_every_30_seconds_and_to_restarted_member() {
     network.run_members(MEMBERS);
     for exchange in &network.exchanges {
         assert_eq!(exchange.get_status().support[0].operators.len(), 3);
+    }
+}
+
+#[test]
+fn keep_reports_of_connected_members_without_other_traffic() {
+    let mut network = Network::new();
+    network.has_other_traffic = false;
+    for _ in 0..15 {
+        network.run_members(&[0, 1, 2, 3]);
+        for exchange in &network.exchanges {
+            assert_eq!(exchange.get_status().support[0].operators.len(), 3);
+        }
     }
 }
