@@ -8,6 +8,7 @@ use reqwest::{NoProxy, Proxy, Url, header, redirect};
 use rustls::crypto::aws_lc_rs;
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, ErrorResponse, RegistryMirror},
     limits::MAX_OPERATORS,
@@ -74,6 +75,9 @@ pub(crate) struct Transport {
     /// Those of the operators, followed by those of the mirrors.
     api_urls: RwLock<Vec<String>>,
     operator_count: usize,
+    /// Each server's share of `MAX_CONNECTIONS`. The failover policy stays within it, so only calls
+    /// outside the policy cause a wait.
+    connection_permits: Vec<Semaphore>,
 }
 
 impl Transport {
@@ -92,11 +96,12 @@ impl Transport {
         for mirror in mirrors {
             api_urls.push(check_url(&mirror.api_url, &api_urls)?);
         }
+        let permit_count = MAX_CONNECTIONS.div_ceil(operator_count);
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(MAX_CONNECTIONS / operator_count)
+            .pool_max_idle_per_host(permit_count)
             .read_timeout(READ_TIMEOUT);
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
@@ -109,6 +114,9 @@ impl Transport {
         }
         Ok(Self {
             http: builder.build()?,
+            connection_permits: Vec::from_iter(
+                api_urls.iter().map(|_| Semaphore::new(permit_count)),
+            ),
             api_urls: RwLock::new(api_urls),
             operator_count,
         })
@@ -144,6 +152,7 @@ impl Transport {
         call: Call,
         record_progress: impl Fn(Progress),
     ) -> Result<Reply, String> {
+        let _permit = self.connection_permits[operator].acquire().await;
         let url = self.get_url(operator) + &call.path;
         let request = match call.body {
             Some(body) => {
@@ -245,5 +254,28 @@ mod tests {
         ];
         let first = groups.iter().find(|group| curves.contains(group));
         assert_eq!(first, Some(&NamedGroup::X25519));
+    }
+
+    #[tokio::test]
+    async fn limit_connections_to_a_silent_operator_to_its_share() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let urls = (0..MAX_OPERATORS).map(|index| format!("http://{address}/{index}"));
+        let transport = Transport::new(urls, &[]).unwrap();
+        let calls = (0..120).map(|_| transport.send_call(0, Call::build_get("/".to_owned())));
+        let accept_connections = async {
+            let mut connections = Vec::new();
+            for _ in 0..100 {
+                connections.push(listener.accept().await.unwrap());
+            }
+            let surplus = tokio::time::timeout(Duration::from_millis(300), listener.accept()).await;
+            assert!(surplus.is_err(), "the client opened connection 101");
+            connections.pop();
+            listener.accept().await.unwrap();
+        };
+        tokio::select! {
+            _ = futures_util::future::join_all(calls) => panic!("the calls ended without a response"),
+            () = accept_connections => {}
+        }
     }
 }
