@@ -198,8 +198,34 @@ async fn report_unverified_site_of_pledge_in_receipt_and_title_proof() {
         workspace.check_command(&format!("{command} {options}"), 0);
         let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
         let text = String::from_utf8(workspace.run_command(&arguments).stdout).unwrap();
-        assert!(text.contains("whether the site is suspended"), "{text}");
+        assert!(text.starts_with("valid\nNOT A COLLATERAL CHECK"), "{text}");
+        let output = workspace.run_command(&format!("{arguments} --json"));
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success() && report["valid"] == true);
+        assert_eq!(report["collateral_verified"], false);
+        let warning = report["warning"].as_str().unwrap();
+        assert!(
+            warning.contains("whether the site is suspended"),
+            "{warning}"
+        );
+        assert!(
+            text.contains(warning) && String::from_utf8_lossy(&output.stderr).contains(warning)
+        );
     }
+    let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
+    let title = workspace.check_command(&arguments, 0);
+    let pledged_at =
+        jiff::Timestamp::from_millisecond(title["changes"][0]["timestamp_ms"].as_i64().unwrap());
+    let past = workspace.check_command(&format!("{arguments} --at {}", pledged_at.unwrap()), 0);
+    assert_eq!(past["collateral_verified"], false);
+    workspace.check_command(
+        "collateral --registry net/registry.json --receipt 7 --pledgee 9 --output proof.json",
+        0,
+    );
+    assert_eq!(
+        workspace.check_command(&arguments, 0)["collateral_verified"],
+        true
+    );
 }
 
 /// Starts a mirror, and writes `mirror.json`, which names it as the only operator.

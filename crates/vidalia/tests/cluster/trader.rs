@@ -84,13 +84,9 @@ async fn trace_title_through_pledge_split_and_cancellation() {
         &format!("changes --cursor {}", first_page["next_cursor"]),
         0,
     );
-    let mut feed = [&first_page, &rest]
+    let feed = [&first_page, &rest]
         .map(|page| page["changes"].as_array().unwrap().clone())
         .concat();
-    // A title proves the block of a change, but not its position among that block's changes.
-    for change in &mut feed {
-        change["cursor"] = json!(change["height"].as_u64().unwrap() << 20);
-    }
     assert_eq!(
         (json!(feed), &rest["has_more"]),
         (title["changes"].clone(), &json!(false))

@@ -10,7 +10,7 @@ use serde::de::IgnoredAny;
 use serde_json::{json, value::RawValue};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
-    output::Output,
+    output::{Output, print_diagnostic},
 };
 use vidalia_client::get_unix_ms;
 use vidalia_types::{
@@ -24,6 +24,9 @@ use vidalia_verify::{
 };
 
 use super::{files::read_document, reports::*};
+
+const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
+    suspended; use `vidalia collateral`";
 
 #[derive(Debug, clap::Args)]
 pub struct VerifyArguments {
@@ -48,7 +51,7 @@ pub struct VerifyArguments {
     /// Require this holder
     #[arg(long, value_name = "ACCOUNT")]
     holder: Option<AccountId>,
-    /// Require this pledgee; in a batch proof, also a site that is not suspended
+    /// Require this pledgee. Only the file of `collateral` also shows that the site is not suspended
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
     /// Check the receipt of a title proof as it was at this time, such as 2026-10-14T17:00:00-05:00
@@ -183,15 +186,6 @@ impl VerifyArguments {
     fn get_account(&self) -> AccountId {
         self.account.expect("check_options requires --account")
     }
-
-    /// Adds to the `report` of a proof without a site that `--pledgee` is no collateral check.
-    fn add_site_notice(&self, mut report: Report) -> Report {
-        if self.pledgee.is_some() {
-            report.text += "\nThis proof does not show whether the site is suspended; \
-                `vidalia collateral` does.";
-        }
-        report
-    }
 }
 
 fn check_receipt(
@@ -201,7 +195,7 @@ fn check_receipt(
 ) -> Result<Report, VerifyError> {
     let proof = parse_document(bytes)?;
     verifier.verify_receipt_proof(&proof, &arguments.build_expectation())?;
-    Ok(arguments.add_site_notice(build_receipt_report(&proof)))
+    Ok(build_receipt_report(&proof))
 }
 
 fn check_title(
@@ -212,7 +206,7 @@ fn check_title(
     let (proof, expectation) = (parse_large_document(bytes)?, arguments.build_expectation());
     let Some(time) = arguments.at else {
         let title = verifier.verify_title_proof(proof, &expectation)?;
-        return Ok(arguments.add_site_notice(build_title_report(&title)));
+        return Ok(build_title_report(&title));
     };
     let time_ms = time.as_millisecond().max(0) as u64;
     let (title, receipt) = verifier.verify_title_at(proof, &expectation, time_ms)?;
@@ -324,6 +318,14 @@ fn check_document(
     arguments.check_options(kind, is_in_list)?;
     let mut report = (kind.check)(arguments, verifier, document.get().as_bytes())?;
     report.json["kind"] = kind.name.into();
+    if arguments.pledgee.is_some() {
+        let has_site = kind.name == "batch";
+        report.json["collateral_verified"] = has_site.into();
+        if !has_site {
+            report.json["warning"] = SITE_WARNING.into();
+            report.text = format!("{SITE_WARNING}\n{}", report.text);
+        }
+    }
     Ok(report)
 }
 
@@ -386,6 +388,9 @@ pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult
     let error: VerifyError = match check_file(arguments, &Verifier::new(key)) {
         Ok(Report { mut json, text }) => {
             json["valid"] = true.into();
+            if let (Output::Json, Some(warning)) = (output, json["warning"].as_str()) {
+                print_diagnostic(warning);
+            }
             output.print_result(&json, format_args!("valid\n{text}"));
             return Ok(ExitStatus::Success);
         }

@@ -1,18 +1,19 @@
 //! `title`, `changes` and `request`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use serde_json::json;
+use tokio::time::timeout;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UnavailableError},
     output::{Output, get_variant_name},
 };
-use vidalia_client::{ProofTarget, ReadError, RequestLookup};
+use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
 use vidalia_node::files::write_json;
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     api::ErrorCode,
-    queries::{ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
+    queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
 };
 
 use crate::commands::{
@@ -26,6 +27,8 @@ use crate::commands::{
 
 /// Most pages that one `changes` reads, so that a filter with few matches still returns.
 const MAX_PAGE_COUNT: usize = 100;
+/// Longest time that `title` waits for the cursors of its changes.
+const CURSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct TitleArguments {
@@ -77,14 +80,59 @@ pub struct RequestArguments {
 
 pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
-    let title = client
+    let mut title = client
         .fetch_title(arguments.receipt, ProofTarget::Current)
         .await?;
     if let Some(path) = &arguments.output {
         write_compact_json(path, &title.proof)?;
     }
-    build_title_report(&title).print_after_write(arguments.output.as_deref(), output);
+    // The text has no cursors. The proof is valid without them, and may come from one operator.
+    let has_feed_cursors = matches!(output, Output::Json)
+        && (timeout(
+            CURSOR_TIMEOUT,
+            add_feed_cursors(&client, &mut title.changes),
+        )
+        .await)
+            .is_ok_and(|result| result.is_ok_and(|is_complete| is_complete));
+    let mut report = build_title_report(&title);
+    report.json["has_feed_cursors"] = has_feed_cursors.into();
+    report.print_after_write(arguments.output.as_deref(), output);
     Ok(ExitStatus::Success)
+}
+
+/// Gives the proved `changes` the cursors on which operators agree, and returns whether all have one.
+/// A proof shows the block of a change, but not its index among that block's changes.
+async fn add_feed_cursors(client: &Client, changes: &mut [Change]) -> Result<bool, ReadError> {
+    for changes in changes.chunk_by_mut(|left, right| left.receipt == right.receipt) {
+        let id = changes[0]
+            .receipt
+            .expect("each change of a title names a receipt");
+        let (mut cursor, last_height) = (changes[0].cursor, changes[changes.len() - 1].height);
+        let (mut remaining, mut has_more) = (changes.iter_mut().peekable(), true);
+        while has_more {
+            let query = PageQuery {
+                cursor: Some(cursor),
+                limit: None,
+            };
+            let page = client.fetch_receipt_changes(id, query, last_height).await?;
+            for listed in page.changes {
+                let is_equal = |proved: &&mut Change| {
+                    Change {
+                        cursor: proved.cursor,
+                        ..listed.clone()
+                    } == **proved
+                };
+                if let Some(proved) = remaining.next_if(is_equal) {
+                    proved.cursor = listed.cursor;
+                }
+            }
+            (cursor, has_more) = (page.next_cursor, page.has_more);
+        }
+        if remaining.peek().is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub async fn show_changes(arguments: ChangesArguments, output: Output) -> CommandResult {
