@@ -48,6 +48,8 @@ struct Options {
     /// Blocks for each distribution. 700 fill the result window and all views.
     #[arg(long, default_value_t = 700)]
     blocks: usize,
+    #[arg(long, default_value_t = ProtocolVersion::NEWEST.0)]
+    protocol_version: u8,
 }
 
 /// Generates valid transfers without reading the ledger, which would warm its cache lines.
@@ -222,7 +224,8 @@ fn time_listings(options: &Options, reader: &LedgerReader) {
 fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     let directory = Arc::new(DiskFileSystem::open(&options.directory)?);
-    let mut genesis = build_test_genesis(options.receipts, options.accounts, options.terms_bytes);
+    let mut genesis = build_test_genesis(options.receipts, options.accounts, options.terms_bytes)
+        .with_protocol_version(ProtocolVersion(options.protocol_version));
     genesis.parameters.max_requests_per_second =
         options.block_size as u64 * 1_000 / BLOCK_INTERVAL_MS;
     let context = LedgerContext {

@@ -111,4 +111,48 @@ mod tests {
         }
         Ok(())
     }
+
+    #[test]
+    fn keep_snapshots_if_all_operators_find_their_root_wrong() -> Result<(), Violation> {
+        let scenario = Scenario {
+            load_ms: 0,
+            ..Scenario::new(0, Setup::new(4))
+        };
+        let mut cluster = Cluster::open_with(&scenario, |genesis| {
+            genesis.parameters.snapshot_interval_periods = 40_000
+        })?;
+        let operators = [0, 1, 2, 3].map(OperatorId);
+        let list_snapshots = |cluster: &mut Cluster| {
+            operators.map(|operator| {
+                let mut names = cluster.get_disks(operator).get_data().list_files().unwrap();
+                names.retain(|name| name.ends_with(vidalia_ledger::SNAPSHOT_SUFFIX));
+                names
+            })
+        };
+        cluster.run_for(3_500)?;
+        operators
+            .into_iter()
+            .for_each(|operator| cluster.stop_operator(operator));
+        let expected = list_snapshots(&mut cluster);
+        assert!(expected.iter().all(|names| !names.is_empty()));
+        for operator in operators {
+            cluster.mark_byzantine(operator);
+            let registry_id = cluster.checker.registry_id;
+            rewrite_log(cluster.get_disks(operator), registry_id, |commits| {
+                // A checkpoint covers this block, but no snapshot does.
+                if let Record::Committed { block, .. } = &mut commits[1] {
+                    Arc::make_mut(block).parent.votes.signature.0[0] ^= 1;
+                }
+            })
+            .unwrap();
+            cluster.start_operator(operator)?;
+        }
+        cluster.run_for(20_000)?;
+        for operator in operators {
+            let status = cluster.get_frontend(operator).unwrap().get_status();
+            assert!(status.rebuild_count > 0, "{status:?}");
+        }
+        assert_eq!(list_snapshots(&mut cluster), expected);
+        Ok(())
+    }
 }
