@@ -119,7 +119,8 @@ fn scan_periods(
     Ok(CheckpointEvent::Scanned {
         end,
         gaps: list_gaps(lowest.unwrap_or(periods.start)..end, signed.into_iter()),
-        unscanned: lowest.map(|lowest| periods.start..lowest.get_next()),
+        unscanned: lowest
+            .map(|lowest| periods.start..log.skip_signed_periods(periods.start..lowest).get_next()),
     })
 }
 
