@@ -20,12 +20,20 @@ const RETAINED_TIMEOUTS: u64 = 8;
 /// Detects a leader that gives a lane less than its equal share of the ordering rate.
 #[derive(Default)]
 pub(crate) struct OmissionMonitor {
+    view_start_ms: u64,
     /// For each recent commit of the current view, the due time that it has passed and its own time.
     /// Both ascend.
     commits: VecDeque<(u64, u64)>,
 }
 
 impl OmissionMonitor {
+    pub fn new(view_start_ms: u64) -> Self {
+        Self {
+            view_start_ms,
+            commits: VecDeque::new(),
+        }
+    }
+
     /// Records a commit at `now_ms` that passes over the batches that were due before `passed_ms`.
     pub fn record_commit(&mut self, now_ms: u64, passed_ms: u64, timeout_ms: u64) {
         while self.commits.len() > MAX_PASSING_COMMITS
@@ -56,7 +64,9 @@ impl OmissionMonitor {
         timeout_ms: u64,
     ) -> Option<u64> {
         let omissions = lanes.lanes.iter().filter_map(|lane| {
-            let due_ms = lane.find_due_ms(context)?.max(lane.max_penalty_end_ms);
+            let due_ms = lane
+                .find_due_ms(context, self.view_start_ms)?
+                .max(lane.max_penalty_end_ms);
             Some((
                 self.find_omission_start_ms(due_ms)?,
                 lane.find_commit(lane.committed_sequence),

@@ -84,7 +84,7 @@ impl Consensus {
         self.next_new_view_ms = now_ms;
         self.pacemaker
             .start_view(&self.context, now_ms, certificate.view);
-        self.omissions = OmissionMonitor::default();
+        self.omissions = OmissionMonitor::new(now_ms);
         tracing::info!(view = %certificate.view, leader = %self.get_leader(), "entered a view");
         if has_voted {
             self.relay_voted_blocks();

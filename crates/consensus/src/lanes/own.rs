@@ -173,7 +173,9 @@ impl OwnLane {
         let (lane, limits) = (&lanes.lanes[own], &context.limits);
         let is_stalled = (lane.get_head())
             .is_some_and(|head| now_ms > head.held_ms + context.timing.max_waiting_ms);
-        if is_stalled || lane.is_forked(now_ms) {
+        let is_draining = (lane.find_commit(lane.committed_sequence))
+            .is_some_and(|commit| now_ms < commit.time_ms + context.timing.timeout_ms);
+        if (is_stalled && !is_draining) || lane.is_forked(now_ms) {
             return 0;
         }
         let max_bytes = self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own)

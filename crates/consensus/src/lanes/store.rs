@@ -100,10 +100,10 @@ impl Lane {
     }
 
     /// Returns when an equal share of the ordering rate would have carried the next batch to commit,
-    /// from when it is ready.
-    pub fn find_due_ms(&self, context: &Context) -> Option<u64> {
+    /// from when it is ready. The wait for reports starts no earlier than `view_start_ms`.
+    pub fn find_due_ms(&self, context: &Context, view_start_ms: u64) -> Option<u64> {
         let head = self.get_head()?;
-        let latest_ms = head.held_ms + context.timing.quorum_report_timeout_ms;
+        let latest_ms = head.held_ms.max(view_start_ms) + context.timing.quorum_report_timeout_ms;
         let ready_ms = head
             .ready_ms
             .map_or(latest_ms, |ready_ms| ready_ms.min(latest_ms));
@@ -405,7 +405,7 @@ impl Lanes {
         digest: BatchDigest,
     ) -> Option<(usize, u64)> {
         self.update_lane(now_ms, lane, |lane| {
-            let due_ms = lane.find_due_ms(context);
+            let due_ms = lane.find_due_ms(context, 0);
             lane.served_ms = due_ms.unwrap_or(now_ms).min(now_ms);
             lane.committed_sequence += 1;
             lane.commits.truncate(MAX_LANE_BATCHES as usize - 1);

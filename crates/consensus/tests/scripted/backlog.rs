@@ -211,3 +211,16 @@ fn refuse_requests_while_an_honest_member_is_far_ahead() {
         );
     }
 }
+
+#[test]
+fn admit_requests_as_soon_as_old_batches_begin_to_commit() {
+    let mut harness = Harness::start_fresh(3);
+    for nonce in 0..2 {
+        harness.consensus.submit_request(&build_request(nonce, 0));
+        harness.advance_time(3_000);
+    }
+    assert_eq!(harness.consensus.compute_admission_budget(harness.now), 0);
+    let batches = take_batches(&mut harness);
+    commit_batches(&mut harness, &batches[..1]);
+    assert!(harness.consensus.compute_admission_budget(harness.now) > 0);
+}
