@@ -130,6 +130,12 @@ The drain after a partition then failed its test again, at 48,000 to 58,000/s in
 chance, with 52,000 to 66,000. Every draining lane reached its pacer's rate and so got the short backlog, and refused clients paused.
 The short backlog now applies only to a lane that is far busier than the others.
 
+After a partition of 12 s on 100 machines with 33 equivocating, five faulty leaders took 3.3 s, and the backlog then drained
+at 47,000 requests/s, which misses the target. Lanes stayed nearly idle for 3 s more, and an honest leader was replaced 1.5 s
+after its first commit. Owners now admit once old batches begin to commit, and the wait for reports restarts in each view.
+The rate is probably limited by the slowest honest machine, whose report every batch needs. Ordering with fewer reports was
+not tried, because it would put that machine's verification on the voting path whenever its vote is needed.
+
 ## Fairness among accounts
 
 Four accounts could fill every lane. Admission now compares the logarithm of a sender's recent use with the
