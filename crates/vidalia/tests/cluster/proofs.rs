@@ -229,7 +229,7 @@ async fn report_unverified_site_of_pledge_in_receipt_and_title_proof() {
 }
 
 /// Starts a mirror, and writes `mirror.json`, which names it as the only operator.
-async fn start_mirror(cluster: &TestCluster) -> Process {
+pub async fn start_mirror(cluster: &TestCluster) -> Process {
     let workspace = &cluster.workspace;
     let address = format!("127.0.0.1:{}", workspace.ports.base_port + 12);
     let mirror = workspace.spawn_command(&format!(

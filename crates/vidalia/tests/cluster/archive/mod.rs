@@ -36,7 +36,7 @@ async fn start_cluster(operator_count: u16) -> (TestCluster, Value) {
 }
 
 /// Configures the directory `archive` as the archive of the target, and returns its path.
-fn set_directory_archive(cluster: &TestCluster) -> PathBuf {
+pub fn set_directory_archive(cluster: &TestCluster) -> PathBuf {
     let directory = cluster.workspace.get_path("archive");
     cluster.edit_config(TARGET, |config| {
         config.archive_url = Some(format!("file://{}", directory.display()))
@@ -118,7 +118,7 @@ async fn check_outage(cluster: &TestCluster, expected_finding: &str) {
         .check_command("status --config net/operator-0/config.toml", 0);
 }
 
-fn list_objects(archive: &Path) -> Vec<PathBuf> {
+pub fn list_objects(archive: &Path) -> Vec<PathBuf> {
     let list_paths = |path: PathBuf| {
         fs::read_dir(path)
             .into_iter()

@@ -8,7 +8,11 @@ use vidalia_devnet::ClusterPlan;
 use vidalia_types::{OperatorId, Period};
 
 use super::{copy_files, wait_until_healthy};
-use crate::harness::{Process, TestCluster, wait_until};
+use crate::{
+    archive::{list_objects, set_directory_archive},
+    harness::{Process, TestCluster, wait_for_success, wait_until},
+    proofs::start_mirror,
+};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -99,6 +103,43 @@ async fn start_and_wait_until_healthy(cluster: &mut TestCluster, operators: Rang
     }
 }
 
+/// Returns a cluster whose operator 0 archives a segment in each period from its next start.
+async fn start_archiving_cluster() -> TestCluster {
+    let plan = ClusterPlan {
+        parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    set_directory_archive(&cluster);
+    cluster
+}
+
+async fn wait_for_archived_segments(cluster: &TestCluster) {
+    let count_objects = || list_objects(&cluster.workspace.get_path("archive")).len();
+    for _ in 0..3 {
+        let previous_count = count_objects();
+        let has_grown = async || (count_objects() > previous_count).then_some(());
+        wait_until("a segment is archived", has_grown).await;
+    }
+}
+
+/// Checks the history of receipt 1 at the archiving operator, and its title through a new mirror.
+async fn check_history(cluster: &TestCluster, change_count: usize, holder: u64) {
+    wait_for_archived_segments(cluster).await;
+    let page = wait_for_success(&cluster.get_url(OperatorId(0), "/v1/receipts/1/history")).await;
+    assert_eq!(page.json["changes"].as_array().unwrap().len(), change_count);
+    let (_mirror, key) = (
+        start_mirror(cluster).await,
+        cluster.registry.group_public_key,
+    );
+    for command in [
+        "title --registry mirror.json --receipt 1 --output proof.json",
+        &format!("verify proof.json --group-key {key} --receipt 1 --holder {holder}"),
+    ] {
+        cluster.workspace.check_command(command, 0);
+    }
+}
+
 #[tokio::test]
 async fn restart_after_three_lost_disks_of_seven() {
     let plan = ClusterPlan {
@@ -129,7 +170,7 @@ async fn restart_after_three_lost_disks_of_seven() {
 
 #[tokio::test]
 async fn restart_from_backups_with_a_declared_loss() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = start_archiving_cluster().await;
     let directories = Vec::from_iter((0..4).map(|id| {
         [format!("net/operator-{id}/data"), format!("backup-{id}")]
             .map(|name| cluster.workspace.get_path(name))
@@ -142,6 +183,7 @@ async fn restart_from_backups_with_a_declared_loss() {
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
+    wait_for_archived_segments(&cluster).await;
     kill_operators(&mut cluster, 0..4);
     for [data, backup] in &directories {
         fs::remove_dir_all(data).unwrap();
@@ -154,12 +196,13 @@ async fn restart_from_backups_with_a_declared_loss() {
     endorse_and_apply(&cluster, 0..4, " --accept-loss");
     start_and_wait_until_healthy(&mut cluster, 0..4).await;
     cluster.workspace.check_receipt(1, "--holder 1");
+    check_history(&cluster, 0, 1).await;
 }
 
 #[tokio::test]
 #[ignore = "needs the program faketime"]
 async fn restart_after_future_periods_were_signed() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = start_archiving_cluster().await;
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
@@ -183,6 +226,7 @@ async fn restart_after_future_periods_were_signed() {
         (fetch_status(&cluster, 0)["latest_period"].as_u64()? >= future_period).then_some(())
     })
     .await;
+    wait_for_archived_segments(&cluster).await;
     drop(future_nodes);
     let document = draft_document(&mut cluster, 0..4).await;
     let [start, end] =
@@ -202,4 +246,5 @@ async fn restart_after_future_periods_were_signed() {
     cluster
         .workspace
         .check_command("title --registry net/registry.json --receipt 1", 0);
+    check_history(&cluster, 2, 41).await;
 }
