@@ -17,15 +17,27 @@ const RESPONSE_BYTES: usize = 30 << 20;
 /// Bounds a hang; the server's own timeouts for a header and a body are longer.
 const TEST_TIMEOUT: Duration = Duration::from_secs(8);
 
-async fn start_server(router: Router, max_connections: u32) -> SocketAddr {
+async fn start_configured_server(router: Router, config: ApiConfig) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_http(listener, router, config, std::future::pending()));
+    address
+}
+
+async fn start_server(router: Router, max_connections: u32) -> SocketAddr {
     let config = ApiConfig {
         max_connections: max_connections.try_into().unwrap(),
         ..ApiConfig::default()
     };
-    tokio::spawn(serve_http(listener, router, config, std::future::pending()));
-    address
+    start_configured_server(router, config).await
+}
+
+async fn start_rate_limited_server() -> SocketAddr {
+    let config = ApiConfig {
+        requests_per_second_per_address: 1,
+        ..ApiConfig::default()
+    };
+    start_configured_server(Router::new(), config).await
 }
 
 /// Returns the connection of a request for `path`, and the status if one was sent.
@@ -147,18 +159,7 @@ async fn close_oldest_call_when_streams_and_long_polls_hold_all_connections() {
 
 #[tokio::test]
 async fn limit_rate_of_each_client_behind_local_proxy() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let config = ApiConfig {
-        requests_per_second_per_address: 1,
-        ..ApiConfig::default()
-    };
-    tokio::spawn(serve_http(
-        listener,
-        Router::new(),
-        config,
-        std::future::pending(),
-    ));
+    let address = start_rate_limited_server().await;
     let count_refusals = async |name_client: fn(u8) -> String| {
         let mut requests = String::from_iter((0..50).map(|index| {
             format!(
@@ -235,18 +236,7 @@ async fn admit_new_client_while_all_connections_keep_sending_short_requests() {
 
 #[tokio::test]
 async fn slow_down_client_that_ignores_its_rate_limit() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let config = ApiConfig {
-        requests_per_second_per_address: 1,
-        ..ApiConfig::default()
-    };
-    tokio::spawn(serve_http(
-        listener,
-        Router::new(),
-        config,
-        std::future::pending(),
-    ));
+    let address = start_rate_limited_server().await;
     let (mut socket, mut bytes) = (TcpStream::connect(address).await.unwrap(), Vec::new());
     let (requests, start) = (
         "GET / HTTP/1.1\r\n\r\n".repeat(2_000),

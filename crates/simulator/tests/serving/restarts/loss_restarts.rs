@@ -1,0 +1,261 @@
+//! Restart documents that declare signed blocks lost.
+
+use super::*;
+
+fn build_signature_message(acknowledgment: &Acknowledgment) -> Message {
+    Message::Signing(vidalia_checkpoint::Message::Signatures(vec![
+        GroupSignature {
+            statement: Statement::Block(acknowledgment.block),
+            signature: acknowledgment.signature,
+        },
+    ]))
+}
+
+#[test]
+fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Result<(), Violation>
+{
+    for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let mut scenario = build_idle_scenario(0, 4);
+        scenario.setup.protocol_version = protocol_version;
+        let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+        let (restored, holder) = (list_operators(0..3), OperatorId(3));
+        let backups = copy_disks(&mut cluster, &restored);
+        cluster.run_for(1_000)?;
+        let (id, request) = sign_transfer(&cluster, 1, cluster.get_unix_ms() + 59_000);
+        assert!(cluster.submit_request(0, &request)?);
+        cluster.run_for(if protocol_version == ProtocolVersion::V1 {
+            15_000
+        } else {
+            45_000
+        })?;
+        let AcknowledgmentLookup::Ready(acknowledgment) = cluster
+            .get_frontend(holder)
+            .unwrap()
+            .get_acknowledgment(&id)
+        else {
+            panic!("request {id} has no acknowledgment");
+        };
+        halt_by_restoring(&mut cluster, backups)?;
+        let mut undeclared = cluster.draft_restart(&restored)?;
+        undeclared.document.excluded_periods.end.0 -= 2;
+        assert_refusal(
+            endorse_document(&cluster, 0, &undeclared),
+            "neither keeps nor declares lost",
+        );
+        let (file, endorsements) = cluster.restart_registry(&restored)?;
+        start_operators(&mut cluster, &restored)?;
+        run_until_signing(&mut cluster, &restored)?;
+        cluster.submit_request(0, &request)?;
+
+        cluster.mark_byzantine(holder);
+        cluster.start_operator(holder)?;
+        cluster.run_for(500)?;
+        cluster.inject_message(
+            holder,
+            Recipient::All,
+            &build_signature_message(&acknowledgment),
+        )?;
+        cluster.run_for(8_000)?;
+        cluster.run_until_checkpoint(&restored, 5_000)?;
+        for operator in &restored {
+            assert_eq!(
+                cluster
+                    .get_frontend(*operator)
+                    .unwrap()
+                    .get_status()
+                    .rebuild_count,
+                0
+            );
+            assert_eq!(get_receipt_version(&cluster, *operator, 1), 0);
+        }
+
+        discard_lost_blocks(&mut cluster, holder, &file, &endorsements)?;
+        run_until_signing(&mut cluster, &all)?;
+        cluster.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, restored, holder) = (
+        Cluster::open(&scenario)?,
+        list_operators(0..3),
+        OperatorId(3),
+    );
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(5_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    cluster.restart_registry(&restored)?;
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_for(60_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.mark_byzantine(holder);
+    cluster.start_operator(holder)?;
+    cluster.run_until(30_000, |cluster| {
+        has_restriction(cluster, holder, Restriction::ConflictingChain)
+    })?;
+    assert_eq!(
+        cluster
+            .get_frontend(holder)
+            .unwrap()
+            .get_status()
+            .rebuild_count,
+        1
+    );
+    Ok(())
+}
+
+#[test]
+fn keep_group_key_if_lost_blocks_have_retired_ready_newcomers() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 30_000;
+    })?;
+    let members = list_operators(0..4);
+    let newcomers = OperatorSet::from_iter((0..3).map(|_| cluster.create_newcomer()));
+    // The switch waits for operator 6, which withholds its report.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Forward(_) if envelope.from == OperatorId(6) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&newcomers, &OperatorSet::new());
+    cluster.run_until(80_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony()).is_some_and(|ceremony| ceremony.reports.len() == 6)
+    })?;
+    cluster.run_for(500)?;
+    let backups = copy_disks(&mut cluster, &members);
+    cluster.propose_membership(&OperatorSet::new(), &newcomers);
+    cluster.run_until(10_000, |cluster| {
+        (newcomers.iter()).all(|id| cluster.get_governance(*id).unwrap().is_retired(*id))
+    })?;
+    cluster.run_for(200)?;
+    stop_operators(&mut cluster, &newcomers);
+    restore_disks(&mut cluster, &members, backups);
+    // The administrators do not repeat the lost removal.
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    start_operators(&mut cluster, &members)?;
+    cluster.run_until_halted(&members)?;
+    stop_operators(&mut cluster, &members);
+    cluster.restart_registry(&members)?;
+    start_operators(&mut cluster, &members)?;
+    cluster.run_for(35_000)?;
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    assert_eq!(
+        governance.get_committee().members.len(),
+        members.len(),
+        "a committee with 4 shares and a quorum of 5 has taken over"
+    );
+    run_until_signing(&mut cluster, &members)
+}
+
+#[test]
+fn keep_state_despite_signature_of_lost_block_below_the_base() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    // The checker cannot follow two chains of unsigned blocks from one backup.
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    let now_ms = cluster.get_unix_ms();
+    cluster.run_for(Period::from_timestamp(now_ms).get_end_ms() + 400 - now_ms)?;
+    let earlier_backups = copy_disks(&mut cluster, &all);
+    cluster.run_for(1_200)?;
+    let later_backups = copy_disks(&mut cluster, &all);
+    let height = cluster.get_frontend(OBSERVER).unwrap().get_status().height;
+
+    restore_disks(&mut cluster, &all, earlier_backups);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(6_000)?;
+    cluster.deliver_input(0, vidalia_replica::Input::RequestBlockSignature(height))?;
+    cluster.run_for(1_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let lost_digest = frontend.get_block_digest(height).unwrap().unwrap();
+    let message = Message::Signing(vidalia_checkpoint::Message::Signatures(vec![
+        GroupSignature {
+            statement: Statement::Block(lost_digest),
+            signature: frontend.get_block_signature(height).unwrap(),
+        },
+    ]));
+
+    restore_disks(&mut cluster, &all, later_backups);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_until_halted(&all)?;
+    stop_operators(&mut cluster, &all);
+    assert!(cluster.restart_registry(&all)?.0.document.base_height >= height);
+    // The second start loads a state that already has the exclusion.
+    for _ in 0..2 {
+        start_operators(&mut cluster, &all)?;
+        run_until_signing(&mut cluster, &all)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        assert_ne!(
+            frontend.get_block_digest(height).unwrap().unwrap(),
+            lost_digest
+        );
+        cluster.inject_message(OperatorId(3), Recipient::All, &message)?;
+        cluster.run_for(3_000)?;
+        assert_eq!(frontend.get_status().rebuild_count, 0);
+        stop_operators(&mut cluster, &all);
+    }
+    Ok(())
+}
+
+#[test]
+fn backfill_no_checkpoint_of_lost_blocks() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, holder) = (list_operators(0..3), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(8_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let (file, _) = cluster.restart_registry(&restored)?;
+    cluster.mark_byzantine(holder);
+    start_operators(&mut cluster, &list_operators(0..4))?;
+    run_until_signing(&mut cluster, &restored)?;
+    cluster.run_for(15_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let periods = (frontend.get_log()).list_signed_periods(file.document.excluded_periods, 10);
+    assert_eq!(periods.unwrap(), []);
+    assert!(frontend.get_status().is_history_complete);
+    Ok(())
+}
+
+#[test]
+fn count_no_holder_of_lost_blocks_as_having_committed_a_restart() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, faulty, holder) = (list_operators(0..3), OperatorId(2), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(3_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let file = cluster.draft_restart(&restored)?;
+    let endorsements = [0, 1, 2].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    (cluster.open_stopped_operator(faulty)?).apply_document(&file, &endorsements)?;
+    cluster.mark_byzantine(faulty);
+    // The holder enters the view of the withheld endorsements, and its blocks arrive late.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::CatchUp(_) if envelope.from == holder => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    start_operators(&mut cluster, &[faulty, holder].into())?;
+    cluster.run_for(2_000)?;
+    start_operators(&mut cluster, &list_operators(0..2))?;
+    cluster.run_for(3_000)?;
+    let log = cluster.get_frontend(OBSERVER).unwrap().get_log();
+    assert_eq!(log.get_last_height(), file.document.base_height);
+
+    let honest = &list_operators(0..4) - &[faulty].into();
+    cluster.stop_operator(faulty);
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until_halted(&honest)?;
+    stop_operators(&mut cluster, &honest);
+    assert_eq!(
+        cluster.restart_registry(&honest)?.0.document.lost_height,
+        Height(0)
+    );
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
+}
