@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator checks the promises under every fault, but not what a fault costs real processes in CPU time.
-`scripts/measure-faults` runs each fault with 33 of 100 operators at 10,000 transfers/s.
+`vidalia-testbed measure faults` runs each fault with 33 of 100 operators at 10,000 transfers/s.
 [The results](../docs/performance/one-machine.md#faults) give the setup and the latest run of each case.
 Figures here are the submit-to-proof p99 unless stated.
 
