@@ -124,7 +124,7 @@ fn write_segment(directory: &dyn FileSystem, (number, heights, periods): &Segmen
         magic: *b"VDLBKLOG",
         version: 2,
     };
-    let mut bytes = encode(&(format.encode_header(), 0u64));
+    let mut bytes = [format.encode_header(), encode(&0u64)].concat();
     let mut push_frame = |body: Vec<u8>| {
         let offset = bytes.len() as u32;
         let checksum = crc32fast::hash(&[&offset.to_le_bytes()[..], &body].concat());
