@@ -63,7 +63,7 @@ async fn read_log<T: Send + 'static>(
         return api.history.run_query(move || Ok(read(&frontend)?)).await;
     }
     api.run_read(cost, |api| {
-        read(&api.core.frontend).map_err(ApiError::from_internal)
+        Ok(read(&api.core.frontend).map_err(vidalia_history::HistoryError::from)?)
     })
     .await
 }

@@ -440,3 +440,16 @@ async fn keep_history_when_each_disk_is_replaced_after_the_previous_backfill() {
     let feed = cluster.get_path(TARGET, "/v1/changes").await.json;
     assert_eq!(feed["changes"][0]["holder"], 2, "{feed}");
 }
+
+#[tokio::test]
+async fn refuse_checkpoint_of_corrupt_local_segment_with_transient_error() {
+    let (mut cluster, operator) = (TestCluster::start().await, OperatorId(0));
+    cluster.processes.kill_operators(&[operator]).unwrap();
+    let path = "net/operator-0/data/log-00000000-0_0-0_0-5_6.sealed";
+    std::fs::write(cluster.workspace.get_path(path), "").unwrap();
+    cluster.processes.start_operator(operator).unwrap();
+    crate::harness::wait_for_success(&cluster.get_url(operator, "/readyz")).await;
+    let reply = cluster.get_path(operator, "/v1/checkpoints/5").await;
+    assert_eq!(reply.status, 503, "{reply:?}");
+    assert!(reply.json.to_string().contains("repairing"), "{reply:?}");
+}
