@@ -199,22 +199,26 @@ fn order_backlog_from_reports_after_slow_round() {
 
 #[test]
 fn charge_excess_of_last_batch_to_next_block() {
-    let mut harness = Harness::start_fresh(0);
-    harness.advance_time(1_000);
-    let large = build_request(0, 190_000);
-    for (lane, sequence) in (1..=50).flat_map(|sequence| [1, 2, 3].map(|lane| (lane, sequence))) {
-        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
+    for flood_age_ms in [0, 1_000] {
+        let mut harness = Harness::start_fresh(0);
+        harness.advance_time(1_000 - flood_age_ms);
+        let large = build_request(0, 190_000);
+        for (lane, sequence) in (1..=50).flat_map(|sequence| [1, 2, 3].map(|lane| (lane, sequence)))
+        {
+            harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
+        }
+        harness.advance_time(flood_age_ms);
+        deliver_new_views(&mut harness, 1..3);
+        let mut block = take_proposal(&mut harness).unwrap();
+        // The first block has the allowance of three round intervals.
+        let (start_ms, mut batch_count) = (block.timestamp_ms - 300, block.batches.len());
+        for _ in 0..10 {
+            block = finish_round(&mut harness, &block);
+            batch_count += block.batches.len();
+        }
+        let allowed_bytes = (block.timestamp_ms - start_ms) as usize * 13_900;
+        assert_eq!(batch_count, allowed_bytes.div_ceil(large.len() + 4));
     }
-    deliver_new_views(&mut harness, 1..3);
-    let mut block = take_proposal(&mut harness).unwrap();
-    // The first block has the allowance of three round intervals.
-    let (start_ms, mut batch_count) = (block.timestamp_ms - 300, block.batches.len());
-    for _ in 0..10 {
-        block = finish_round(&mut harness, &block);
-        batch_count += block.batches.len();
-    }
-    let allowed_bytes = (block.timestamp_ms - start_ms) as usize * 13_900;
-    assert_eq!(batch_count, allowed_bytes.div_ceil(large.len() + 4));
 }
 
 #[test]
@@ -365,5 +369,51 @@ fn propose_at_half_the_pace_near_the_ordering_rate() {
         }
         let intervals_ms = timestamps_ms.windows(2).map(|pair| pair[1] - pair[0]);
         assert_eq!(intervals_ms.max(), Some(expected_interval_ms));
+    }
+}
+
+/// The flood arrives 1 s before the view opens, so part of it is due before the small batch.
+#[test]
+fn let_small_batch_wait_only_for_due_batches_of_a_flood() {
+    let mut harness = Harness::start_fresh(0);
+    let large = build_request(0, 150_000);
+    for (lane, sequence) in (1..=2).flat_map(|lane| (1..=60).map(move |index| (lane, index))) {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
+    }
+    open_view(&mut harness);
+    let mut block = take_proposal(&mut harness).unwrap();
+    harness.deliver_message(3, Body::Batch(build_batch(3, 1, &build_request(1, 0))));
+    let mut references = block.batches.clone();
+    for _ in 0..3 {
+        harness.advance_time(100);
+        block = finish_round(&mut harness, &block);
+        references.extend(&block.batches);
+    }
+    // An equal share carries 23 large batches in 1 s.
+    let index = references
+        .iter()
+        .position(|reference| reference.lane.0 == 3);
+    assert!(index.is_some_and(|index| index <= 2 * 23), "{index:?}");
+}
+
+/// Operator 2 votes but does not report the batch, which is ready through operator 3.
+#[test]
+fn wait_longer_for_reports_of_the_last_quorum_after_a_long_round() {
+    for (round_ms, expected_delay_ms) in [(160, 300..500), (400, 500..700)] {
+        let mut harness = Harness::start_fresh(0);
+        open_view(&mut harness);
+        let mut block = take_proposal(&mut harness).unwrap();
+        let start_ms = block.timestamp_ms;
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+        harness.deliver_reports(&[1, 3], [0, 1, 0, 0]);
+        harness.advance_time(round_ms);
+        while block.batches.is_empty() && block.timestamp_ms < start_ms + 1_000 {
+            block = finish_round(&mut harness, &block);
+        }
+        let delay_ms = block.timestamp_ms - start_ms;
+        assert!(
+            expected_delay_ms.contains(&delay_ms),
+            "{delay_ms} ms after a round of {round_ms} ms"
+        );
     }
 }

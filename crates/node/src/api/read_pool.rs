@@ -52,3 +52,37 @@ impl ReadPool {
         task.await.map_err(ApiError::from_internal)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn queue_read_while_the_pool_is_full_and_refuse_it_after_the_timeout() {
+        let pool = ReadPool::start(1).unwrap();
+        let lock = Arc::new(tokio::sync::RwLock::new(()));
+        let guard = lock.write().await;
+        // Each of these reads keeps its permit although its caller has left.
+        for _ in 0..STARTED_READS_PER_CORE {
+            let lock = lock.clone();
+            let read = pool.run_read(move || drop(lock.blocking_read()));
+            assert!(read.now_or_never().is_none());
+        }
+        let refusal = timeout(2 * START_TIMEOUT, pool.run_read(|| ()))
+            .await
+            .unwrap();
+        assert_eq!(refusal.unwrap_err().0.code, ErrorCode::Overloaded);
+        let mut queued = pin!(pool.run_read(|| ()));
+        assert!(queued.as_mut().now_or_never().is_none());
+        drop(guard);
+        // The paused clock would reach `START_TIMEOUT` before the threads release a permit.
+        while pool.permits.available_permits() == 0 {
+            std::thread::yield_now();
+        }
+        queued.await.unwrap();
+    }
+}
