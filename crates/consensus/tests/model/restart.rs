@@ -2,7 +2,10 @@
 //!
 //! Any number of disks is lost or restored at any time: an operator remembers no vote, and may hold
 //! any committed chain. Only its signed block and its last document last. The Byzantine operator
-//! drafts every document, so a quorum is again two honest operators.
+//! drafts every document, so a quorum is again two honest operators. It may withhold its own
+//! endorsement or a commit, so each operator learns of a committed chain at any time, or never.
+
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -17,6 +20,7 @@ struct Block {
     period: u8,
     restart_number: u8,
     has_loss: bool,
+    is_final: bool,
     excluded_periods: (u8, u8),
 }
 
@@ -47,12 +51,28 @@ enum Mutation {
     SignAfterEndorsing,
     EndorseNumberTwice,
     ApplyTwice,
+    /// Applying a document overwrites the record of a later endorsement.
+    ForgetLaterEndorsement,
+    /// The endorser of a later document refuses to apply an earlier one.
+    RefuseEarlierDocument,
+    /// An endorser follows a final block only once `f + 1` members report the next epoch.
+    DeferFinalBlock,
 }
 
 #[derive(Debug, PartialEq)]
 enum Violation {
     TwoRoots,
     TwoRestarts,
+    /// The honest administrators cannot resume without the Byzantine operator.
+    Halt,
+}
+
+#[derive(Clone, Copy)]
+enum DocumentKind {
+    NoExclusion,
+    Loss,
+    /// Resets a chain that has jumped over period 1 to that period.
+    Reset,
 }
 
 #[derive(Clone, Copy)]
@@ -60,13 +80,20 @@ struct Model {
     period_count: u8,
     block_count: usize,
     document_count: u8,
-    /// Documents declare no loss, and reset a chain that has jumped over period 1 to that period.
-    is_resetting: bool,
+    document_kinds: &'static [DocumentKind],
+    /// Blocks may end the epoch. The next epoch has the same members, and no blocks or shares.
+    has_final_blocks: bool,
+    /// Exempts the states of [`recovery::has_epoch_conflict`] from [`Violation::Halt`].
+    allows_epoch_conflict: bool,
     mutation: Option<Mutation>,
 }
 
 fn get_last_block(chain: &[Block]) -> Block {
     chain.last().copied().unwrap_or_default()
+}
+
+fn ends_with_restart(chain: &[Block]) -> bool {
+    matches!(chain, [.., parent, block] if block.restart_number > parent.restart_number)
 }
 
 fn extend_chain(chain: &[Block], block: Block) -> Chain {
@@ -92,6 +119,7 @@ impl Model {
 
     fn may_sign(&self, operator: &Operator, chain: &[Block]) -> bool {
         chain.starts_with(&operator.signed)
+            && !get_last_block(chain).is_final
             && (operator.recorded_number <= get_last_block(chain).restart_number
                 || self.has_mutation(Mutation::SignAfterEndorsing))
     }
@@ -127,22 +155,21 @@ impl Model {
             restart_number,
             ..
         } = get_last_block(base);
-        let mut variants = vec![(period, false, (0, 0))];
-        if self.is_resetting {
-            let first_future = base
-                .iter()
-                .rev()
-                .take_while(|block| block.period > 0)
-                .last()
-                .filter(|first| first.period > 1);
-            variants =
-                Vec::from_iter(first_future.map(|first| (1, false, (first.period, period + 1))));
-        } else {
-            variants
-                .extend((period + 1..=self.period_count).map(|end| (period, true, (period, end))));
+        let first_future = (base.iter().rev())
+            .take_while(|block| block.period > 0)
+            .last()
+            .filter(|first| first.period > 1);
+        let mut variants = Vec::new();
+        for kind in self.document_kinds {
+            match kind {
+                DocumentKind::NoExclusion => variants.push((period, false, (0, 0))),
+                DocumentKind::Loss => variants.extend(
+                    (period + 1..=self.period_count).map(|end| (period, true, (period, end))),
+                ),
+                DocumentKind::Reset => variants
+                    .extend(first_future.map(|first| (1, false, (first.period, period + 1)))),
+            }
         }
-        // With several documents, each declares a loss, which keeps the search small.
-        variants.retain(|(_, has_loss, _)| *has_loss || self.document_count == 1);
         let build_blocks = |restart_number| {
             variants
                 .iter()
@@ -150,6 +177,7 @@ impl Model {
                     period,
                     restart_number,
                     has_loss,
+                    is_final: false,
                     excluded_periods,
                 })
         };
@@ -169,10 +197,33 @@ impl Model {
                 signed_period,
             );
         (is_covered || self.has_mutation(Mutation::IgnoreSignedBlock))
+            && !get_last_block(base).is_final
+            && !get_last_block(&operator.signed).is_final
             && get_last_block(&operator.signed).restart_number
                 <= get_last_block(base).restart_number
             && (operator.recorded_number < block.restart_number
                 || self.has_mutation(Mutation::EndorseNumberTwice))
+    }
+
+    /// Returns `operator` after it has applied the document that ends `chain`, if it accepts that.
+    fn apply_document(&self, operator: &Operator, chain: &[Block]) -> Option<Operator> {
+        let (number, signed) = (
+            get_last_block(chain).restart_number,
+            get_last_block(&operator.signed),
+        );
+        let is_accepted = match self.mutation {
+            Some(Mutation::ApplyTwice) => number >= signed.restart_number,
+            Some(Mutation::RefuseEarlierDocument) if number < operator.recorded_number => false,
+            _ => number > signed.restart_number,
+        };
+        (ends_with_restart(chain) && is_accepted && !signed.is_final).then(|| Operator {
+            signed: chain.to_vec(),
+            recorded_number: match self.mutation {
+                Some(Mutation::ForgetLaterEndorsement) => number,
+                _ => number.max(operator.recorded_number),
+            },
+            ..operator.clone()
+        })
     }
 
     /// Returns the states of `operator` after each step that it can take while it holds `chain`.
@@ -182,15 +233,10 @@ impl Model {
             results.push(operator.clone());
             self.sign_chain(&mut results[0], chain);
         }
-        let number = get_last_block(chain).restart_number;
-        if number > get_last_block(&chain[..chain.len() - 1]).restart_number
-            && number >= operator.recorded_number
-            && (number > get_last_block(&operator.signed).restart_number
-                || self.has_mutation(Mutation::ApplyTwice))
-        {
+        results.extend(self.apply_document(operator, chain));
+        if get_last_block(chain).is_final && chain.starts_with(&operator.signed) {
             results.push(Operator {
                 signed: chain.clone(),
-                recorded_number: number,
                 ..operator.clone()
             });
         }
@@ -219,12 +265,15 @@ impl Model {
                     restart_number,
                     ..
                 } = get_last_block(chain);
-                for period in period..self.period_count {
+                let final_block = self.has_final_blocks.then_some((period, true));
+                let blocks = (period..self.period_count).map(|period| (period, false));
+                for (period, is_final) in blocks.chain(final_block) {
                     let (mut next, block) = (
                         state.clone(),
                         Block {
                             period,
                             restart_number,
+                            is_final,
                             ..Block::default()
                         },
                     );
@@ -249,7 +298,7 @@ impl Model {
         successors
     }
 
-    /// Returns the number of reachable states.
+    /// Returns the number of reachable states. A safety violation takes precedence over a halt.
     fn search_states(&self) -> Result<usize, Violation> {
         let committed = BTreeSet::from([vec![Block::default()]]);
         let mut stack = vec![State {
@@ -257,13 +306,16 @@ impl Model {
             block_count: 0,
             operators: Default::default(),
         }];
-        let mut visited = HashSet::new();
+        let (mut visited, mut has_halt) = (HashSet::new(), false);
         while let Some(state) = stack.pop() {
             check_invariants(&state)?;
+            has_halt = has_halt
+                || !(self.can_resume(&state)
+                    || self.allows_epoch_conflict && recovery::has_epoch_conflict(&state));
             let successors = self.list_successors(&state).into_iter();
             stack.extend(successors.filter(|next| visited.insert(crate::search::hash_state(next))));
         }
-        Ok(visited.len())
+        (!has_halt).then_some(visited.len()).ok_or(Violation::Halt)
     }
 }
 
@@ -318,7 +370,9 @@ const LOSS_MODEL: Model = Model {
     period_count: 3,
     block_count: 3,
     document_count: 1,
-    is_resetting: false,
+    document_kinds: &[DocumentKind::NoExclusion, DocumentKind::Loss],
+    has_final_blocks: false,
+    allows_epoch_conflict: false,
     mutation: None,
 };
 
@@ -344,6 +398,7 @@ fn check_competing_restart_documents() {
         period_count: 2,
         block_count: 2,
         document_count: 2,
+        document_kinds: &[DocumentKind::Loss],
         ..LOSS_MODEL
     };
     println!("{} states", model.search_states().unwrap());
@@ -364,8 +419,55 @@ fn check_restart_with_reset_of_block_time() {
     let model = Model {
         period_count: 4,
         block_count: 4,
-        is_resetting: true,
+        document_kinds: &[DocumentKind::Reset],
         ..LOSS_MODEL
     };
     check_model(model, &[(Mutation::IgnoreExclusions, Violation::TwoRoots)]);
+}
+
+/// Without exclusions, operators release shares after each of the documents.
+const SUPERSEDING_MODEL: Model = Model {
+    period_count: 2,
+    block_count: 2,
+    document_count: 2,
+    document_kinds: &[DocumentKind::NoExclusion],
+    ..LOSS_MODEL
+};
+
+#[test]
+fn check_superseded_documents_with_withheld_endorsements() {
+    let mutations = [
+        (Mutation::ForgetLaterEndorsement, Violation::TwoRoots),
+        (Mutation::RefuseEarlierDocument, Violation::Halt),
+    ];
+    check_model(SUPERSEDING_MODEL, &mutations);
+}
+
+#[test]
+fn check_third_document_after_two_competing_ones() {
+    check_model(
+        Model {
+            block_count: 1, document_count: 3,
+            ..SUPERSEDING_MODEL
+        },
+        &[],
+    );
+}
+
+#[test]
+fn check_that_withheld_final_commit_halts_only_in_an_epoch_conflict() {
+    let mut model = Model {
+        has_final_blocks: true,
+        ..SUPERSEDING_MODEL
+    };
+    assert_eq!(
+        Model {
+            document_count: 1,
+            ..model
+        }
+        .search_states(),
+        Err(Violation::Halt)
+    );
+    model.allows_epoch_conflict = true;
+    check_model(model, &[(Mutation::DeferFinalBlock, Violation::Halt)]);
 }
