@@ -31,13 +31,21 @@ block, and a quorum that started with a future clock halted it until that date.
 
 Operators remember no votes and may hold any committed chain. The model calls the production `covers_lost_block`,
 `find_exclusion` and `contains_period`; the other rules are restated. It does not cover uncommitted bases, a loss
-together with a reset, or committee changes.
+together with a reset, ceremonies, or blocks and shares of the next epoch.
+
+An operator learns of a complete document or a commit at any time or never, which covers withholding. From every state, the three
+honest administrators must be able to resume alone: all follow a final block, or all apply the latest document that one of them
+has and endorse a new one. That one may declare a loss and use any known base, so the check does not cover `draft_restart`.
+The last search exempts states in which a followed final block conflicts with another operator's signed block, and fails without that exemption.
 
 | Search | Periods, blocks, documents | States | Refuted mutations |
 |---|---|---|---|
 | Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
-| Competing documents | 2, 2, 2 | 515,328 | one number endorsed twice |
+| Competing documents | 2, 2, 2 | 613,919 | one number endorsed twice |
 | Reset | 4, 4, 1 | 582,659 | no exclusion |
+| Superseded documents, no exclusions | 2, 2, 2 | 156,846 | applying forgets a later endorsement (two roots); its endorser refuses to apply (halt) |
+| A third document; one block cannot give two roots | 2, 1, 3 | 687,643 | none |
+| Final blocks | 2, 2, 2 | 286,391 | an endorser defers a final block until `f + 1` reports (halt) |
 
 ## Other checks
 

@@ -16,7 +16,7 @@ code, state sync, or the block backfill.
 
 ## Findings
 
-Each needs a restart document. The tests of the first three failed in the simulator before their fixes, which no other model has read.
+Each needs a restart document. The tests of the first three failed in the simulator before their fixes, which [another model](seam-review-of-withheld-commits.md) has since read.
 
 | Finding | Result before the fix | Fix and test |
 |---|---|---|

@@ -447,7 +447,8 @@ fn check_superseded_documents_with_withheld_endorsements() {
 fn check_third_document_after_two_competing_ones() {
     check_model(
         Model {
-            block_count: 1, document_count: 3,
+            block_count: 1,
+            document_count: 3,
             ..SUPERSEDING_MODEL
         },
         &[],

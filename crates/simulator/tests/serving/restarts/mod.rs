@@ -342,20 +342,59 @@ fn restore_disks(cluster: &mut Cluster, operators: &OperatorSet, backups: Vec<Di
 #[test]
 fn recover_operator_that_followed_the_commit_of_an_abandoned_final_block() -> Result<(), Violation>
 {
+    recover_followers_of_abandoned_final_block(1)
+}
+
+#[test]
+fn recover_after_most_endorsers_followed_an_abandoned_final_block() -> Result<(), Violation> {
+    recover_followers_of_abandoned_final_block(2)
+}
+
+#[test]
+fn follow_final_block_from_one_holder_after_endorsing_a_document() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster)?;
+    let (file, holder) = (cluster.draft_restart(&members)?, *members.first().unwrap());
+    for id in members.iter().skip(1) {
+        endorse_document(&cluster, id.0, &file)?;
+    }
+    cluster.start_operator(holder)?;
+    cluster.run_for(5_000)?;
+    stop_operators(&mut cluster, &[faulty, holder].into());
+    assert_refusal(
+        endorse_document(&cluster, holder.0, &file),
+        "base block in epoch 2",
+    );
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
+}
+
+/// Admits a newcomer, and stops all operators except the leader that alone has the final commit.
+/// Returns that leader, the other members, and those members with the newcomer.
+fn halt_before_final_commit(
+    cluster: &mut Cluster,
+) -> Result<(OperatorId, OperatorSet, OperatorSet), Violation> {
     let newcomer = cluster.create_newcomer();
     cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
-    let faulty = withhold_final_commit(&mut cluster)?;
+    let faulty = withhold_final_commit(cluster)?;
     let members = &list_operators(0..4) - &[faulty].into();
     let honest = &members | &[newcomer].into();
-    stop_operators(&mut cluster, &honest);
-    let follower = *members.first().unwrap();
+    stop_operators(cluster, &honest);
+    cluster.set_filter(|_| Delivery::Deliver);
+    Ok((faulty, members, honest))
+}
+
+/// Shows the withheld commit to `follower_count` of the three endorsers, and follows the runbook.
+fn recover_followers_of_abandoned_final_block(follower_count: usize) -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster)?;
+    let followers = OperatorSet::from_iter(members.iter().copied().take(follower_count));
     // The checker allows one block at each height, and these operators execute the final block.
-    [faulty, follower]
+    (&followers | &[faulty].into())
         .into_iter()
         .for_each(|id| cluster.mark_byzantine(id));
-    cluster.set_filter(|_| Delivery::Deliver);
     let file = cluster.draft_restart(&members)?;
     let endorsements = Vec::from_iter(
         members
@@ -365,11 +404,9 @@ fn recover_operator_that_followed_the_commit_of_an_abandoned_final_block() -> Re
     let apply_document = |cluster: &Cluster, id| {
         (cluster.open_stopped_operator(id)?).apply_document(&file, &endorsements)
     };
-    cluster.start_operator(follower)?;
+    start_operators(&mut cluster, &followers)?;
     cluster.run_for(5_000)?;
-    cluster.stop_operator(follower);
-    cluster.get_disks(follower).wipe_data();
-    assert_refusal(apply_document(&cluster, follower), "base block in epoch 2");
+    stop_operators(&mut cluster, &followers);
 
     let name = "committee.public";
     let source = cluster
@@ -377,8 +414,19 @@ fn recover_operator_that_followed_the_commit_of_an_abandoned_final_block() -> Re
         .secrets
         .open_file(name);
     let bytes = source.unwrap().unwrap().read_all().unwrap();
-    let secrets = &cluster.get_disks(follower).secrets;
-    replace_file(secrets, name, |file| file.append(&bytes)).unwrap();
+    for follower in followers {
+        let report =
+            (cluster.open_stopped_operator(follower)?).build_report(cluster.get_unix_ms())?;
+        assert_eq!(
+            report.committed.height,
+            file.document.base_height.get_next()
+        );
+        assert!(report.signed_height <= file.document.base_height);
+        cluster.get_disks(follower).wipe_data();
+        assert_refusal(apply_document(&cluster, follower), "base block in epoch 2");
+        let secrets = &cluster.get_disks(follower).secrets;
+        replace_file(secrets, name, |file| file.append(&bytes)).unwrap();
+    }
     for operator in &honest {
         apply_document(&cluster, *operator)?;
     }
