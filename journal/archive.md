@@ -35,13 +35,29 @@ first guess was that listings caused both. A second model profiled it, at a load
 
 | Cause | Cost | State |
 |---|---|---|
-| A start lists the 1,971,000 names at least eight times | over 60% of the first 6 s of CPU time | open |
-| Each snapshot lists them again | 7 s in the kernel's listing every 120 s, or 6% of a core | open |
+| A start lists the 1,971,000 names at least eight times | over 60% of the first 6 s of CPU time | shards |
+| Each snapshot lists them again | 7 s in the kernel's listing every 120 s, or 6% of a core | shards |
 | `list_signed_periods` counted its results before each segment, in quadratic time | `status` still failed after 200 s and 152 s of CPU time; now it succeeds after 65 and 76 s, with 49 and 60 s (test profile) | fixed |
-| The search for checkpoint gaps opens every local segment | most of those 49 to 60 s | open |
-| The simulated segments have no checkpoints, so the scrubber reports 64 lost a second, and a loss restarts that search | 74% of a core in total | caused by the benchmark, but one real loss also costs a whole search |
+| The search for checkpoint gaps opens every local segment | most of those 49 to 60 s | shards |
+| The simulated segments have no checkpoints, so the scrubber reports 64 lost a second, and a loss restarts that search | 74% of a core in total | the segments now have checkpoints, and a search skips signed ranges |
 
-Subdirectories would fix the listings, but would change the layout for a case that needs 136 TB in one directory.
+## Shards
+
+| Option | Why not |
+|---|---|
+| List once and cache the names | A start still takes seconds, and the names take 150 MB a year |
+| A default archive in a subdirectory | It writes each segment twice, cannot be pruned, and conflicts with a later `archive_url` |
+| **Rename 4,096 segments into a subdirectory with a manifest file** | Chosen: it reuses the archive's catalog, and pruning and archiving only move the files back |
+
+A snapshot creates at most one shard, for which it reads 4,096 indexes. That was not timed on a real disk. The first
+new measurement was wrong: the benchmark wrote invalid headers. It did show that a corrupt local checkpoint gave
+`internal`. Why `status` needs about 2 s longer with either kind of year was not examined.
+
+## Damage that looked like pruning
+
+Queries do not cross a gap, so a corrupt segment made everything below it `period_expired`. They now give `not_ready`
+while any gap overlaps heights that were found corrupt. Treating every gap of an unpruned log that way was rejected:
+if all peers have pruned those blocks, clients would retry for ever.
 
 ## Trust
 

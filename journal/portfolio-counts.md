@@ -26,6 +26,17 @@ The ledger benchmark at 80 million receipts, 2 million accounts and blocks of 7,
 
 That is 0.42 to 0.56 us, a tenth of execution. A whole operator takes about 20 us a transfer on the faster reference machines, so the counts cost under 3% of capacity. This share is calculated; no cluster ran without them.
 
+### Version 1 against version 2
+
+The same sizes with AVX-512, alternating, on a shared machine at a load average of 64 to 70. A temporary copy had timers around `PendingCounts::update` and `commit_counts`.
+
+| Transfer and its counts, ns | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Version 1 | 2,900; 345 | 2,465; 280 | 2,710; 321 |
+| Version 2 | 2,674; 313 | 2,909; 342 | 2,852; 339 |
+
+The versions differ by -8% to +18%, which is noise: both maintain the tree, so this comparison cannot show its cost. The timers do: 11.4 to 11.9% of execution, without the cache misses that the counts cause elsewhere. That exceeds 10% of capacity only where the execution thread is the bottleneck, near 350,000 transfers a second.
+
 The first block of a period does the work, after that period's predecessor has been sealed, and under a lock that only readers of counts take.
 
 An operator cannot prove the counts under the checkpoint from which it has just restarted, because they belong to an earlier state.
