@@ -212,7 +212,8 @@ impl Deployment {
         let jobs = self.list_jobs(arguments.jobs).await?;
         let (started_at, [proxies_before, operators_before]) =
             (Instant::now(), self.read_cpu_times());
-        let (latencies_ms, errors) = run_jobs(command.arg(registry_file), &jobs, arguments)
+        let (latencies_ms, errors) = relays
+            .watch_listeners(run_jobs(command.arg(registry_file), &jobs, arguments))
             .await
             .with_context(|| format!("the worker {client:?} failed"))?;
         let [proxies, operators] = self.read_cpu_times();
@@ -225,7 +226,7 @@ impl Deployment {
             client: client.to_owned(),
             frozen_count,
             cold_job_ms: Distribution::from_samples(latencies_ms),
-            connection_count: relays.count_connections()?,
+            connection_count: relays.count_connections(),
             failed_count: errors.len(),
             first_error: errors.into_iter().next(),
             proxy_cpu_us: proxies.sum_increase(&proxies_before).as_micros() / jobs.len() as u128,

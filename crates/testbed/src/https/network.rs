@@ -1,6 +1,7 @@
 //! Loopback addresses that stand for distant or frozen machines.
 
 use std::{
+    convert::Infallible,
     io,
     net::{Ipv4Addr, SocketAddr},
     sync::{
@@ -10,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::{Context, Result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -29,7 +31,7 @@ const FIRST_CLIENT_ADDRESS: u32 = 0x7f01_0000;
 /// Dropping it closes the listeners.
 #[derive(Default)]
 pub struct Relays {
-    listeners: JoinSet<io::Result<()>>,
+    listeners: JoinSet<io::Result<Infallible>>,
     connection_count: Arc<AtomicUsize>,
 }
 
@@ -56,12 +58,22 @@ impl Relays {
         Ok(address)
     }
 
-    /// Returns the number of connections to servers, unless a listener has failed.
-    pub fn count_connections(mut self) -> io::Result<usize> {
-        if let Some(result) = self.listeners.try_join_next() {
-            result??;
+    /// Returns the result of `jobs`, or an error as soon as a listener fails. Its address refuses
+    /// connections from then on, which would look like an outage of the registry.
+    pub async fn watch_listeners<T>(&mut self, jobs: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            Some(result) = self.listeners.join_next() => {
+                let Err(error) = result?;
+                Err(error).context("a relay cannot accept connections; lower --rate or use more cores")
+            }
+            result = jobs => result,
         }
-        Ok(self.connection_count.load(Relaxed))
+    }
+
+    /// Returns the number of connections to servers.
+    pub fn count_connections(&self) -> usize {
+        self.connection_count.load(Relaxed)
     }
 }
 
@@ -114,4 +126,22 @@ async fn copy_with_delay(
         writer.shutdown().await
     };
     tokio::try_join!(read_chunks, write_chunks).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn report_listener_failure_before_jobs_end() {
+        let mut relays = Relays::default();
+        (relays.listeners).spawn(async { Err(rustix::io::Errno::MFILE.into()) });
+        let jobs = std::future::pending::<Result<()>>();
+        let result = tokio::time::timeout(Duration::from_secs(10), relays.watch_listeners(jobs));
+        let message = format!("{:#}", result.await.unwrap().unwrap_err());
+        assert!(
+            message.contains("--rate") && message.contains("os error 24"),
+            "{message}"
+        );
+    }
 }
