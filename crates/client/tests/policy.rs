@@ -49,12 +49,19 @@ fn answer_after(operator: usize, delay_ms: u64, result: CallResult) -> Vec<(u64,
 }
 
 /// Runs one exchange for each of `plans`, from its `ready_at_ms`.
-fn run_exchanges(mut pool: Pool, plans: &[Plan], model: Model) -> Report {
+fn run_exchanges(pool: Pool, plans: &[Plan], model: Model) -> Report {
+    run_early_exchanges(pool, plans, 0, model)
+}
+
+/// Runs one exchange for each of `plans`, from `lead_ms` before its `ready_at_ms`.
+fn run_early_exchanges(mut pool: Pool, plans: &[Plan], lead_ms: u64, model: Model) -> Report {
     let mut exchanges = Vec::from_iter(plans.iter().map(|plan| Some((Attempts::new(*plan), 0))));
-    let starts = plans
-        .iter()
-        .enumerate()
-        .map(|(index, plan)| ((plan.ready_at_ms, index), (index, Event::Poll)));
+    let starts = plans.iter().enumerate().map(|(index, plan)| {
+        (
+            (plan.ready_at_ms.saturating_sub(lead_ms), index),
+            (index, Event::Poll),
+        )
+    });
     let (mut queue, mut next_key, mut report) =
         (BTreeMap::from_iter(starts), plans.len(), Report::default());
     while let Some(((now_ms, _), (index, event))) = queue.pop_first() {
@@ -82,7 +89,7 @@ fn run_exchanges(mut pool: Pool, plans: &[Plan], model: Model) -> Report {
                 record("finish", json!([operator, result]));
             }
         }
-        let duration_ms = now_ms - plans[index].ready_at_ms;
+        let duration_ms = now_ms.saturating_sub(plans[index].ready_at_ms);
         let is_complete = matches!(event, Event::Finish(_, CallResult::Accepted));
         if is_complete || duration_ms > TIMEOUT_MS {
             attempts.close_calls(&mut pool, now_ms);
@@ -153,6 +160,49 @@ fn stay_with_first_of_three_operators_that_answers() {
     }
     // All three are silent with probability 0.034.
     assert!(delayed_count <= 50, "{delayed_count}");
+}
+
+/// Operators below `frozen_count` are silent. The others send nothing before `Plan::ready_at_ms`.
+fn build_waiting_model(frozen_count: usize) -> impl Fn(usize, u64, Plan) -> Vec<(u64, Event)> {
+    move |operator, now_ms, plan| {
+        if operator < frozen_count {
+            return Vec::new();
+        }
+        let delay_ms = plan.ready_at_ms.saturating_sub(now_ms) + ROUND_TRIP_MS;
+        vec![
+            (delay_ms, Event::Head(operator)),
+            (delay_ms, Event::Finish(operator, CallResult::Accepted)),
+        ]
+    }
+}
+
+#[test]
+fn send_live_read_to_operator_that_answers_concurrent_first_read() {
+    let plans = [
+        build_plan(Traffic::Checkpoint, 0),
+        build_plan(Traffic::Proof, 2_500),
+    ];
+    for seed in 0..200u32 {
+        let pool = Pool::new(100, 64, seed.wrapping_mul(0x9e37_79b9));
+        let report = run_early_exchanges(pool, &plans, 2_500, &build_waiting_model(33));
+        let end_ms = &report.trace.last().unwrap()[0];
+        assert_eq!(*end_ms, 2_500 + ROUND_TRIP_MS, "seed {seed}");
+    }
+}
+
+#[test]
+fn start_concurrent_live_read_one_head_timeout_before_its_period_ends() {
+    let plans = [build_plan(Traffic::Proof, 2_020); 2];
+    let report = run_early_exchanges(
+        Pool::new(100, 64, 1),
+        &plans,
+        2_020,
+        &build_waiting_model(0),
+    );
+    let first_call = (report.trace.iter()).find(|event| event[1] == 1 && event[3][0] != json!([]));
+    assert_eq!(first_call.unwrap()[0], 1_520);
+    assert_eq!(report.durations_ms, [ROUND_TRIP_MS; 2]);
+    assert_eq!(report.calls.len(), 4);
 }
 
 #[test]
@@ -411,6 +461,7 @@ fn record_scenario(
     operator_count: usize,
     max_open_count: usize,
     plans: &[Plan],
+    lead_ms: u64,
     model: Model,
 ) -> Value {
     let pool = Pool::new(operator_count, max_open_count, 5).with_mirrors(3);
@@ -420,7 +471,7 @@ fn record_scenario(
         "max_open_count": max_open_count,
         "seed": 5,
         "plans": plans,
-        "events": run_exchanges(pool, plans, model).trace,
+        "events": run_early_exchanges(pool, plans, lead_ms, model).trace,
     })
 }
 
@@ -439,6 +490,7 @@ fn record_budget_scenario() -> Value {
         4,
         400,
         &plans,
+        0,
         &|operator, now_ms, _| match (operator, now_ms) {
             (0, _) if now_ms % 7 > 1 => answer_after(0, 4_000, CallResult::Pending),
             (_, 1_300..1_320) => answer_after(operator, 90, CallResult::RetryAfter(300)),
@@ -454,7 +506,7 @@ fn record_breaker_scenario() -> Value {
         first_operator: Some(0),
         ..build_plan(Traffic::Write, 500 * index)
     }));
-    record_scenario(4, 400, &plans, &|operator, now_ms, _| {
+    record_scenario(4, 400, &plans, 0, &|operator, now_ms, _| {
         let result = match (operator, now_ms) {
             (0, 0 | 3_000 | 12_000) => CallResult::Failed,
             (_, 13_000..14_500) => CallResult::Pending,
@@ -483,7 +535,7 @@ fn record_mixed_scenario() -> Value {
             90 * index.min(70) + 15 * index.saturating_sub(70) + u64::from(index >= 60) * 20_000,
         )
     }));
-    record_scenario(7, 40, &plans, &|operator, now_ms, _| {
+    record_scenario(7, 40, &plans, 0, &|operator, now_ms, _| {
         let answer = |delay_ms, result| answer_after(operator, delay_ms, result);
         match (now_ms * 31 + operator as u64 * 17) % 13 {
             0 | 1 => vec![(7_000, Event::Finish(operator, CallResult::Failed))],
@@ -508,11 +560,23 @@ fn record_skipping_scenario() -> Value {
         first_operator: Some(if index < 4 { index as usize } else { 0 }),
         ..build_plan(Traffic::Write, 500 + index * 15)
     }));
-    record_scenario(4, 400, &plans, &|operator, now_ms, _| match operator {
+    record_scenario(4, 400, &plans, 0, &|operator, now_ms, _| match operator {
         0 if now_ms % 2 == 0 => answer_after(0, 2_000, CallResult::Pending),
         0 => answer_after(0, 100, CallResult::Accepted),
         _ => answer_after(operator, 700, CallResult::Accepted),
     })
+}
+
+/// Live reads of a client without connections: alone, and 20 s later beside a checkpoint read.
+fn record_connecting_scenario() -> Value {
+    let plans = [
+        (Traffic::Proof, 720),
+        (Traffic::Proof, 720),
+        (Traffic::Checkpoint, 20_000),
+        (Traffic::Proof, 20_700),
+    ]
+    .map(|(traffic, time_ms)| build_plan(traffic, time_ms));
+    record_scenario(7, 40, &plans, 720, &build_waiting_model(2))
 }
 
 #[test]
@@ -521,7 +585,8 @@ fn match_shared_vectors() {
         record_mixed_scenario(),
         record_budget_scenario(),
         record_breaker_scenario(),
-        record_skipping_scenario()
+        record_skipping_scenario(),
+        record_connecting_scenario()
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

@@ -117,9 +117,18 @@ impl Attempts {
             && self.plan.first_operator.is_none()
             && pool.is_cold(now_ms)
             && self.list_mirrors(pool, now_ms).is_empty();
-        let missing_count =
-            self.count_missing_calls(pool)
-                .max(if is_cold { COLD_CALL_COUNT } else { 0 });
+        let mut missing_count = self.count_missing_calls(pool);
+        if is_cold && pool.has_operator_calls() {
+            // The open calls will identify a responsive operator. Waiting for them is free while
+            // a new connection could still be established before `ready_at_ms`.
+            let timeout_ms = pool.get_timeout_ms((self.plan.traffic, Phase::Head));
+            let start_at_ms = self.plan.ready_at_ms.saturating_sub(timeout_ms);
+            if now_ms < start_at_ms {
+                return (Vec::new(), start_at_ms.min(now_ms + CHECK_INTERVAL_MS));
+            }
+        } else if is_cold {
+            missing_count = missing_count.max(COLD_CALL_COUNT);
+        }
         if now_ms >= self.retry_at_ms
             && !(0..missing_count).all(|_| self.try_start_call(pool, now_ms, false).is_some())
         {

@@ -180,8 +180,11 @@ impl Pool {
     }
 
     pub(super) fn is_cold(&self, now_ms: u64) -> bool {
-        (self.operators[..self.operator_count].iter())
-            .all(|entry| entry.open_count == 0 && !entry.is_connected(now_ms))
+        (self.operators[..self.operator_count].iter()).all(|entry| !entry.is_connected(now_ms))
+    }
+
+    pub(super) fn has_operator_calls(&self) -> bool {
+        (self.operators[..self.operator_count].iter()).any(|entry| entry.open_count > 0)
     }
 
     /// Returns whether the trusted operators include an honest one.

@@ -66,7 +66,13 @@ export class Attempts {
       plan.firstOperator === undefined &&
       pool.isCold(nowMs) &&
       this.#listMirrors(nowMs).length === 0;
-    const missingCount = Math.max(this.#countMissingCalls(), isCold ? COLD_CALL_COUNT : 0);
+    const isConnecting = isCold && pool.hasOperatorCalls();
+    if (isConnecting) {
+      const startAtMs = plan.readyAtMs - pool.getTimeoutMs(plan.traffic, "head");
+      if (nowMs < startAtMs) return [[], Math.min(startAtMs, nowMs + CHECK_INTERVAL_MS)];
+    }
+    const coldCount = isCold && !isConnecting ? COLD_CALL_COUNT : 0;
+    const missingCount = Math.max(this.#countMissingCalls(), coldCount);
     for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
       if (this.#tryStartCall(nowMs, false)) continue;
       if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();

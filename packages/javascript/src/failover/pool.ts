@@ -129,7 +129,11 @@ export class Pool {
   }
 
   isCold(nowMs: number): boolean {
-    return this.operators.every((item) => item.openCount === 0 && !item.isConnected(nowMs));
+    return !this.operators.some((item) => item.isConnected(nowMs));
+  }
+
+  hasOperatorCalls(): boolean {
+    return this.operators.some((item) => item.openCount > 0);
   }
 
   hasEnoughTrusted(nowMs: number): boolean {

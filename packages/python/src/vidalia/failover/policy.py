@@ -65,7 +65,11 @@ class Attempts:
         missing_count = self._count_missing_calls()
         is_first_read = not self._tried and plan.traffic != "write" and plan.first_operator is None
         if is_first_read and pool.is_cold(now_ms) and not self._list_mirrors(now_ms):
-            missing_count = max(missing_count, _COLD_CALL_COUNT)
+            start_at_ms = plan.ready_at_ms - pool.get_timeout_ms(plan.traffic, "head")
+            if not pool.has_operator_calls():
+                missing_count = max(missing_count, _COLD_CALL_COUNT)
+            elif now_ms < start_at_ms:
+                return [], min(start_at_ms, now_ms + _CHECK_INTERVAL_MS)
         starts = (self._try_start_call(now_ms, is_hedge=False) for _ in range(missing_count))
         if now_ms >= self._retry_at_ms and not all(starts):
             if all(call.late_at_ms <= now_ms for call in self._calls.values()):

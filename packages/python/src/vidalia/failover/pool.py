@@ -121,7 +121,10 @@ class Pool:
         return self._random_state * bound >> 32
 
     def is_cold(self, now_ms: int) -> bool:
-        return not any(item.open_count or item.is_connected(now_ms) for item in self.operators)
+        return not any(item.is_connected(now_ms) for item in self.operators)
+
+    def has_operator_calls(self) -> bool:
+        return any(item.open_count for item in self.operators)
 
     def has_enough_trusted(self, now_ms: int) -> bool:
         return sum(item.is_trusted(now_ms) for item in self.operators) >= self.agreement_count
