@@ -16,7 +16,7 @@ _EDITS = {
     },
     # Peer version 3 adds a field to the report of versions.
     "crates/node/src/transport/hello.rs": {"<u16> = 2..=2;": "<u16> = 2..=3;"},
-    "crates/replica/src/interface.rs": {
+    "crates/replica/src/message.rs": {
         "}\n\nimpl Message {": "NamedVersions(String, VersionReport) } impl Message {",
         "| Self::Versions(_)": "| Self::Versions(_) | Self::NamedVersions(..)",
     },
