@@ -15,7 +15,7 @@ backlog waited at the receivers, where nothing can be removed from a signed batc
 
 ## Results
 
-`crates/simulator/examples/lane_load.rs`: 10 operators, 3 of them stopped, an ordering rate of 1,000
+The simulator example `lane_load`, since removed: 10 operators, 3 of them stopped, an ordering rate of 1,000
 requests a second, 15 s of open-loop load, and a retry every second. Each cell is the acknowledgment p99 in
 seconds for three seeds, at a resolution of 0.1 s. Simulated jobs cost nothing for each request, so the
 table shows the effect of windows and ordering only. The cache of verified requests and the CPU cost of
