@@ -1,9 +1,9 @@
 # Fourth review: withheld commits of final blocks
 
-A model that did not write the code made this review. It is no outside audit, and it is not a whole review. It changed no product code.
+A model that did not write the code made this review. It is no outside audit, and it is not a whole review. No other model has read its one fix.
 
 It read 4d2d382 and a536501, and in `replica` the restart module except `error.rs`, the committee file, catch-up, execution and the
-signed chain. Of `consensus` and `sync` it read only those commits' hunks and their immediate context. It did not read `ceremony` or `governance`.
+signed chain. Of `consensus` and `sync` it read only those commits' hunks and the block backfill. It did not read `ceremony` or `governance`.
 
 ## Findings
 
@@ -16,6 +16,7 @@ It found no defect in the two commits. [The model check](restart-document.md#mod
 | One administrator applies a document while the other endorsers follow the withheld commit of a final block. The simulator stayed halted, and a new document failed. The runbook covered only followers that are fewer than a third. | The runbook covers any number of followers that have signed nothing beyond the base. `recover_after_most_endorsers_followed_an_abandoned_final_block` tests the procedure, and needed no fix. |
 | The runbook did not say of which committee that third was. | It requires reports from a quorum of the next committee, which shares an honest member with any quorum of signers. |
 | The runbook let absent operators start without the document, which exposes them to that commit. | They apply it first. |
+| An operator followed the abandoned final block, and passed the restart by a snapshot. It signed again without any restriction, while its log kept that block. The state names only restarts with an exclusion, so nothing checked this one. | The backfill halts the operator if a block that follows a restart has a stored predecessor that does not. `halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot` failed before the fix. |
 
 ## Options for the abandoned final block
 
@@ -33,3 +34,5 @@ It found no defect in the two commits. [The model check](restart-document.md#mod
 - If a quorum of the next committee cannot show that it has signed nothing, no procedure reunites the operators.
 - By reading: once one honest administrator has applied a superseded document, the faulty members can supply the other `f` reports.
   An operator that runs without the successor then follows it, and must move its data aside.
+- By reading: the backfill finds an abandoned block only if peers still have the blocks above it, and the lowest of them is of an epoch with a restart.
+  The operator runs until then, also after each start of its process.

@@ -133,6 +133,11 @@ impl RepairClient {
         matches!(self.terms_repair, TermsRepair::Impossible)
     }
 
+    /// Returns whether the log holds a block that a restart has abandoned. The caller must then halt.
+    pub fn has_abandoned_block(&self) -> bool {
+        self.blocks.has_conflict
+    }
+
     /// Handles a response, and ignores other messages.
     pub fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
         let Message::Response { item, bytes } = message else {

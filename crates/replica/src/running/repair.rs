@@ -20,6 +20,7 @@ impl Running {
                 }
             }
         }
+        self.signed_chain.has_conflict |= self.repair.has_abandoned_block();
         if self.repair.is_rebuild_required() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }

@@ -81,6 +81,8 @@ pub(crate) struct BlockBackfill {
     gaps: Option<BTreeMap<Height, Gap>>,
     turn: Option<Turn>,
     is_complete: bool,
+    /// Set by `BlockEvent::Conflict`. That page is not stored, so the next process finds it again.
+    pub(crate) has_conflict: bool,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
     /// Accepted records that are not yet written, by descending height.
@@ -96,6 +98,7 @@ impl BlockBackfill {
             gaps: None,
             turn: None,
             is_complete: false,
+            has_conflict: false,
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
         }
@@ -247,11 +250,13 @@ impl BlockBackfill {
             .as_ref()
             .expect("pages are fetched only in a turn");
         let (heights, anchor) = (turn.get_next_heights(), turn.anchor.clone());
+        let log = self.log.clone();
         context.worker.run_job("verify_history", move || {
-            let page = verify_page(heights, anchor, &bytes).map(Box::new);
-            Ok(Event::Backfill(BackfillEvent::Blocks(
-                BlockEvent::Verified(peer, item, page),
-            )))
+            let event = match verify_page(heights, anchor, &bytes) {
+                Some(page) if page.conflicts_with_log(&log) => BlockEvent::Conflict,
+                page => BlockEvent::Verified(peer, item, page.map(Box::new)),
+            };
+            Ok(Event::Backfill(BackfillEvent::Blocks(event)))
         });
     }
 
@@ -274,6 +279,7 @@ impl BlockBackfill {
             BlockEvent::Verified(peer, item, Some(page)) => {
                 self.handle_verified_page(context, peer, item, page)
             }
+            BlockEvent::Conflict => self.has_conflict = true,
             BlockEvent::Written => self.step = Step::Paused(context.now_ms),
         }
     }

@@ -20,6 +20,8 @@ pub(crate) enum BlockEvent {
     },
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),
+    /// A valid page shows that a restart has abandoned a stored block.
+    Conflict,
     Written,
 }
 

@@ -69,6 +69,23 @@ pub(crate) struct Page {
     pub(super) is_full: bool,
 }
 
+impl Page {
+    /// Returns whether a block follows a restart, while the block below it in `log` does not.
+    /// That restart has then abandoned the stored block.
+    pub(super) fn conflicts_with_log(&self, log: &LogReader) -> bool {
+        self.records.iter().any(|record| {
+            let Record::Committed { block, .. } = record else {
+                return false;
+            };
+            let (id, parent_height) = (block.get_restart_id(), Height(block.height.0 - 1));
+            id.number > 0
+                && !block.round.is_restart()
+                && !log.is_height_archived(parent_height)
+                && matches!(log.read_block(parent_height), Ok(Some((stored, _))) if stored.get_restart_id() != id)
+        })
+    }
+}
+
 /// Returns the page in `bytes` if it continues the history from `anchor` down, within `heights`.
 pub(super) fn verify_page(heights: Range<Height>, anchor: Anchor, bytes: &[u8]) -> Option<Page> {
     let mut entries: Vec<HistoryEntry> = decode_list(bytes)?;

@@ -354,7 +354,7 @@ fn recover_after_most_endorsers_followed_an_abandoned_final_block() -> Result<()
 fn follow_final_block_from_one_holder_after_endorsing_a_document() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
-    let (faulty, members, honest) = halt_before_final_commit(&mut cluster)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 4)?;
     let (file, holder) = (cluster.draft_restart(&members)?, *members.first().unwrap());
     for id in members.iter().skip(1) {
         endorse_document(&cluster, id.0, &file)?;
@@ -370,15 +370,59 @@ fn follow_final_block_from_one_holder_after_endorsing_a_document() -> Result<(),
     run_until_signing(&mut cluster, &honest)
 }
 
+#[test]
+fn halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 7)?;
+    let holder = *members.last().unwrap();
+    // The checker allows one block at each height, and these operators execute the final block.
+    cluster.mark_byzantine(faulty);
+    cluster.mark_byzantine(holder);
+    cluster.start_operator(holder)?;
+    cluster.run_for(5_000)?;
+    stop_operators(&mut cluster, &[faulty, holder].into());
+    let (file, _) = cluster.restart_registry(&(&members - &[holder].into()))?;
+    assert!(file.document.excluded_periods.is_empty());
+    start_operators(&mut cluster, &honest)?;
+    cluster.run_for(40_000)?;
+    assert!(has_restriction(
+        &cluster,
+        holder,
+        Restriction::ConflictingChain
+    ));
+    cluster.stop_operator(holder);
+    cluster.start_operator(holder)?;
+    cluster.run_for(20_000)?;
+    assert!(has_restriction(
+        &cluster,
+        holder,
+        Restriction::ConflictingChain
+    ));
+
+    cluster.stop_operator(holder);
+    cluster.get_disks(holder).wipe_data();
+    cluster.start_operator(holder)?;
+    cluster.run_for(20_000)?;
+    let log = cluster.get_frontend(holder).unwrap().get_log();
+    let (block, _) = log
+        .read_block(file.document.base_height.get_next())
+        .unwrap()
+        .unwrap();
+    assert!(block.round.is_restart());
+    run_until_signing(&mut cluster, &honest)
+}
+
 /// Admits a newcomer, and stops all operators except the leader that alone has the final commit.
 /// Returns that leader, the other members, and those members with the newcomer.
 fn halt_before_final_commit(
     cluster: &mut Cluster,
+    member_count: u16,
 ) -> Result<(OperatorId, OperatorSet, OperatorSet), Violation> {
     let newcomer = cluster.create_newcomer();
     cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
     let faulty = withhold_final_commit(cluster)?;
-    let members = &list_operators(0..4) - &[faulty].into();
+    let members = &list_operators(0..member_count) - &[faulty].into();
     let honest = &members | &[newcomer].into();
     stop_operators(cluster, &honest);
     cluster.set_filter(|_| Delivery::Deliver);
@@ -389,7 +433,7 @@ fn halt_before_final_commit(
 fn recover_followers_of_abandoned_final_block(follower_count: usize) -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
-    let (faulty, members, honest) = halt_before_final_commit(&mut cluster)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 4)?;
     let followers = OperatorSet::from_iter(members.iter().copied().take(follower_count));
     // The checker allows one block at each height, and these operators execute the final block.
     (&followers | &[faulty].into())
