@@ -40,12 +40,12 @@ The last search exempts states in which a followed final block conflicts with an
 
 | Search | Periods, blocks, documents | States | Refuted mutations |
 |---|---|---|---|
-| Loss | 3, 3, 1 | 281,440 | signed block ignored; no exclusion; only declared periods; shares after endorsing; applying twice |
-| Competing documents | 2, 2, 2 | 613,919 | one number endorsed twice |
-| Reset | 4, 4, 1 | 582,659 | no exclusion |
-| Superseded documents, no exclusions | 2, 2, 2 | 156,846 | applying forgets a later endorsement (two roots); its endorser refuses to apply (halt) |
-| A third document; one block cannot give two roots | 2, 1, 3 | 687,643 | none |
-| Final blocks | 2, 2, 2 | 286,391 | an endorser defers a final block until `f + 1` reports (halt) |
+| Loss | 3, 3, 1 | 222,177 | signed block ignored; no exclusion; only declared periods (with 4 blocks); shares after endorsing; applying twice |
+| Competing documents | 2, 2, 2 | 424,738 | one number endorsed twice |
+| Reset | 4, 4, 1 | 465,425 | no exclusion |
+| Superseded documents, no exclusions | 2, 2, 2 | 111,429 | applying forgets a later endorsement (two roots); its endorser refuses to apply (halt) |
+| A third document; one block cannot give two roots | 2, 1, 3 | 520,239 | none |
+| Final blocks | 2, 2, 2 | 191,984 | an endorser defers a final block until `f + 1` reports (halt) |
 
 ## Other checks
 

@@ -1,6 +1,6 @@
 # Fourth review: withheld commits of final blocks
 
-A model that did not write the code made this review. It is no outside audit, and it is not a whole review. No other model has read its one fix.
+A model that did not write the code made this review. It is no outside audit, and it is not a whole review. No other model has read its two fixes.
 
 It read 4d2d382 and a536501, and in `replica` the restart module except `error.rs`, the committee file, catch-up, execution and the
 signed chain. Of `consensus` and `sync` it read only those commits' hunks and the block backfill. It did not read `ceremony` or `governance`.
@@ -17,6 +17,23 @@ It found no defect in the two commits. [The model check](restart-document.md#mod
 | The runbook did not say of which committee that third was. | It requires reports from a quorum of the next committee, which shares an honest member with any quorum of signers. |
 | The runbook let absent operators start without the document, which exposes them to that commit. | They apply it first. |
 | An operator followed the abandoned final block, and passed the restart by a snapshot. It signed again without any restriction, while its log kept that block. The state names only restarts with an exclusion, so nothing checked this one. | The backfill halts the operator if a block that follows a restart has a stored predecessor that does not. `halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot` failed before the fix. |
+
+## Two roots by three documents
+
+A search with 2 periods, 2 blocks and 3 documents found two roots for one period. Shares name no restart, so they accumulate across documents.
+The search prints no trace. This one, for honest operators A, B and C, is by reasoning, and needs data that is lost again between documents:
+
+1. B alone signs block `y`. A and C endorse document 1, which omits `y`, and B applies it.
+2. A and C endorse document 2 with base `y`. A applies it and signs `y`, which completes that signature.
+3. B and C endorse document 3, which descends from document 1, and then sign another root for the period.
+
+The first guess was that the model lacked the product's rule that votes wait for the signed block. The search failed with that rule too.
+Shares now wait for a committed block after the restart block. Its voters have recorded document 2, and refuse document 3.
+Refusing step 1's `apply` was rejected, because B could then never join a restart that it had missed.
+
+`release_no_share_after_a_restart_until_a_later_block_commits` failed in the simulator before the fix. It tests the rule; only the model shows the
+two roots, in `check_that_shares_of_superseded_restarts_give_no_second_root`. The search is too slow for the test suite.
+With the fix, it passed once: 4,776,862 states in 153 s on a shared machine. So did 200 adversarial schedules.
 
 ## Options for the abandoned final block
 

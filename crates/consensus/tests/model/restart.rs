@@ -57,6 +57,8 @@ enum Mutation {
     RefuseEarlierDocument,
     /// An endorser follows a final block only once `f + 1` members report the next epoch.
     DeferFinalBlock,
+    /// Shares are released before any block after the restart block has committed.
+    SignAtRestartBlock,
 }
 
 #[derive(Debug, PartialEq)]
@@ -124,6 +126,13 @@ impl Model {
                 || self.has_mutation(Mutation::SignAfterEndorsing))
     }
 
+    /// A vote after a restart waits until the signed block records that restart.
+    fn may_vote(&self, operator: &Operator, chain: &[Block]) -> bool {
+        self.may_sign(operator, chain)
+            && get_last_block(&operator.signed).restart_number
+                == get_last_block(chain).restart_number
+    }
+
     fn sign_chain(&self, operator: &mut Operator, chain: &[Block]) {
         let blocks = chain
             .iter()
@@ -140,6 +149,9 @@ impl Model {
             _ => {}
         }
         operator.signed = chain.to_vec();
+        if ends_with_restart(chain) && !self.has_mutation(Mutation::SignAtRestartBlock) {
+            return;
+        }
         for (height, pair) in chain.windows(2).enumerate() {
             if pair[0].period < pair[1].period
                 && !exclusions.contains_period(Period(pair[0].period.into()))
@@ -258,7 +270,7 @@ impl Model {
             let voters = state
                 .operators
                 .iter()
-                .filter(|operator| self.may_sign(operator, chain));
+                .filter(|operator| self.may_vote(operator, chain));
             if state.block_count < self.block_count && voters.count() >= HONEST_QUORUM {
                 let Block {
                     period,
@@ -382,7 +394,6 @@ fn check_restart_with_declared_loss() {
     let mutations = [
         IgnoreSignedBlock,
         IgnoreExclusions,
-        ExcludeOnlyDeclaredPeriods,
         SignAfterEndorsing,
         ApplyTwice,
     ];
@@ -390,6 +401,12 @@ fn check_restart_with_declared_loss() {
         LOSS_MODEL,
         &mutations.map(|mutation| (mutation, Violation::TwoRoots)),
     );
+    let mutant = Model {
+        block_count: 4,
+        mutation: Some(ExcludeOnlyDeclaredPeriods),
+        ..LOSS_MODEL
+    };
+    assert_eq!(mutant.search_states(), Err(Violation::TwoRoots));
 }
 
 #[test]
@@ -471,4 +488,52 @@ fn check_that_withheld_final_commit_halts_only_in_an_epoch_conflict() {
     );
     model.allows_epoch_conflict = true;
     check_model(model, &[(Mutation::DeferFinalBlock, Violation::Halt)]);
+}
+
+/// Three documents alternate between two forks, and one operator signs after each. This needs more
+/// blocks than the searches have.
+fn alternate_between_forks(mutation: Option<Mutation>) -> Result<(), Violation> {
+    let model = Model {
+        document_count: 3,
+        mutation,
+        ..SUPERSEDING_MODEL
+    };
+    let mut forks = [&[0, 1][..], &[0, 0, 1]].map(|periods| {
+        Chain::from_iter(periods.iter().map(|&period| Block {
+            period,
+            ..Block::default()
+        }))
+    });
+    let mut operators: [Operator; HONEST_COUNT] = Default::default();
+    model.sign_chain(&mut operators[1], &forks[0]);
+    for (restart_number, endorsers, signer) in [(1, [0, 2], 1), (2, [0, 2], 0), (3, [1, 2], 2)] {
+        let chain = &mut forks[usize::from(restart_number % 2)];
+        let block = Block {
+            restart_number,
+            ..get_last_block(chain)
+        };
+        for index in endorsers {
+            assert!(model.may_endorse(&operators[index], chain, block));
+            operators[index].recorded_number = restart_number;
+        }
+        chain.push(block);
+        operators[signer] = model.apply_document(&operators[signer], chain).unwrap();
+        assert!(model.may_sign(&operators[signer], chain));
+        model.sign_chain(&mut operators[signer], chain);
+    }
+    let state = State {
+        committed: forks.into(),
+        block_count: 3,
+        operators,
+    };
+    check_invariants(&state)
+}
+
+#[test]
+fn check_that_shares_of_superseded_restarts_give_no_second_root() {
+    assert_eq!(alternate_between_forks(None), Ok(()));
+    assert_eq!(
+        alternate_between_forks(Some(Mutation::SignAtRestartBlock)),
+        Err(Violation::TwoRoots)
+    );
 }

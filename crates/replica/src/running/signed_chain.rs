@@ -35,7 +35,8 @@ impl Running {
         // The period of a block before a reset of block time covers none after it.
         let last_exclusion = self.governance.get_exclusions().0.last();
         let is_current = last_exclusion.is_none_or(|exclusion| exclusion.height <= durable.height);
-        (may_sign && is_current).then_some(SigningLimit {
+        // Until a later block commits, another document can replace a restart block and its base.
+        (may_sign && is_current && !durable.round.is_restart()).then_some(SigningLimit {
             last_height: durable.height,
             open_period: durable.period,
         })

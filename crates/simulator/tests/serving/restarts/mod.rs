@@ -258,6 +258,42 @@ fn send_no_vote_or_share_after_endorsing_a_document_without_a_quorum() -> Result
 }
 
 #[test]
+fn release_no_share_after_a_restart_until_a_later_block_commits() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(5_000)?;
+    stop_operators(&mut cluster, &all);
+    cluster.restart_registry(&all)?;
+    cluster.run_for(1_000)?;
+    cluster.set_filter(|envelope| {
+        assert!(
+            !matches!(
+                envelope.message,
+                Message::Signing(vidalia_checkpoint::Message::Shares(_))
+            ),
+            "operator {} released a share",
+            envelope.from
+        );
+        match envelope.message {
+            Message::Consensus(message)
+                if matches!(message.body, vidalia_consensus::Body::Vote { .. }) =>
+            {
+                Delivery::Drop
+            }
+            _ => Delivery::Deliver,
+        }
+    });
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(5_000)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_signing(&mut cluster, &all)
+}
+
+#[test]
 fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> Result<(), Violation>
 {
     let scenario = build_idle_scenario(0, 4);
