@@ -17,7 +17,6 @@ use super::{
         write_manifest,
     },
     segment::read_index,
-    shards::format_shard_prefix,
 };
 use crate::{
     ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
@@ -54,6 +53,11 @@ pub(super) struct Shared {
     pub(super) manifests: Mutex<ManifestCache>,
     pub(super) catalog: RwLock<Catalog>,
     pub(super) open_segments: SegmentCache<SegmentCopy, OpenSegment>,
+}
+
+/// Returns the start of the path of each file in the shard `number`.
+pub(super) fn format_shard_prefix(number: u64) -> String {
+    format!("log-shard-{number:06}/")
 }
 
 impl Shared {

@@ -9,14 +9,9 @@ use super::{
     catalog::SegmentCopy,
     index::{SealedName, Table},
     manifest::{MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestId, write_manifest},
-    sealed::Shared,
+    sealed::{Shared, format_shard_prefix},
 };
 use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
-
-/// Returns the start of the path of each file in the shard `number`.
-pub(super) fn format_shard_prefix(number: u64) -> String {
-    format!("log-shard-{number:06}/")
-}
 
 /// The caller of each method holds the `maintenance` lock.
 impl Shared {
