@@ -41,3 +41,26 @@ write: up to 55 s with default parameters. The survey now runs meanwhile, and a 
 pacing. Test: `replace_outdated_state_without_waiting_for_its_paced_snapshot`.
 
 Seeds 0 to 99,999 had five failures at 4e1ab93, two at fbef4c1 and none at 305c12a.
+
+## Seed 557489: pruning cancelled the backfill of unsigned blocks
+
+This one of 100,800 failed at cdd75e4. All five operators pruned. Operator 4 was down and faulty operator 2
+withheld its shares, so blocks committed for 100 s without signatures. Then operator 2 stopped, and every
+signature needed operator 4. It restarted, caught up to height 68 and installed a snapshot of height 1156.
+
+A pruning operator backfills a gap only while it stores a block below it. The state sync replaced the
+`BacklogScan`, and with it the 60 s of retention after an outage. The new scan restores that retention if the
+log is long, but it counted 68 blocks against a threshold of 80. Operator 4 pruned them 2.7 s later, before it
+had requested a page, so it never fetched heights 69 to 1156. A request in block 73 got three of four shares.
+
+| Option | Verdict |
+|---|---|
+| The length of the log counts up to the loaded snapshot | Chosen. It delays pruning by 60 s after a long jump, or after a sync to an empty disk. |
+| Retain blocks for 60 s after every start | Rejected: an operator that restarts every minute would never prune. |
+| The check exempts founders that skipped a block | Rejected: that exemption [hid a planted bug](adversarial-schedules.md). |
+
+Test: `sign_block_of_a_signing_outage_that_a_state_sync_skipped`. Its first version passed without the fix:
+with default pages the operator had 800 blocks before the download ended, which exceeded the threshold.
+
+The first guess, that a pruning operator never backfills, was wrong. Two limits remain: an operator with an
+empty log fetches nothing below its snapshot, and a backfill that outlasts the 60 s is still cancelled.

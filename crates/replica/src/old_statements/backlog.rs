@@ -94,13 +94,21 @@ pub(crate) struct BacklogScan {
 
 impl BacklogScan {
     /// A log that is longer than pruning leaves it may hold the results of a recent outage.
-    pub fn new(now: Now, log: &LogReader, parameters: &Parameters) -> Self {
+    /// Its length includes the blocks up to `snapshot_height` that a state sync has skipped: the
+    /// backfill fetches them only while an older block is stored.
+    pub fn new(
+        now: Now,
+        log: &LogReader,
+        snapshot_height: Height,
+        parameters: &Parameters,
+    ) -> Self {
         let pruned = log
             .list_gaps()
             .into_iter()
             .find(|gap| gap.start == Height(1));
         let block_count = log
             .get_last_height()
+            .max(snapshot_height)
             .0
             .saturating_sub(pruned.map_or(0, |gap| gap.end.0));
         let usual_count = parameters

@@ -129,7 +129,12 @@ impl Running {
                 host.signed_block_file.get_block(),
                 summary.height,
             ),
-            backlog: BacklogScan::new(now, &host.frontend.get_log(), &host.local.parameters),
+            backlog: BacklogScan::new(
+                now,
+                &host.frontend.get_log(),
+                summary.height,
+                &host.local.parameters,
+            ),
             next_load_ms: 0,
             repair,
             versions: VersionExchange::new(host.local.id, identity_key, governance.clone()),
