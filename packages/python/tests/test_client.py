@@ -1,6 +1,7 @@
 import _thread
 import gzip
 import json
+import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -298,6 +299,8 @@ def test_name_request_in_keyboard_interrupt(create_client: ClientFactory) -> Non
             time.sleep(0.01)
         _thread.interrupt_main()
 
+    # A shell starts a background job with SIGINT ignored, and interrupt_main then does nothing.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     Thread(target=interrupt_after_first_call, daemon=True).start()
     with pytest.raises(KeyboardInterrupt, match=REQUEST.id.hex()):
         create_client(script).submit_request(REQUEST)
