@@ -126,3 +126,29 @@ fn rebuild_corrupt_manifest_file_and_archive_shard_first() {
     while maintenance.archive_oldest_segment().unwrap() == Some(0) {}
     assert!(reader.is_height_archived(Height(1)));
 }
+
+#[test]
+fn keep_sharded_history_when_bulk_directory_is_set_later() {
+    let original = write_segments();
+    let maintenance = open_log(original.clone()).get_maintenance();
+    maintenance.move_below(END).unwrap();
+    for success_count in [0, 1, 2_000, 4_096, 4_097, 4_098, 10_000] {
+        let data = Arc::new(original.copy_files());
+        let bulk = Arc::new(MemoryFileSystem::new());
+        let open_split_log = || BlockLog::open(data.clone(), bulk.clone(), REGISTRY_ID);
+        data.fail_after(Some(success_count));
+        open_split_log().ok();
+        data.lose_power(success_count);
+        let log = open_split_log().unwrap().0;
+        check_whole_history(&log);
+
+        log.get_maintenance().move_below(END).unwrap();
+        assert!(
+            data.list_files_with_prefix("log-shard-")
+                .unwrap()
+                .is_empty()
+        );
+        assert!(bulk.open_file(MANIFEST_NAME).unwrap().is_some());
+        check_whole_history(&open_split_log().unwrap().0);
+    }
+}

@@ -17,6 +17,7 @@ use super::{
         write_manifest,
     },
     segment::read_index,
+    shards::unpack_shards,
 };
 use crate::{
     ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
@@ -70,6 +71,9 @@ impl Shared {
         let (mut sealed_names, mut active_numbers, mut manifest_ids) =
             (Vec::new(), BTreeSet::new(), Vec::new());
         let is_separate = data.get_location() != bulk.get_location();
+        if is_separate {
+            unpack_shards(&*data, &*bulk)?;
+        }
         let directories = [(&data, true, !is_separate), (&bulk, false, true)];
         for (directory, is_data, is_bulk) in
             directories.into_iter().take(1 + usize::from(is_separate))

@@ -7,11 +7,51 @@ use vidalia_types::Height;
 
 use super::{
     catalog::SegmentCopy,
-    index::{SealedName, Table},
+    index::{PREFIX, SealedName, Table},
     manifest::{MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestId, write_manifest},
     sealed::{Shared, format_shard_prefix},
 };
-use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
+use crate::{FileSystem, StorageResult, archive::ObjectDigest, ignore_corruption};
+
+/// Moves the segments of each shard in `data`, which predates the separate directory `bulk`, to
+/// `data` itself. `LogMaintenance::move_below` then moves them to a new shard in `bulk`.
+pub(super) fn unpack_shards(data: &dyn FileSystem, bulk: &dyn FileSystem) -> StorageResult<()> {
+    for manifest_name in data.list_files_with_prefix(PREFIX)? {
+        let Some(ManifestId::Shard(number)) = ManifestId::parse(&manifest_name) else {
+            continue;
+        };
+        unpack_shard(data, number, |name| {
+            let name = name.to_string();
+            Ok(data.open_file(&name)?.is_some() || bulk.open_file(&name)?.is_some())
+        })?;
+        data.remove_file(&manifest_name)?;
+        data.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Durably moves the segments of the shard `number` to `directory` itself, and returns their names.
+/// Removes those for which `is_replaced` reports a backfilled file of the same name.
+fn unpack_shard(
+    directory: &dyn FileSystem,
+    number: u64,
+    is_replaced: impl Fn(SealedName) -> StorageResult<bool>,
+) -> StorageResult<Vec<SealedName>> {
+    let (prefix, mut names) = (format_shard_prefix(number), Vec::new());
+    for path in directory.list_files_with_prefix(&prefix)? {
+        let Some(name) = SealedName::parse(&path[prefix.len()..]) else {
+            continue;
+        };
+        if is_replaced(name)? {
+            directory.remove_file(&path)?;
+        } else {
+            directory.rename_file(&path, &name.to_string())?;
+            names.push(name);
+        }
+    }
+    directory.sync_directory()?;
+    Ok(names)
+}
 
 /// The caller of each method holds the `maintenance` lock.
 impl Shared {
@@ -85,21 +125,9 @@ impl Shared {
 
     /// Moves the segments of the shard `number` back to the bulk directory.
     fn remove_shard(&self, number: u64) -> StorageResult<()> {
-        let (id, prefix) = (ManifestId::Shard(number), format_shard_prefix(number));
-        let mut names = Vec::new();
-        for path in self.bulk.list_files_with_prefix(&prefix)? {
-            let Some(name) = SealedName::parse(&path[prefix.len()..]) else {
-                continue;
-            };
-            if self.catalog.read().has_local(name) {
-                // A backfill has replaced it.
-                self.bulk.remove_file(&path)?;
-            } else {
-                self.bulk.rename_file(&path, &name.to_string())?;
-                names.push(name);
-            }
-        }
-        self.bulk.sync_directory()?;
+        let id = ManifestId::Shard(number);
+        let is_replaced = |name| Ok(self.catalog.read().has_local(name));
+        let names = unpack_shard(&*self.bulk, number, is_replaced)?;
         let cache = self.manifests.lock();
         self.bulk.remove_file(&id.to_string())?;
         cache.remove(id);
