@@ -17,7 +17,6 @@ use super::{
         write_manifest,
     },
     segment::read_index,
-    shards::unpack_shards,
 };
 use crate::{
     ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
@@ -59,6 +58,46 @@ pub(super) struct Shared {
 /// Returns the start of the path of each file in the shard `number`.
 pub(super) fn format_shard_prefix(number: u64) -> String {
     format!("log-shard-{number:06}/")
+}
+
+/// Moves the segments of each shard in `data`, which predates the separate directory `bulk`, to
+/// `data` itself. `LogMaintenance::move_below` then moves them to a new shard in `bulk`.
+fn unpack_shards(data: &dyn FileSystem, bulk: &dyn FileSystem) -> StorageResult<()> {
+    for manifest_name in data.list_files_with_prefix(PREFIX)? {
+        let Some(ManifestId::Shard(number)) = ManifestId::parse(&manifest_name) else {
+            continue;
+        };
+        unpack_shard(data, number, |name| {
+            let name = name.to_string();
+            Ok(data.open_file(&name)?.is_some() || bulk.open_file(&name)?.is_some())
+        })?;
+        data.remove_file(&manifest_name)?;
+        data.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Durably moves the segments of the shard `number` to `directory` itself, and returns their names.
+/// Removes those for which `is_replaced` reports a backfilled file of the same name.
+pub(super) fn unpack_shard(
+    directory: &dyn FileSystem,
+    number: u64,
+    is_replaced: impl Fn(SealedName) -> StorageResult<bool>,
+) -> StorageResult<Vec<SealedName>> {
+    let (prefix, mut names) = (format_shard_prefix(number), Vec::new());
+    for path in directory.list_files_with_prefix(&prefix)? {
+        let Some(name) = SealedName::parse(&path[prefix.len()..]) else {
+            continue;
+        };
+        if is_replaced(name)? {
+            directory.remove_file(&path)?;
+        } else {
+            directory.rename_file(&path, &name.to_string())?;
+            names.push(name);
+        }
+    }
+    directory.sync_directory()?;
+    Ok(names)
 }
 
 impl Shared {

@@ -7,51 +7,11 @@ use vidalia_types::Height;
 
 use super::{
     catalog::SegmentCopy,
-    index::{PREFIX, SealedName, Table},
+    index::{SealedName, Table},
     manifest::{MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestId, write_manifest},
-    sealed::{Shared, format_shard_prefix},
+    sealed::{Shared, format_shard_prefix, unpack_shard},
 };
-use crate::{FileSystem, StorageResult, archive::ObjectDigest, ignore_corruption};
-
-/// Moves the segments of each shard in `data`, which predates the separate directory `bulk`, to
-/// `data` itself. `LogMaintenance::move_below` then moves them to a new shard in `bulk`.
-pub(super) fn unpack_shards(data: &dyn FileSystem, bulk: &dyn FileSystem) -> StorageResult<()> {
-    for manifest_name in data.list_files_with_prefix(PREFIX)? {
-        let Some(ManifestId::Shard(number)) = ManifestId::parse(&manifest_name) else {
-            continue;
-        };
-        unpack_shard(data, number, |name| {
-            let name = name.to_string();
-            Ok(data.open_file(&name)?.is_some() || bulk.open_file(&name)?.is_some())
-        })?;
-        data.remove_file(&manifest_name)?;
-        data.sync_directory()?;
-    }
-    Ok(())
-}
-
-/// Durably moves the segments of the shard `number` to `directory` itself, and returns their names.
-/// Removes those for which `is_replaced` reports a backfilled file of the same name.
-fn unpack_shard(
-    directory: &dyn FileSystem,
-    number: u64,
-    is_replaced: impl Fn(SealedName) -> StorageResult<bool>,
-) -> StorageResult<Vec<SealedName>> {
-    let (prefix, mut names) = (format_shard_prefix(number), Vec::new());
-    for path in directory.list_files_with_prefix(&prefix)? {
-        let Some(name) = SealedName::parse(&path[prefix.len()..]) else {
-            continue;
-        };
-        if is_replaced(name)? {
-            directory.remove_file(&path)?;
-        } else {
-            directory.rename_file(&path, &name.to_string())?;
-            names.push(name);
-        }
-    }
-    directory.sync_directory()?;
-    Ok(names)
-}
+use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
 
 /// The caller of each method holds the `maintenance` lock.
 impl Shared {
