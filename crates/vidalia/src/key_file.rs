@@ -79,6 +79,7 @@ pub fn save_key(
     account: Option<AccountId>,
     key: &SigningKey,
 ) -> Result<(), FileError> {
+    let is_new_file = path.symlink_metadata().is_err();
     if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
         let (existing_account, existing_key) = load_key(path).map_err(|_| {
             FileError::new(
@@ -106,7 +107,12 @@ pub fn save_key(
         serde_json::to_writer(&mut file, &stored)?;
         writeln!(file)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        if is_new_file {
+            // Another process may have created `path` since the check.
+            file.persist_noclobber(path)?;
+        } else {
+            file.persist(path)?;
+        }
         std::fs::File::open(directory)?.sync_all()
     };
     write_file().map_err(|cause| FileError::new(path, cause))

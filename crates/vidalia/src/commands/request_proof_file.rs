@@ -3,6 +3,8 @@
 use std::{
     cell::RefCell,
     collections::BTreeSet,
+    fs::File,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     rc::Rc,
 };
@@ -10,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use vidalia_cli::output::get_variant_name;
 use vidalia_client::SignedRequest;
-use vidalia_node::files::{FileError, write_json};
+use vidalia_node::files::{FileError, check_replaceable, write_json};
 use vidalia_types::Acknowledgment;
 use vidalia_verify::{RequestProof, parse_large_document};
 
@@ -25,9 +27,10 @@ pub struct RequestProofFile {
     unsaved_proofs: Rc<RefCell<Vec<RequestProof>>>,
 }
 
-/// Refuses a path that cannot be written, before a request is sent.
+/// Refuses a path that cannot be written or holds a key, before a request is sent.
 fn parse_writable_path(text: &str) -> std::io::Result<PathBuf> {
     let path = std::path::absolute(text)?;
+    check_replaceable(&path)?;
     match path.parent() {
         _ if path.is_dir() => return Err(std::io::ErrorKind::IsADirectory.into()),
         Some(directory) if path.is_file() || !path.exists() => {
@@ -36,6 +39,22 @@ fn parse_writable_path(text: &str) -> std::io::Result<PathBuf> {
         _ => {}
     }
     Ok(path)
+}
+
+/// Waits for an exclusive lock on `path`, which it creates if necessary. Returns `None` for a
+/// device or a pipe.
+fn lock_proof_list(path: &Path) -> std::io::Result<Option<File>> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return Ok(None);
+    }
+    loop {
+        let file = File::options().append(true).create(true).open(path)?;
+        file.lock()?;
+        // The previous holder of the lock may have renamed another file to `path`.
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(Some(file));
+        }
+    }
 }
 
 fn build_proof(request: &SignedRequest, acknowledgment: &Acknowledgment) -> RequestProof {
@@ -84,6 +103,7 @@ impl RequestProofFile {
         let Some(path) = &self.proof_path else {
             return Ok(());
         };
+        let _lock = lock_proof_list(path).map_err(|cause| FileError::new(path, cause))?;
         let mut proofs = read_proof_list(path)
             .context("--output must be a new file or a list of request proofs")?;
         proofs.append(&mut self.unsaved_proofs.borrow_mut());

@@ -8,7 +8,7 @@ use vidalia_cli::{
     output::{Output, get_variant_name, print_diagnostic},
 };
 use vidalia_client::{Client, ProofTarget};
-use vidalia_node::files::write_json;
+use vidalia_node::files::{check_replaceable, write_json};
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
 };
@@ -35,8 +35,13 @@ pub struct RecipientArguments {
     #[arg(long, value_name = "ACCOUNT")]
     to: AccountId,
     /// After a commit, also write a proof of the receipt to this file, sooner than `prove` would
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = parse_replaceable_path)]
     proof: Option<PathBuf>,
+}
+
+/// Refuses a path that holds a key, before a request is sent.
+fn parse_replaceable_path(text: &str) -> std::io::Result<PathBuf> {
+    check_replaceable(text.as_ref()).map(|()| text.into())
 }
 
 pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {

@@ -103,3 +103,47 @@ async fn open_account_then_rotate_and_recover_its_key() {
         ACCOUNT_COUNT
     );
 }
+
+#[tokio::test]
+async fn refuse_output_that_replaces_key() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    generate_key(workspace, "new");
+    std::os::unix::fs::symlink("new", workspace.get_path("link")).unwrap();
+    workspace.check_command("devnet-key --directory net --account 7 --output old", 0);
+    for name in ["new", "link", "net/operator-0/secrets/identity.secret"] {
+        let read_file = || std::fs::read(workspace.get_path(name)).unwrap();
+        let expected = read_file();
+        for command in [
+            "rotate-key --key old --new-key new --output",
+            "transfer --key old --receipt 7 --to 8 --proof",
+            "prove --receipt 7 --output",
+        ] {
+            let command = format!("{command} {name} --registry net/registry.json");
+            let output = workspace.run_command(&command);
+            assert_eq!(output.status.code(), Some(2), "{command}");
+            assert!(
+                format!("{output:?}").contains("holds a secret key"),
+                "{output:?}"
+            );
+            assert_eq!(read_file(), expected, "{command}");
+        }
+    }
+    // Neither the rotation nor the transfer was sent.
+    workspace.check_write(7, "transfer --receipt 7 --to 9", 0);
+}
+
+#[test]
+fn accept_only_one_concurrent_keygen() {
+    let workspace = Workspace::create();
+    for index in 0..30 {
+        let command = format!("keygen --output {index}.key");
+        let mut statuses = std::thread::scope(|scope| {
+            [(); 4]
+                .map(|()| scope.spawn(|| workspace.run_command(&command)))
+                .map(|thread| thread.join().unwrap().status.code())
+        });
+        statuses.sort_unstable();
+        assert_eq!(statuses, [0, 2, 2, 2].map(Some));
+    }
+}

@@ -246,3 +246,29 @@ async fn refuse_queries_whose_index_is_disabled() {
     assert_eq!(page.unwrap().proofs.len(), 4);
     check_query(&cluster.workspace, "changes", 0);
 }
+
+#[tokio::test]
+async fn keep_proofs_of_concurrent_transfer_files() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let commands = Vec::from_iter((10..26).map(|id| {
+        workspace.check_command(
+            &format!("devnet-key --directory net --account {id} --output {id}.key"),
+            0,
+        );
+        fs::write(
+            workspace.get_path(format!("{id}.csv")),
+            format!("receipt,to\n{id},9\n"),
+        )
+        .unwrap();
+        format!("transfer-file {id}.csv --key {id}.key --output list.json")
+    }));
+    std::thread::scope(|scope| {
+        for command in &commands {
+            scope.spawn(|| check_query(workspace, command, 0));
+        }
+    });
+    let bytes = fs::read(workspace.get_path("list.json")).unwrap();
+    let proofs: Vec<Value> = serde_json::from_slice(&bytes).unwrap();
+    assert_eq!(proofs.len(), commands.len());
+}
