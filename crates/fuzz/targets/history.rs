@@ -66,7 +66,7 @@ pub fn build_history_target() -> Target {
         .unwrap();
     let mut server = SyncServer::new(source.disk.context.clone());
     server.set_log(original.clone());
-    let (Message::Response { bytes, .. }, _) = server
+    let (Some(Message::Response { bytes, .. }), _) = server
         .build_job(0, Message::Request(Item::History { start, end }))
         .run()
     else {

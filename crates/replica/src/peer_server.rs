@@ -56,7 +56,7 @@ impl Budget {
 /// The result of a serving job.
 pub(crate) struct Response {
     pub peer: OperatorId,
-    pub message: Message,
+    pub message: Option<Message>,
     read_bytes: usize,
     budget: Budget,
 }
@@ -141,11 +141,11 @@ impl PeerServer {
                 let job = match request {
                     Request::CatchUp(request) => {
                         (self.catch_up.build_job(queue, request)).map(|result| {
-                            result.map(|(reply, bytes)| (Message::CatchUp(reply), bytes))
+                            result.map(|(reply, bytes)| (Some(Message::CatchUp(reply)), bytes))
                         })
                     }
                     Request::Sync(request) => (self.sync.build_job(now_ms, request))
-                        .map(|(reply, bytes)| Ok((Message::Sync(reply), bytes))),
+                        .map(|(reply, bytes)| Ok((reply.map(Message::Sync), bytes))),
                 };
                 jobs.push(job.map(move |result| {
                     result.map(|(message, read_bytes)| Response {

@@ -211,8 +211,9 @@ impl Replica {
             (CompletionKind::Served(response), _) => {
                 let response = response?;
                 self.host.server.finish_job(&response);
-                self.host
-                    .send_message(Recipient::Operator(response.peer), response.message);
+                if let Some(message) = response.message {
+                    (self.host).send_message(Recipient::Operator(response.peer), message);
+                }
             }
             (CompletionKind::CommitteeWritten(result), _) => {
                 result.map(|()| self.host.committee_file.finish_write())?

@@ -63,7 +63,7 @@ pub struct Status {
     pub executed_request_count: u64,
     /// Times that the state was found diverged, corrupt or too old, since the process started.
     pub rebuild_count: u64,
-    /// Whether the operator has all history that it is to keep and that the members provide.
+    /// Whether the operator has all history that it is to keep and that a member may hold.
     pub is_history_complete: bool,
     /// `None` while no state is loaded.
     pub protocol: Option<ProtocolStatus>,

@@ -123,8 +123,15 @@ impl RepairClient {
 
     /// Returns whether the log has all blocks and checkpoints that this operator is to keep, except
     /// those that a quorum lacks and whose deadline has passed.
+    pub fn has_required_history(&self) -> bool {
+        self.blocks.has_required_history()
+            && (self.is_pruning || self.checkpoints.has_required_history())
+    }
+
+    /// Returns whether the log has all blocks and checkpoints that this operator is to keep and
+    /// that a member may hold. No deadline applies.
     pub fn is_history_complete(&self) -> bool {
-        self.is_pruning || (self.blocks.is_complete() && self.checkpoints.is_complete())
+        self.blocks.is_complete() && (self.is_pruning || self.checkpoints.is_complete())
     }
 
     /// Returns whether corrupt terms are in a segment that the ledger appends to or that no local
@@ -163,7 +170,10 @@ impl RepairClient {
                 self.blocks.handle_page(context, from, item, bytes)
             }
             Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
-            Item::HistoryStart(_) => self.blocks.handle_claim(from, item, &bytes),
+            Item::HistoryStart(_) => {
+                self.blocks.handle_claim(from, item, &bytes);
+                self.checkpoints.handle_claim(from, item, &bytes)
+            }
             Item::Checkpoints { .. } => {
                 (self.checkpoints).handle_response(context, (from, item), &bytes, is_needed)
             }

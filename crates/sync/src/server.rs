@@ -84,8 +84,8 @@ impl SyncServer {
     }
 
     /// Returns the job that answers `request`, for which `Message::is_request` holds. Its result
-    /// is the reply and the number of bytes that it read.
-    pub fn build_job(&mut self, now_ms: u64, request: Message) -> Job<(Message, usize)> {
+    /// is the reply, if any, and the number of bytes that it read.
+    pub fn build_job(&mut self, now_ms: u64, request: Message) -> Job<(Option<Message>, usize)> {
         self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         let item = match request {
             Message::Request(item) => Some(item),
@@ -95,7 +95,7 @@ impl SyncServer {
                     let unknown = peers.iter().filter(|peer| !known.contains(&peer.id));
                     let reply = Message::Peers(unknown.cloned().collect());
                     let byte_count = encode(&reply).len();
-                    (reply, byte_count)
+                    (Some(reply), byte_count)
                 });
             }
             _ => None,
@@ -104,29 +104,27 @@ impl SyncServer {
         Job::new(Queue::Transfer, "serve_sync", move || {
             let mut hashed_bytes = 0;
             let reply = server.build_reply(item, &mut hashed_bytes);
-            let read_bytes = hashed_bytes + reply.get_item_bytes();
+            let read_bytes = hashed_bytes + reply.as_ref().map_or(0, Message::get_item_bytes);
             (reply, read_bytes)
         })
     }
 
     /// Returns the reply to a request for `item` or, if it is `None`, for the offers. Data that
-    /// cannot be read is reported as absent.
-    fn build_reply(&self, item: Option<Item>, hashed_bytes: &mut usize) -> Message {
+    /// cannot be read is reported as absent, except checkpoints: nothing else tells a client that
+    /// this server holds them, so that request gets no reply and is repeated.
+    fn build_reply(&self, item: Option<Item>, hashed_bytes: &mut usize) -> Option<Message> {
         let report_error =
             |error: &_| tracing::warn!(?item, %error, "cannot serve a state sync request");
-        match item {
-            None => Message::Offers(
-                self.list_offers()
-                    .inspect_err(report_error)
-                    .unwrap_or_default(),
-            ),
-            Some(item) => Message::Response {
+        let Some(item) = item else {
+            let offers = self.list_offers().inspect_err(report_error);
+            return Some(Message::Offers(offers.unwrap_or_default()));
+        };
+        match self.read_item(item, hashed_bytes).inspect_err(report_error) {
+            Err(_) if matches!(item, Item::Checkpoints { .. }) => None,
+            result => Some(Message::Response {
                 item,
-                bytes: self
-                    .read_item(item, hashed_bytes)
-                    .inspect_err(report_error)
-                    .unwrap_or_default(),
-            },
+                bytes: result.unwrap_or_default(),
+            }),
         }
     }
 

@@ -70,7 +70,7 @@ impl Running {
             (Restriction::NotMember, !is_member),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
-            (Restriction::HistoryIncomplete, is_changing_members && !self.repair.is_history_complete()),
+            (Restriction::HistoryIncomplete, is_changing_members && !self.repair.has_required_history()),
             (Restriction::Recovering, !self.recovery.has_caught_up),
         ];
         ServingConditions::Running {

@@ -3,7 +3,11 @@
 //! Gaps take turns. Each turn asks all members how far down their history reaches, fetches pages
 //! from those that have the next block, and ends with a write of those pages.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vidalia_peers::Verdict;
 use vidalia_storage::{LogReader, Record, StorageResult};
@@ -22,7 +26,9 @@ use crate::{Item, action::Event};
 /// Interval at which the log is checked for gaps.
 const CHECK_INTERVAL_MS: u64 = 2_000;
 /// Pause after a turn without a full page, if the gap is no longer required.
-const RETRY_INTERVAL_MS: u64 = 30_000;
+const RETRY_INTERVAL_MS: u64 = 5_000;
+/// The same pause once every member has denied the next block.
+const DENIED_RETRY_INTERVAL_MS: u64 = 30_000;
 /// Limits the backfill to 16 MB/s.
 const MAX_BYTES_PER_MS: u64 = 16_000;
 /// A turn ends with the page that reaches this total size or this duration.
@@ -53,6 +59,25 @@ struct Gap {
     requirement: Requirement,
     /// The earliest time of the next turn, or 0 before the first.
     next_turn_ms: u64,
+    /// The members whose last answer lacks the block before `requirement.stored_end`.
+    deniers: BTreeSet<OperatorId>,
+}
+
+impl Gap {
+    fn is_denied_by_all(&self, context: &Context) -> bool {
+        (context.committee.members.iter()).all(|member| self.deniers.contains(&member.id))
+    }
+
+    /// Takes the claims in `holders`, which were asked for the block before `end`.
+    fn record_denials(&mut self, holders: &Survey<Height>, end: Height) {
+        for (member, starts) in holders.responses.iterate_values() {
+            if is_claim(starts, end) {
+                self.deniers.remove(&member);
+            } else {
+                self.deniers.insert(member);
+            }
+        }
+    }
 }
 
 /// The work on the gap from `start` to before `anchor`.
@@ -80,6 +105,7 @@ pub(crate) struct BlockBackfill {
     /// By lowest height; `None` before the first listing.
     gaps: Option<BTreeMap<Height, Gap>>,
     turn: Option<Turn>,
+    has_required_history: bool,
     is_complete: bool,
     /// Set by `BlockEvent::Conflict`. That page is not stored, so the next process finds it again.
     pub(crate) has_conflict: bool,
@@ -97,6 +123,7 @@ impl BlockBackfill {
             step: Step::Paused(0),
             gaps: None,
             turn: None,
+            has_required_history: false,
             is_complete: false,
             has_conflict: false,
             should_add_frontiers: !is_pruning,
@@ -105,6 +132,11 @@ impl BlockBackfill {
     }
 
     /// Returns whether no gap has a pending `Requirement`.
+    pub(crate) fn has_required_history(&self) -> bool {
+        self.has_required_history
+    }
+
+    /// Returns whether every member has denied the next block of each gap.
     pub(crate) fn is_complete(&self) -> bool {
         self.is_complete
     }
@@ -137,20 +169,26 @@ impl BlockBackfill {
             Step::Fetching { item, requested_ms } => {
                 let (turn, gap) = self.edit_turn();
                 turn.holders.send_due_requests(context);
+                // A claim ends at its member's highest gap, so it denies nothing below a page.
+                if turn.byte_count == 0 {
+                    gap.record_denials(&turn.holders, turn.anchor.height);
+                }
                 if !(gap.requirement).record_claims(context, &turn.holders, turn.anchor.height)
                     || context.now_ms >= requested_ms + context.get_holder_timeout_ms()
                 {
                     context.worker.fetcher.remove_item(&item);
                     self.step = Step::Paused(context.now_ms);
-                    self.end_turn(context.now_ms);
+                    self.end_turn(context);
                 }
             }
             Step::Confirming { .. } => self.advance_confirmation(context),
             Step::Paused(_) | Step::Working => {}
         }
-        self.is_complete = self.gaps.as_ref().is_some_and(|gaps| {
+        self.has_required_history = self.gaps.as_ref().is_some_and(|gaps| {
             !(gaps.values()).any(|gap| gap.requirement.is_pending(context.now_ms))
         });
+        self.is_complete = (self.gaps.as_ref())
+            .is_some_and(|gaps| gaps.values().all(|gap| gap.is_denied_by_all(context)));
     }
 
     fn start_step(&mut self, context: &mut Context) {
@@ -212,14 +250,18 @@ impl BlockBackfill {
         });
     }
 
-    fn end_turn(&mut self, now_ms: u64) {
-        let (turn, gap) = self.edit_turn();
+    fn end_turn(&mut self, context: &Context) {
+        let (now_ms, (turn, gap)) = (context.now_ms, self.edit_turn());
         if gap.next_turn_ms == 0 && turn.byte_count == 0 {
             let (start, end) = (turn.start, turn.anchor.height);
             tracing::warn!("no member provides the history from height {start} to before {end}");
         }
         let is_due = turn.has_full_page || gap.requirement.is_pending(now_ms);
-        gap.next_turn_ms = now_ms + if is_due { 0 } else { RETRY_INTERVAL_MS };
+        gap.next_turn_ms = match (is_due, gap.is_denied_by_all(context)) {
+            (true, _) => now_ms,
+            (false, false) => now_ms + RETRY_INTERVAL_MS,
+            (false, true) => now_ms + DENIED_RETRY_INTERVAL_MS,
+        };
         self.turn = None;
     }
 
@@ -294,8 +336,11 @@ impl BlockBackfill {
             let mut gap = gap.unwrap_or_else(|| Gap {
                 requirement: Requirement::new(context, end),
                 next_turn_ms: 0,
+                deniers: BTreeSet::new(),
             });
-            gap.requirement.stored_end = end;
+            if std::mem::replace(&mut gap.requirement.stored_end, end) != end {
+                gap.deniers.clear();
+            }
             (start, gap)
         };
         self.gaps = Some(listed.into_iter().map(update_gap).collect());
@@ -423,6 +468,7 @@ impl BlockBackfill {
         fetcher.remove_item(&item);
         let (turn, gap) = self.edit_turn();
         (gap.requirement).record_page(context, turn.anchor.height, page.is_full);
+        gap.deniers.clear();
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;
         turn.has_full_page |= page.is_full;
@@ -430,7 +476,7 @@ impl BlockBackfill {
             || turn.byte_count >= TURN_BYTES
             || now_ms >= turn.started_ms + TURN_MS
         {
-            self.end_turn(now_ms);
+            self.end_turn(context);
         }
         self.records.extend(page.records);
         self.step = Step::Paused(requested_ms + page.byte_count as u64 / MAX_BYTES_PER_MS);

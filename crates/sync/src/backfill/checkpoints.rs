@@ -11,9 +11,10 @@ use vidalia_storage::{LogReader, Record, StorageResult};
 use vidalia_types::{Checkpoint, Exclusions, OperatorId, Period};
 
 use super::{
+    checkpoint_survey::CheckpointSurvey,
     event::{BackfillEvent, CheckpointEvent},
     source::{MAX_LIST_LENGTH, decode_list},
-    survey::{Context, Survey},
+    survey::Context,
 };
 use crate::{Item, action::Event, offers::CheckpointVerifier};
 
@@ -45,7 +46,7 @@ enum Step {
         periods: Range<Period>,
         deadline_ms: u64,
     },
-    Surveying(Range<Period>, Survey<Checkpoint>),
+    Surveying(Range<Period>, CheckpointSurvey),
     /// `provider` is the one member that was asked, or `None` after a survey.
     Verifying {
         periods: Range<Period>,
@@ -75,6 +76,11 @@ pub(crate) struct CheckpointBackfill {
     /// Of the gap that is being filled: 0 unless it is new, and `u64::MAX` until a quorum lacks it.
     gap_deadline_ms: u64,
     next_survey_ms: u64,
+    /// The gaps whose checkpoints a member that has not answered may hold.
+    inconclusive_gaps: VecDeque<Range<Period>>,
+    next_inconclusive_ms: u64,
+    /// Of the gap that is being filled: whether a survey of it has been conclusive.
+    is_gap_conclusive: bool,
     /// The gaps for which no member has sent a checkpoint, the least recently requested first.
     remaining_gaps: VecDeque<Range<Period>>,
     next_retry_ms: u64,
@@ -84,7 +90,9 @@ pub(crate) struct CheckpointBackfill {
     records: Vec<Record>,
     /// Whether one of `records` arrived before the deadline of its gap.
     has_required_records: bool,
-    is_complete: bool,
+    has_required_history: bool,
+    /// Whether a gap was overdue or inconclusive, or a record unwritten, when this step started.
+    has_optional_work: bool,
 }
 
 fn build_item(&Range { start, end }: &Range<Period>) -> Item {
@@ -168,18 +176,27 @@ impl CheckpointBackfill {
             overdue_gaps: Vec::new(),
             gap_deadline_ms: u64::MAX,
             next_survey_ms: 0,
+            inconclusive_gaps: VecDeque::new(),
+            next_inconclusive_ms: 0,
+            is_gap_conclusive: false,
             remaining_gaps: VecDeque::new(),
             next_retry_ms: 0,
             last_new_gap_ms: 0,
             records: Vec::new(),
             has_required_records: false,
-            is_complete: false,
+            has_required_history: false,
+            has_optional_work: false,
         }
     }
 
     /// Returns whether a quorum has answered for each known gap, and its checkpoints are stored.
+    pub(crate) fn has_required_history(&self) -> bool {
+        self.has_required_history && self.scanned_end >= self.required_end
+    }
+
+    /// Returns whether the log has every checkpoint that a member may hold.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete && self.scanned_end >= self.required_end
+        self.has_required_history() && !self.has_optional_work
     }
 
     /// Records the `period` of the last executed block.
@@ -204,7 +221,9 @@ impl CheckpointBackfill {
             }
             Step::Surveying(periods, survey) => {
                 survey.send_due_requests(context);
-                if survey.is_finished(context, SURVEY_WAIT_MS) {
+                if survey.checkpoints.is_finished(context, SURVEY_WAIT_MS) {
+                    self.is_gap_conclusive |= survey.is_conclusive(context);
+                    let survey = &survey.checkpoints;
                     if survey.responses.count_matching(Vec::is_empty).has_quorum() {
                         let deadline_ms = context.now_ms + context.get_holder_timeout_ms();
                         self.gap_deadline_ms = self.gap_deadline_ms.min(deadline_ms);
@@ -224,6 +243,10 @@ impl CheckpointBackfill {
     }
 
     fn start_step(&mut self, context: &mut Context) {
+        self.is_gap_conclusive = false;
+        self.has_optional_work = !(self.overdue_gaps.is_empty()
+            && self.inconclusive_gaps.is_empty()
+            && self.records.is_empty());
         let is_searching = !self.new_gaps.is_empty()
             || self.unscanned.is_some()
             || !(self.overdue_gaps.is_empty() || self.has_required_records);
@@ -251,7 +274,7 @@ impl CheckpointBackfill {
                 self.next_survey_ms = context.now_ms + SURVEY_INTERVAL_MS;
                 start_survey(context, periods)
             };
-            (self.is_complete, self.last_new_gap_ms) = (false, context.now_ms);
+            (self.has_required_history, self.last_new_gap_ms) = (false, context.now_ms);
         } else if let Some(periods) = self.unscanned.take() {
             let (log, required_end) = (self.log.clone(), self.required_end);
             self.step = Step::Working;
@@ -259,11 +282,15 @@ impl CheckpointBackfill {
                 scan_periods(&log, periods, required_end)
             });
         } else {
-            self.is_complete = self.loss_count.is_some();
+            self.has_required_history = self.loss_count.is_some();
             if context.now_ms >= self.next_check_ms || self.scanned_end < self.required_end {
                 self.start_check(context);
             } else if let Some(periods) = self.overdue_gaps.pop() {
                 (self.step, self.gap_deadline_ms) = (start_fetch(context, periods), 0);
+            } else if context.now_ms >= self.next_inconclusive_ms
+                && let Some(periods) = self.inconclusive_gaps.pop_front()
+            {
+                (self.step, self.gap_deadline_ms) = (start_survey(context, periods), 0);
             }
         }
     }
@@ -272,9 +299,10 @@ impl CheckpointBackfill {
         self.next_check_ms = context.now_ms + CHECK_INTERVAL_MS;
         let loss_count = self.log.get_checkpoint_loss_count();
         if self.loss_count.replace(loss_count) != Some(loss_count) {
-            (self.scanned_end, self.is_complete) = (Period(0), false);
+            (self.scanned_end, self.has_required_history) = (Period(0), false);
             self.remaining_gaps.clear();
             self.overdue_gaps.clear();
+            self.inconclusive_gaps.clear();
         }
         self.unscanned = Some(self.scanned_end..self.max_end);
         if context.now_ms >= self.next_retry_ms
@@ -283,6 +311,7 @@ impl CheckpointBackfill {
             let max_pause_ms = MAX_RETRY_PASS_MS / (self.remaining_gaps.len() as u64 + 1);
             self.next_retry_ms =
                 context.now_ms + ((context.now_ms - self.last_new_gap_ms) / 2).min(max_pause_ms);
+            self.is_gap_conclusive = true;
             (self.step, self.gap_deadline_ms) = (start_survey(context, periods), 0);
         }
     }
@@ -304,8 +333,17 @@ impl CheckpointBackfill {
                 self.step =
                     start_verification(context, periods.clone(), Some(peer), responses.collect());
             }
-            Step::Surveying(_, survey) => survey.record_response(peer, item, checkpoints),
+            Step::Surveying(_, survey) => {
+                (survey.checkpoints).record_response(peer, item, checkpoints)
+            }
             _ => {}
+        }
+    }
+
+    /// Handles the response `bytes` of `peer` for `Item::HistoryStart`.
+    pub(crate) fn handle_claim(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+        if let Step::Surveying(_, survey) = &mut self.step {
+            survey.record_claim(peer, item, decode_list(bytes).unwrap_or_default());
         }
     }
 
@@ -320,7 +358,7 @@ impl CheckpointBackfill {
                 _,
             ) => {
                 self.scanned_end = self.scanned_end.max(end);
-                self.is_complete &= gaps.is_empty() && unscanned.is_none();
+                self.has_required_history &= gaps.is_empty() && unscanned.is_none();
                 self.new_gaps = gaps.into_iter().map(|gap| (gap, u64::MAX)).collect();
                 self.unscanned = unscanned;
             }
@@ -386,9 +424,14 @@ impl CheckpointBackfill {
             rest if is_required => self.new_gaps.push((rest, self.gap_deadline_ms)),
             rest => self.overdue_gaps.push(rest),
         }
-        self.remaining_gaps.extend(gaps);
-        self.remaining_gaps
-            .drain(..self.remaining_gaps.len().saturating_sub(MAX_REMAINING_GAPS));
+        let queue = if self.is_gap_conclusive || gaps.is_empty() {
+            &mut self.remaining_gaps
+        } else {
+            self.next_inconclusive_ms = context.now_ms + CHECK_INTERVAL_MS;
+            &mut self.inconclusive_gaps
+        };
+        queue.extend(gaps);
+        (self.remaining_gaps).drain(..self.remaining_gaps.len().saturating_sub(MAX_REMAINING_GAPS));
     }
 }
 
@@ -412,7 +455,7 @@ fn start_fetch(context: &mut Context, periods: Range<Period>) -> Step {
 }
 
 fn start_survey(context: &Context, periods: Range<Period>) -> Step {
-    let survey = Survey::new(context, build_item(&periods));
+    let survey = CheckpointSurvey::new(context, build_item(&periods));
     Step::Surveying(periods, survey)
 }
 

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod blocks_tree;
+mod checkpoint_survey;
 mod checkpoints;
 mod event;
 mod page;

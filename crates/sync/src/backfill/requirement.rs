@@ -1,4 +1,4 @@
-//! How long a gap in the blocks keeps the history incomplete, and so delays a committee switch.
+//! How long a gap in the blocks delays a committee switch.
 //!
 //! Blocks that an honest member may hold are required without a deadline. Those that a quorum lacks
 //! may have only faulty holders, so they are required until a deadline that those cannot postpone.

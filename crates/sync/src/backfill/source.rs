@@ -128,13 +128,17 @@ pub(crate) fn read_execution_hashes(
 }
 
 /// Returns the encoded checkpoints of the highest of `periods` that have one, in descending order.
+/// Fails if the archive is unavailable, because a shorter list would deny the omitted periods.
 pub(crate) fn read_checkpoints(
     log: &LogReader,
     periods: Range<Period>,
 ) -> StorageResult<Option<Vec<u8>>> {
     let mut checkpoints = Vec::new();
     for period in log.list_signed_periods(periods, MAX_LIST_LENGTH)? {
-        checkpoints.extend(ignore_corruption(log.read_checkpoint(period))?.flatten());
+        match log.read_checkpoint(period) {
+            Err(error) if error.is_corruption() => {}
+            result => checkpoints.extend(result?),
+        }
     }
     Ok(Some(encode(&checkpoints)))
 }

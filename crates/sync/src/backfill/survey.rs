@@ -67,10 +67,14 @@ impl<T> Survey<T> {
         }
     }
 
+    pub(super) fn has_all_responses(&self, context: &Context) -> bool {
+        self.responses.count_members().get_count() == context.committee.members.len()
+    }
+
     /// Returns whether all members have responded, or a quorum has and `wait_ms` have passed.
     pub(super) fn is_finished(&self, context: &Context, wait_ms: u64) -> bool {
-        let count = self.responses.count_members();
-        count.get_count() == context.committee.members.len()
-            || (count.has_quorum() && context.now_ms >= self.started_ms + wait_ms)
+        self.has_all_responses(context)
+            || (self.responses.count_members().has_quorum()
+                && context.now_ms >= self.started_ms + wait_ms)
     }
 }

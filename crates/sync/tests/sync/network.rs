@@ -307,7 +307,7 @@ pub fn run_server(server: &mut QueuedServer, now: Now) -> Vec<(Recipient, Messag
     {
         let (reply, read_bytes) = server.sync.build_job(now.monotonic_ms, request).run();
         server.requests.finish_request(from, read_bytes);
-        replies.push((Recipient::Operator(from), reply));
+        replies.extend(reply.map(|reply| (Recipient::Operator(from), reply)));
     }
     replies
 }

@@ -1,6 +1,7 @@
 //! Repair of terms and backfill of history beside a loaded ledger.
 
 mod account_ids;
+mod completeness;
 mod deadlines;
 mod history;
 

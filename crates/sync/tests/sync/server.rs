@@ -104,7 +104,7 @@ fn serve_any_terms_range_without_a_ledger_correctly_or_not_at_all() {
             let (start, end) = (boundary.wrapping_sub(before), boundary.wrapping_add(after));
             let [expected, actual] = servers.each_mut().map(|server| {
                 let request = Message::Request(Item::Terms { start, end });
-                server.build_job(0, request).run().0
+                server.build_job(0, request).run().0.unwrap()
             });
             if actual.get_item_bytes() > 0 {
                 assert_eq!(actual, expected, "terms {start}..{end}");
@@ -192,6 +192,6 @@ fn charge_execution_records_that_are_only_hashed() {
         .read_execution(Height(1))
         .unwrap()
         .unwrap();
-    assert_eq!(reply.get_item_bytes(), 4 + 32);
+    assert_eq!(reply.unwrap().get_item_bytes(), 4 + 32);
     assert!(read_bytes > encode(&record).len());
 }

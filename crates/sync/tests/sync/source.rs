@@ -6,7 +6,9 @@ use vidalia_crypto::{Bls, SignatureScheme, derive_test_account_key, sign_request
 use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{Change, GovernanceOperation, testing::*};
 use vidalia_ledger::{Ledger, LedgerContext};
-use vidalia_storage::{BlockLog, MemoryFileSystem, Record, SEGMENT_TERMS};
+use vidalia_storage::{
+    BlockLog, LogReader, MemoryArchive, MemoryFileSystem, Record, SEGMENT_TERMS,
+};
 use vidalia_types::{limits::*, *};
 
 pub const OPERATOR_COUNT: u16 = 10;
@@ -51,6 +53,19 @@ impl Disk {
         BlockLog::open(data, bulk, genesis.compute_registry_id())
             .unwrap()
             .0
+    }
+
+    /// Moves all records of the log to `archive`, and returns a reader that has none in its cache.
+    pub fn open_archived_log(&self, archive: &Arc<MemoryArchive>) -> LogReader {
+        let mut log = self.open_log();
+        log.set_segment_bytes(1);
+        log.append(&[Record::Safety(SafetyState::default())], true)
+            .unwrap();
+        let segments = log.get_maintenance();
+        segments.set_archive_store(archive.clone());
+        segments.move_below(Height(u64::MAX)).unwrap();
+        while segments.archive_oldest_segment().unwrap().is_some() {}
+        log.get_reader()
     }
 }
 

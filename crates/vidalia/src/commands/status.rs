@@ -291,7 +291,7 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
         )
     });
     let backfill = (!status.is_history_complete)
-        .then(|| "incomplete; the backfill has not finished".to_owned());
+        .then(|| "incomplete; the backfill has not finished, or waits for a member that may hold the rest".to_owned());
     let key_files = &status.ceremony.key_files;
     let repair_error = (key_files.repair_error.as_ref())
         .map(|error| format!("NOT STORED, so do not stop this process: {error}"));

@@ -1,4 +1,4 @@
-//! History that a quorum lacks delays the completion for a bounded time, however it is sent.
+//! History that a quorum lacks delays a committee switch for a bounded time, however it is sent.
 
 use std::sync::LazyLock;
 
@@ -55,15 +55,16 @@ fn check_backfill_from_sole_holder(
         log.list_gaps().is_empty()
             && count_checkpoints(&log) == count_checkpoints(&SOURCE.log.get_reader())
     };
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     let completion_ms = network.now.monotonic_ms;
     assert!((40_000..65_000).contains(&completion_ms), "{completion_ms}");
     assert!(!has_all_records());
     for _ in 0..600 {
         network.run_for(&mut client, 100);
-        assert!(client.is_history_complete());
+        assert!(client.has_required_history());
+        assert!(!client.is_history_complete() || has_all_records());
     }
-    assert!(has_all_records());
+    assert!(has_all_records() && client.is_history_complete());
 }
 
 #[test]

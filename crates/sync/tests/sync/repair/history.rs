@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// An operator with several pages of history, and a checkpoint for each block but the last.
-static SOURCE: LazyLock<Source> = LazyLock::new(|| {
+pub(super) static SOURCE: LazyLock<Source> = LazyLock::new(|| {
     let mut source = Source::create_with_snapshot();
     for index in 0..600 {
         source.issue_receipts(index % 2);
@@ -26,7 +26,7 @@ static SOURCE: LazyLock<Source> = LazyLock::new(|| {
     source
 });
 /// The first height of an operator that has just fetched a snapshot.
-const SYNCED_HEIGHT: u64 = 580;
+pub(super) const SYNCED_HEIGHT: u64 = 580;
 
 /// Returns the block, the execution record and the checkpoint that `log` has for `height`.
 fn read_records(log: &LogReader, height: u64) -> Vec<Record> {
@@ -46,7 +46,7 @@ fn read_records(log: &LogReader, height: u64) -> Vec<Record> {
     records
 }
 
-fn copy_disk(edit: impl Fn(u64, &mut Record) -> bool) -> (Disk, LogReader) {
+pub(super) fn copy_disk(edit: impl Fn(u64, &mut Record) -> bool) -> (Disk, LogReader) {
     copy_source_disk(&SOURCE, edit)
 }
 
@@ -75,7 +75,7 @@ fn start_synced_client() -> (Disk, LogReader, RepairClient) {
 }
 
 /// Makes the first `server_count` servers of `network` serve `log`.
-fn serve_log(network: &mut Network, server_count: usize, log: &LogReader) {
+pub(super) fn serve_log(network: &mut Network, server_count: usize, log: &LogReader) {
     let servers = network.servers.values_mut().take(server_count);
     servers.for_each(|(server, _)| server.sync.set_log(log.clone()));
 }
@@ -98,7 +98,7 @@ fn convert_to_format_1(record: &mut Record) {
 }
 
 #[track_caller]
-fn check_history(actual: &LogReader, expected: &LogReader, first_height: u64) {
+pub(super) fn check_history(actual: &LogReader, expected: &LogReader, first_height: u64) {
     assert_eq!(actual.get_first_height(), Height(first_height));
     for height in first_height..=expected.get_last_height().0 {
         let [actual, expected] =
@@ -116,7 +116,7 @@ fn backfill_history_with_a_third_of_peers_faulty() {
         behaviors[..3].copy_from_slice(&[FlipBits, FlipBits, [Stall, Deny][seed as usize % 2]]);
         let mut network = Network::new(&SOURCE, &behaviors, seed);
         network.loss_percent = 10;
-        network.run_until(&mut client, |_, client| client.is_history_complete());
+        network.run_until(&mut client, |_, client| client.has_required_history());
         disk.files.lose_power(seed);
         check_history(&disk.open_log().get_reader(), &SOURCE.log.get_reader(), 1);
     }
@@ -137,7 +137,7 @@ fn backfill_history_from_one_honest_holder() {
         Delay(300),
     ];
     let mut network = Network::new(&SOURCE, &behaviors, 0);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
 
@@ -185,7 +185,7 @@ fn backfill_checkpoints_that_quicker_peers_withhold() {
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     let (_, partial_log) = copy_disk(|height, record| height % 7 == 0 || !is_checkpoint(record));
     serve_log(&mut network, 8, &partial_log);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
 
@@ -196,7 +196,7 @@ fn fetch_checkpoints_before_completion_although_the_log_has_no_later_one() {
             copy_disk(|height, record| !is_checkpoint(record) || height <= last_signed_height);
         let (_, mut client) = start_client(&disk, log.clone());
         let mut network = Network::new(&SOURCE, &[], 0);
-        network.run_until(&mut client, |_, client| client.is_history_complete());
+        network.run_until(&mut client, |_, client| client.has_required_history());
         check_history(&log, &SOURCE.log.get_reader(), 1);
     }
 }
@@ -205,18 +205,18 @@ fn fetch_checkpoints_before_completion_although_the_log_has_no_later_one() {
 fn complete_after_executing_unsigned_periods_only_when_a_quorum_has_answered() {
     let (_, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[], 0);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     let (block, _) = log.read_block(log.get_last_height()).unwrap().unwrap();
     client.record_execution(block.timestamp_ms + PERIOD_MS);
-    assert!(client.is_history_complete());
+    assert!(client.has_required_history());
 
     client.record_execution(block.timestamp_ms + 200 * PERIOD_MS);
     for behavior in [Offline, Honest] {
-        assert!(!client.is_history_complete());
+        assert!(!client.has_required_history());
         (network.servers.values_mut()).for_each(|server| server.1 = behavior);
         network.run_for(&mut client, 10_000);
     }
-    assert!(client.is_history_complete());
+    assert!(client.has_required_history());
 }
 
 #[test]
@@ -228,7 +228,7 @@ fn fetch_checkpoints_of_caught_up_blocks_from_holder_that_returns_later() {
     behaviors[0] = Offline;
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     network.run_for(&mut client, 60_000);
-    assert!(client.is_history_complete());
+    assert!(client.has_required_history());
     network.servers.values_mut().next().unwrap().1 = Honest;
     network.run_for(&mut client, 60_000);
     check_history(&log, &SOURCE.log.get_reader(), 1);
@@ -300,7 +300,7 @@ fn wait_for_claims_again_after_each_short_page() {
     network.run_for(&mut client, 10_000);
     network.servers.get_mut(&OperatorId(1)).unwrap().1 = Deny;
     network.servers.get_mut(&OperatorId(9)).unwrap().1 = Delay(300);
-    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
+    network.run_until(&mut client, |_, pages| pages.client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
 
@@ -350,7 +350,7 @@ fn refuse_page_with_frontier_of_the_greatest_height() {
     let mut behaviors = [Deny; 9];
     behaviors[..4].copy_from_slice(&[Honest, Honest, Honest, Delay(200)]);
     let mut network = Network::new(&SOURCE, &behaviors, 0);
-    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
+    network.run_until(&mut client, |_, pages| pages.client.has_required_history());
     assert!(client.replaced_count > 0);
     check_history(&log, &source_log, 1);
 }
@@ -360,7 +360,7 @@ fn backfill_as_far_as_peers_keep_history() {
     let (_, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[Offline, Offline], 0);
     serve_log(&mut network, 9, &copy_disk(|height, _| height >= 100).1);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 100);
 }
 
@@ -380,10 +380,10 @@ fn report_incomplete_history_until_quorum_denies_having_it() {
     });
     serve_log(&mut network, 9, &forged_log);
     network.run_for(&mut client, 100_000);
-    assert!(!client.is_history_complete());
+    assert!(!client.has_required_history());
     network.servers.values_mut().last().unwrap().1 = Deny;
     network.run_for(&mut client, 30_000);
-    assert!(client.is_history_complete());
+    assert!(client.has_required_history());
 }
 
 #[test]
@@ -398,7 +398,7 @@ fn prove_history_of_log_format_1_from_one_holder() {
     let (_, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[Deny; 8], 0);
     serve_log(&mut network, 9, &holder_disk.open_log().get_reader());
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
 
@@ -428,7 +428,7 @@ fn accept_unprovable_records_only_from_more_than_f_peers() {
     assert_eq!(log.get_first_height(), Height(SYNCED_HEIGHT));
 
     (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Honest);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &honest_log, 100);
 }
 
@@ -458,7 +458,7 @@ fn repair_corrupt_terms_and_history_that_no_client_reads() {
 fn repair_backfilled_segment_that_no_client_reads() {
     let (disk, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[], 0);
-    network.run_until(&mut client, |_, client| client.is_history_complete());
+    network.run_until(&mut client, |_, client| client.has_required_history());
     let get_length =
         |name: &String| (disk.files.open_file(name).unwrap().unwrap().get_length()).unwrap();
     let names = disk.files.list_files().unwrap().into_iter();

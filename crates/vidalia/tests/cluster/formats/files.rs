@@ -244,7 +244,7 @@ fn serve_expected_sync_responses() {
         ("ExecutionHashes", Item::ExecutionHashes { start, end }),
     ];
     let samples = items.map(|(label, item)| {
-        let (response, _) = server.build_job(0, Message::Request(item)).run();
+        let response = server.build_job(0, Message::Request(item)).run().0.unwrap();
         assert!(response.get_item_bytes() > 0, "{label}");
         (label.to_owned(), encode(&hash_parts(&[&encode(&response)])))
     });
