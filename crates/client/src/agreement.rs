@@ -6,16 +6,21 @@ use vidalia_types::{RegistryId, api::InfoResponse, hash_parts, queries::AnswerDi
 use crate::{
     Client, ReadError,
     failover::driver::Verdict,
+    membership::{MemberUrls, count_committee_confirmations},
     read_exchange::Read,
     tally::Tally,
     transport::{Call, parse_json},
 };
 
+const INFO_PATH: &str = "/v1/info";
+
 impl Client {
     /// Returns the registry id: that of the registry file, or else one that is confirmed by an
     /// honest operator.
     pub async fn get_registry_id(&self) -> Result<RegistryId, ReadError> {
-        let fetch = || self.fetch_agreed_json("/v1/info", |info: InfoResponse| info.registry_id);
+        // No request that is signed for a false id can apply, so the committee is not read first.
+        let select = |info: InfoResponse| info.registry_id;
+        let fetch = || self.fetch_confirmed_json(INFO_PATH, select, |_| self.get_agreement_count());
         let registry_id = self.shared.registry_id.get_or_try_init(fetch).await?;
         Ok(*registry_id)
     }
@@ -27,8 +32,39 @@ impl Client {
         path: &str,
         select: impl Fn(T) -> U,
     ) -> Result<U, ReadError> {
-        self.fetch_confirmed_json(path, select, |_| self.get_agreement_count())
+        let required_count = self.fetch_required_count().await?;
+        self.fetch_confirmed_json(path, select, |_| required_count)
             .await
+    }
+
+    /// Returns the least number of listed operators that includes an honest member of the current
+    /// committee.
+    pub(crate) async fn fetch_required_count(&self) -> Result<usize, ReadError> {
+        let listed_urls = self.shared.driver.transport.list_operator_urls();
+        let confirmation_count = count_committee_confirmations(listed_urls.len());
+        if confirmation_count == self.get_agreement_count() {
+            // A list of under 4 operators tolerates no fault, whatever the committee.
+            return Ok(confirmation_count);
+        }
+        if let Some(committee) = self.shared.committee.get_committee() {
+            return Ok(committee.count_required_answers(&listed_urls));
+        }
+        let get_count = |_: &_| confirmation_count;
+        let read = Read::from_path(INFO_PATH).without_refusals();
+        let committee = (self
+            .run_confirmed_read(read, MemberUrls::from_info, get_count)
+            .await)
+            .map_err(|error| match error {
+                ReadError::Unavailable { last_error } => ReadError::Unavailable {
+                    last_error: format!(
+                        "too few operators of the registry file confirm the committee: {last_error}"
+                    ),
+                },
+                error => error,
+            })?;
+        let required_count = committee.count_required_answers(&listed_urls);
+        self.shared.committee.set_committee(committee);
+        Ok(required_count)
     }
 
     /// Returns `select` of the JSON at `path` once `get_required_count` of that value operators
@@ -39,8 +75,18 @@ impl Client {
         select: impl Fn(T) -> U,
         get_required_count: impl Fn(&U) -> usize,
     ) -> Result<U, ReadError> {
+        self.run_confirmed_read(Read::from_path(path), select, get_required_count)
+            .await
+    }
+
+    async fn run_confirmed_read<T: DeserializeOwned, U: Clone + PartialEq>(
+        &self,
+        read: Read,
+        select: impl Fn(T) -> U,
+        get_required_count: impl Fn(&U) -> usize,
+    ) -> Result<U, ReadError> {
         let mut tally = Tally::new();
-        self.run_read(Read::from_path(path).with_agreement(), |operator, body| {
+        self.run_read(read.with_agreement(), |operator, body| {
             let answer = select(parse_json(body).map_err(Verdict::Invalid)?);
             let required_count = get_required_count(&answer);
             let count = tally.add_answer(operator, answer.clone());

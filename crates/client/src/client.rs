@@ -21,6 +21,7 @@ use crate::{
         Plan,
         driver::{Driver, Exchange},
     },
+    membership::CommitteeCache,
     transport::Transport,
 };
 
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
+    pub committee: CommitteeCache,
     pub clock_offset: OffsetCache,
     /// Held while `clock_offset` is measured.
     pub clock_measurement: Mutex<()>,
@@ -99,6 +101,7 @@ impl Client {
             coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
+            committee: CommitteeCache::default(),
             clock_offset: OffsetCache::default(),
             clock_measurement: Mutex::default(),
         };
@@ -197,7 +200,7 @@ impl Client {
             .await
     }
 
-    /// Returns the least number of operators that includes an honest one.
+    /// Returns the least number of operators that includes an honest one, if all are members.
     pub(crate) fn get_agreement_count(&self) -> usize {
         get_fault_limit(self.get_operator_count()) + 1
     }

@@ -57,8 +57,8 @@ impl ReadError {
 /// is an acknowledgment whose outcome is not `Committed`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
-    /// The request can never apply: its signature is invalid by the client's own check, or more
-    /// operators than can be faulty found it malformed.
+    /// The request can never apply: the client's own check confirms that it is malformed or that its
+    /// signature is invalid.
     #[error("the request was refused: {0}")]
     Refused(ErrorResponse),
     /// The request may have applied, or may still apply until `expires_at_ms`.

@@ -6,7 +6,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
-    Acknowledgment, Period,
+    Acknowledgment, Period, get_quorum,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
@@ -22,7 +22,8 @@ use crate::{
 /// While periods are signed on time, the latest checkpoint is at most this many periods old.
 const MAX_LATEST_AGE_PERIODS: u64 = 3;
 /// With a correct clock and periods that are signed on time, a live read ends within this time.
-const MAX_LIVE_READ_DURATION: Duration = Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
+pub(crate) const MAX_LIVE_READ_DURATION: Duration =
+    Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
 const STATUS_PATH: &str = "/v1/status";
 
 /// The checkpoint against which a proof is made.
@@ -139,6 +140,27 @@ impl Client {
             true => ClockOffset(0),
             false => agreed,
         })
+    }
+
+    /// Returns a time that an honest operator's clock had reached at `instant`, which is in the past.
+    /// The device's wall clock has no part in it.
+    pub(crate) async fn fetch_operator_time(&self, instant: Instant) -> Result<u64, ReadError> {
+        let (quorum, mut samples) = (get_quorum(self.get_operator_count()), BTreeMap::new());
+        let read = Read::from_path(STATUS_PATH)
+            .with_agreement()
+            .without_refusals();
+        self.run_read(read, |operator, body| {
+            let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+            let elapsed_ms = instant.elapsed().as_millis() as u64;
+            samples.insert(operator, time.unix_ms.saturating_sub(elapsed_ms));
+            if samples.len() < quorum {
+                return Err(Verdict::Unconfirmed("the time is unconfirmed".to_owned()));
+            }
+            let mut times_ms = Vec::from_iter(samples.values().copied());
+            times_ms.sort_unstable();
+            Ok(times_ms[times_ms.len() - self.get_agreement_count()])
+        })
+        .await
     }
 
     fn resolve_target(&self, target: ProofTarget) -> PeriodSelector {

@@ -30,6 +30,7 @@ mod error;
 pub mod failover;
 mod freshness;
 mod listings;
+mod membership;
 mod portfolios;
 mod read_exchange;
 mod reads;

@@ -29,6 +29,8 @@ pub(crate) struct Read {
     pub needs_optional_data: bool,
     /// Whether a later period is signed, so that waiting does not cure `NotSigned`.
     pub is_past: bool,
+    /// Whether an honest operator can answer with a permanent error.
+    pub is_refusable: bool,
 }
 
 impl Read {
@@ -41,6 +43,7 @@ impl Read {
             needs_agreement: false,
             needs_optional_data: false,
             is_past: false,
+            is_refusable: true,
         }
     }
 
@@ -58,6 +61,13 @@ impl Read {
     pub fn with_optional_data(self) -> Self {
         Self {
             needs_optional_data: true,
+            ..self
+        }
+    }
+
+    pub fn without_refusals(self) -> Self {
+        Self {
+            is_refusable: false,
             ..self
         }
     }
@@ -119,6 +129,7 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
             code if code.is_transient() => Verdict::RetryLater(description),
             ErrorCode::NotSigned if !self.read.is_past => Verdict::Pending(description),
             ErrorCode::Internal => Verdict::Pending(description),
+            _ if !self.read.is_refusable => Verdict::Invalid(description),
             // A mirror does not count toward an agreement.
             _ if operator >= self.operator_count => Verdict::Pending(description),
             code => {

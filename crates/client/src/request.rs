@@ -3,6 +3,7 @@
 use vidalia_crypto::{SigningKey, sign_request, verify_signature};
 use vidalia_types::{
     PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId, Signature,
+    decode, limits::FORMAT_VERSION,
 };
 
 /// An encoded request. Submitting it any number of times has one outcome.
@@ -22,6 +23,14 @@ impl SignedRequest {
             expires_at_ms: body.expires_at_ms,
             bytes,
         }
+    }
+
+    /// Returns whether `bytes` has the length, the version and the encoding that operators admit.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        RawRequest::parse(&self.bytes).is_ok_and(|request| {
+            decode(request.get_body())
+                .is_ok_and(|body: RequestBody| body.format_version == FORMAT_VERSION)
+        })
     }
 
     pub(crate) fn has_valid_signature(&self) -> bool {

@@ -35,11 +35,12 @@ impl Client {
         if let Ok(acknowledgment) = self.fetch_acknowledgment(id).await {
             return Ok(RequestLookup::Acknowledged(acknowledgment));
         }
+        let required_count = self.fetch_required_count().await?;
         let select = |history: RequestHistory| classify_history(history, expires_at_ms);
         // Faulty operators and one that has pruned its history must not hide what the others know.
         let get_required_count = |lookup: &RequestLookup| match lookup {
             RequestLookup::NotFound => get_quorum(self.get_operator_count()),
-            _ => self.get_agreement_count(),
+            _ => required_count,
         };
         let path = format!("/v1/requests/{id}/history");
         match self

@@ -1,19 +1,19 @@
 //! Signing of requests, and writes that find the version of their receipt.
 
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, Receipt,
+    AccountId, Acknowledgment, Operation, Outcome, Period, PublicKey, REQUEST_NAMESPACE, Receipt,
     ReceiptId, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
-    limits::FORMAT_VERSION,
+    limits::FORMAT_VERSION, queries::TitleQuery,
 };
 
 use crate::{
     Client, ProofTarget, ReadError, SubmitError,
+    freshness::MAX_LIVE_READ_DURATION,
     request::{SignedRequest, UnsignedRequest},
 };
-
-/// Number of times that `write_receipt` signs again after a proved version conflict.
-const MAX_CONFLICT_RETRIES: usize = 2;
 
 impl Client {
     /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`, by
@@ -62,7 +62,8 @@ impl Client {
     /// `id`, and returns its acknowledgment, which may prove a rejection.
     ///
     /// The version is first one operator's unproved statement. If the ledger proves a version
-    /// conflict, the request can never apply, and a new one is signed with a proved version.
+    /// conflict, a second request is signed only for a version that provably existed when the call
+    /// began. A later version may be another holding or another pledge.
     pub async fn write_receipt(
         &self,
         key: &SigningKey,
@@ -85,27 +86,64 @@ impl Client {
         build_operation: impl Fn(VersionedReceipt) -> Operation,
         mut record_request: impl FnMut(&SignedRequest),
     ) -> Result<Acknowledgment, SubmitError> {
-        let path = format!("/v1/receipts/{id}");
-        let mut version = match self.fetch_unverified_json::<Receipt>(&path).await {
+        let (started_at, path) = (Instant::now(), format!("/v1/receipts/{id}"));
+        let version = match self.fetch_unverified_json::<Receipt>(&path).await {
             Ok(receipt) => receipt.version,
             // The ledger proves that the receipt is unknown.
             Err(ReadError::Refused(_)) => 0,
             Err(error) => return Err(error.into()),
         };
-        let mut retry_count = 0;
-        loop {
+        let sign_version = |version| {
             let operations = vec![build_operation(VersionedReceipt { id, version })];
-            let signer = Signer::Account(account);
-            let request = self.sign_operations(key, signer, operations).await?;
-            record_request(&request);
-            let acknowledgment = self.submit_request(&request).await?;
-            let is_conflict = acknowledgment.result.outcome == Outcome::VersionConflict;
-            if !is_conflict || retry_count == MAX_CONFLICT_RETRIES {
-                return Ok(acknowledgment);
-            }
-            retry_count += 1;
-            let target = ProofTarget::from_acknowledgment(&acknowledgment);
-            version = self.fetch_proof(id, target).await?.receipt.version;
+            self.sign_operations(key, Signer::Account(account), operations)
+        };
+        let request = sign_version(version).await?;
+        record_request(&request);
+        let acknowledgment = self.submit_request(&request).await?;
+        if acknowledgment.result.outcome != Outcome::VersionConflict {
+            return Ok(acknowledgment);
         }
+        let search = self.find_unchanged_version(id, started_at, &acknowledgment);
+        let Ok(Some(version)) =
+            timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search).await
+        else {
+            return Ok(acknowledgment);
+        };
+        let request = sign_version(version).await?;
+        record_request(&request);
+        self.submit_request(&request).await
+    }
+
+    /// Returns the version of receipt `id` after `conflict`, if a proof shows that the receipt already
+    /// had it at `started_at`.
+    async fn find_unchanged_version(
+        &self,
+        id: ReceiptId,
+        started_at: Instant,
+        conflict: &Acknowledgment,
+    ) -> Option<u32> {
+        let (started_at_ms, current) = tokio::try_join!(
+            self.fetch_operator_time(started_at),
+            self.fetch_proof(id, ProofTarget::from_acknowledgment(conflict)),
+        )
+        .ok()?;
+        let version = current.receipt.version;
+        // This proof needs no history, but misses a change in the period of `started_at_ms`.
+        let earlier_period = Period(Period::from_timestamp(started_at_ms).0.checked_sub(1)?);
+        let check_earlier_proof = (self.fetch_proof(id, ProofTarget::Period(earlier_period)))
+            .map(|proof| proof.is_ok_and(|proof| proof.receipt.version == version));
+        let target = ProofTarget::Period(current.checkpoint.period);
+        let check_title = (self.fetch_title_page(id, TitleQuery::default(), target)).map(|page| {
+            page.is_ok_and(|(title, _)| {
+                (title.requests.last())
+                    .is_none_or(|entry| entry.request.block.timestamp_ms <= started_at_ms)
+            })
+        });
+        let checks = [
+            check_earlier_proof.left_future(),
+            check_title.right_future(),
+        ];
+        let is_unchanged = FuturesUnordered::from_iter(checks).any(std::future::ready);
+        is_unchanged.await.then_some(version)
     }
 }

@@ -103,6 +103,12 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
                 self.resolve_request(index, Err(SubmitError::Refused(error)));
                 Verdict::Accepted
             }
+            // These codes also answer an incomplete upload, of which another copy may have applied.
+            ErrorCode::MalformedRequest | ErrorCode::TooLarge
+                if self.requests[index].is_well_formed() =>
+            {
+                Verdict::Invalid(description)
+            }
             code @ (ErrorCode::MalformedRequest
             | ErrorCode::TooLarge
             | ErrorCode::InvalidExpiry) => {

@@ -134,6 +134,10 @@ impl Transport {
         self.api_urls.read()[operator].clone()
     }
 
+    pub fn list_operator_urls(&self) -> Vec<String> {
+        self.api_urls.read()[..self.operator_count].to_vec()
+    }
+
     pub fn set_url(&self, operator: usize, url: &str) -> Result<(), ConfigurationError> {
         let mut api_urls = self.api_urls.write();
         api_urls[operator] = check_url(url, &api_urls)?;

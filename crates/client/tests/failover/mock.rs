@@ -42,10 +42,14 @@ pub enum Behavior {
     Replaying,
     /// Returns genuine checkpoints and proofs of an earlier period.
     Stale,
+    /// States that its complete history has no result for any request.
+    Denying,
 }
 
 pub struct Operator {
     pub behavior: Mutex<Behavior>,
+    /// The committee, which all operators share.
+    pub member_urls: Arc<Mutex<Vec<String>>>,
     call_count: AtomicUsize,
     ledger: Arc<Mutex<HashMap<RequestId, Height>>>,
     link: Arc<tokio::sync::Mutex<()>>,
@@ -74,21 +78,26 @@ impl Cluster {
     pub async fn start_servers(behaviors: &[Behavior], mirror_behaviors: &[Behavior]) -> Self {
         let ledger = Arc::new(Mutex::new(HashMap::new()));
         let link = Arc::<tokio::sync::Mutex<()>>::default();
+        let member_urls = Arc::<Mutex<Vec<String>>>::default();
         let (mut operators, mut urls) = (Vec::new(), Vec::new());
         for behavior in [behaviors, mirror_behaviors].concat() {
             let operator = Arc::new(Operator {
                 behavior: Mutex::new(behavior),
+                member_urls: member_urls.clone(),
                 call_count: AtomicUsize::new(0),
                 ledger: ledger.clone(),
                 link: link.clone(),
             });
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            urls.push(json!({"api_url": format!("http://{}", listener.local_addr().unwrap())}));
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            urls.push(json!({"api_url": url}));
+            member_urls.lock().push(url);
             let router = Router::new().fallback(answer_call);
             tokio::spawn(axum::serve(listener, router.with_state(operator.clone())).into_future());
             operators.push(operator);
         }
         let mirrors = urls.split_off(behaviors.len());
+        member_urls.lock().truncate(behaviors.len());
         let key = create_key(true).get_public_key();
         let registry = json!({"group_public_key": key, "operators": urls, "mirrors": mirrors});
         let client =
@@ -135,6 +144,14 @@ async fn answer_call(
             tokio::time::sleep(Duration::from_millis(20)).await;
             encode(&BatchResponse { results }).into_response()
         }
+        (_, ["requests", _]) | (_, ["receipts", _, "title"]) => build_refusal(ErrorCode::NotFound),
+        (_, ["requests", _, "history"]) => Json(queries::RequestHistory {
+            result: None,
+            first_timestamp_ms: 0,
+            last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
+        })
+        .into_response(),
+        (_, ["status"]) => Json(json!({"unix_ms": get_unix_ms()})).into_response(),
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
             if receipts.iter().any(|id| id.0 > 1) {
@@ -154,19 +171,7 @@ async fn answer_call(
             receipt.version += u32::from(!is_genuine);
             Json(receipt).into_response()
         }
-        _ => Json(InfoResponse {
-            format_version: FORMAT_VERSION,
-            name: "mock".to_owned(),
-            registry_id: if is_genuine {
-                REGISTRY_ID
-            } else {
-                RegistryId::default()
-            },
-            group_public_key: None,
-            test_state: None,
-            operators: Vec::new(),
-        })
-        .into_response(),
+        _ => Json(operator.build_info(is_genuine)).into_response(),
     }
 }
 
@@ -177,6 +182,30 @@ fn build_refusal(code: ErrorCode) -> Response {
 }
 
 impl Operator {
+    fn build_info(&self, is_genuine: bool) -> InfoResponse {
+        let describe_member = |url: &String| RegistryOperator {
+            api_url: url.clone(),
+            ..RegistryOperator::default()
+        };
+        InfoResponse {
+            format_version: FORMAT_VERSION,
+            name: "mock".to_owned(),
+            registry_id: if is_genuine {
+                REGISTRY_ID
+            } else {
+                RegistryId::default()
+            },
+            group_public_key: None,
+            test_state: None,
+            operators: self
+                .member_urls
+                .lock()
+                .iter()
+                .map(describe_member)
+                .collect(),
+        }
+    }
+
     fn execute_request(&self, behavior: Behavior, bytes: &[u8]) -> RequestStatus {
         let request = RawRequest::parse(bytes).unwrap();
         let mut request_id = request.compute_id(&REGISTRY_ID);

@@ -26,3 +26,4 @@ mod runbook;
 mod serving_state;
 mod spreadsheets;
 mod trader;
+mod write_outcomes;

@@ -1,0 +1,59 @@
+//! What a client signs again after a conflict, and what it reports about a committed write.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use vidalia_client::Client;
+use vidalia_crypto::derive_test_account_key;
+use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
+
+use crate::{faulty_operator::start_proxy, harness::TestCluster};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_pledge_that_is_newer_than_a_delayed_release() {
+    let (cluster, bank) = (TestCluster::start().await, AccountId(7));
+    let (workspace, key) = (&cluster.workspace, derive_test_account_key(bank));
+    workspace.check_write(1, "pledge --receipt 1 --to 7", 0);
+    workspace.check_receipt(1, "--holder 1 --pledgee 7");
+    let mut signed_count = 0;
+    let replace_pledge = |_: &_| {
+        signed_count += 1;
+        if signed_count == 1 {
+            workspace.check_write(7, "release --receipt 1", 0);
+            workspace.check_write(1, "transfer --receipt 1 --to 2", 0);
+            workspace.check_write(2, "pledge --receipt 1 --to 7", 0);
+        }
+    };
+    let (client, release) = (cluster.create_client(), |receipt| Operation::Release {
+        receipt,
+    });
+    let write = client.write_observed_receipt(&key, bank, ReceiptId(1), release, replace_pledge);
+    assert_eq!(
+        write.await.unwrap().result.outcome,
+        Outcome::VersionConflict
+    );
+    assert_eq!(signed_count, 1);
+    workspace.check_receipt(1, "--holder 2 --pledgee 7");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_again_for_version_that_was_acknowledged_just_before_the_call() {
+    let cluster = TestCluster::start().await;
+    let falsify_version = |json: &mut Value| {
+        if let Some(version) = json.get_mut("version") {
+            *version = 1_000.into();
+        }
+    };
+    let registry = start_proxy(&cluster, |_, _| {}, falsify_version).await;
+    for holder in (1..5).map(AccountId) {
+        let client = Client::from_registry(&registry)
+            .unwrap()
+            .with_first_operator(0);
+        let (key, to) = (derive_test_account_key(holder), holder.get_next());
+        let transfer = |receipt| Operation::Transfer { receipt, to };
+        let write = client.write_receipt(&key, holder, ReceiptId(1), transfer);
+        assert_eq!(write.await.unwrap().result.outcome, Outcome::Committed);
+        // Less than a period, so that some writes need the title.
+        tokio::time::sleep(Duration::from_millis(900)).await;
+    }
+}

@@ -1,0 +1,33 @@
+# A delayed `release` ended a later pledge
+
+Found by a model that tested the clients.
+
+## Symptom
+
+A bank's `release` was delayed in the network. Meanwhile the pledge was released, and the receipt was
+sold and pledged to the same bank by its buyer. The ledger rejected the delayed request, but the client
+signed another and removed the collateral of the second loan. `enforce` took that receipt.
+
+## Cause
+
+After `version_conflict`, `write_receipt` signed for the newest proved version. It did not tell a stale
+or false first read from a change after the call began.
+
+## Fix
+
+It signs again once, and only if a proof shows that the version existed when the call began
+([rules](../docs/protocol/clients.md#outcome-of-a-write)). The start time comes from the operators'
+clocks and the device's monotonic clock. The device's wall clock can be 2 s fast unnoticed, which is
+longer than a release, a transfer and a pledge take.
+
+## Test
+
+`write_outcomes::keep_pledge_that_is_newer_than_a_delayed_release` in `crates/vidalia/tests/cluster`.
+`sign_again_for_version_that_was_acknowledged_just_before_the_call` checks that a false version still
+does not fail a write.
+
+## Cost
+
+A conflict costs `n - f` status reads, a further proof and a title page. If the first read was stale or
+false, the receipt changed in the last 2 s and no operator has its title, the caller gets
+`version_conflict` and must repeat the call.
