@@ -1,6 +1,6 @@
 /** Verified reads and writes through any operator. */
 
-import type { Change } from "./changes.js";
+import { type Change, getFirstCursor } from "./changes.js";
 import { Batcher } from "./batcher.js";
 import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames, defineHex } from "./codec.js";
@@ -21,11 +21,16 @@ import {
   parseExpectation,
   selectFreshness,
 } from "./expectation.js";
-import { OperatorPool, PendingError } from "./failover/driver.js";
-import { type ChangeQuery, advanceTracker, fetchChangePage, waitForChange } from "./feed.js";
+import { OperatorPool, PendingError, getMonotonicMs } from "./failover/driver.js";
+import {
+  type ChangeQuery,
+  advanceTracker,
+  fetchChangePage,
+  getTrackerLock,
+  waitForChange,
+} from "./feed.js";
 import {
   ACCOUNT_PROOF,
-  ACKNOWLEDGMENT,
   type AccountProof,
   type Acknowledgment,
   CHECKPOINT,
@@ -39,7 +44,7 @@ import {
 } from "./formats.js";
 import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
-import { type RequestLookup, searchHistory } from "./history.js";
+import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkCollateral } from "./portfolio.js";
@@ -53,6 +58,7 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
+import { Roster } from "./roster.js";
 import { MAX_PAGE_REQUESTS, type PageResult, splitIntoPages, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
@@ -62,8 +68,11 @@ import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./vers
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
-/** Number of times that `writeReceipt` signs again after a proved version conflict. */
-const MAX_CONFLICT_RETRIES = 2;
+
+function ignoreFailedRead(error: unknown): undefined {
+  if (error instanceof RefusedError || error instanceof UnavailableError) return undefined;
+  throw error;
+}
 
 /** What `submitRequest` returns or throws. */
 export type SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError;
@@ -83,6 +92,8 @@ export class Client {
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
   readonly #documents: DocumentReader;
+  readonly #roster: Roster;
+  readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
   readonly #fetchVersion: (id: bigint) => Promise<number>;
   readonly #recordRequest: ClientOptions["recordRequest"];
@@ -107,6 +118,8 @@ export class Client {
     );
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
+    this.#roster = new Roster(this.#pool);
+    this.#finder = new RequestFinder(this.#pool, this.#roster, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
   }
@@ -175,7 +188,7 @@ export class Client {
   /** Returns a page of the change feed up to a current checkpoint. */
   async fetchChanges(query: ChangeQuery = {}, options: ReadOptions = {}): Promise<ChangePage> {
     const { state } = await this.fetchAccountProof(0, options);
-    return fetchChangePage(this.#pool, query, state.height);
+    return fetchChangePage(this.#pool, this.#roster, query, state.height);
   }
 
   /**
@@ -185,14 +198,31 @@ export class Client {
   async pollAccountChanges(tracker: AccountTracker): Promise<Change[]> {
     await waitForChange(this.#pool, tracker);
     const { state } = await this.fetchAccountProof(tracker.account);
-    return advanceTracker(this.#pool, tracker, state.height);
+    return getTrackerLock(tracker).runTask(() =>
+      advanceTracker(this.#pool, this.#roster, tracker, state.height),
+    );
   }
 
-  /** Advances `tracker` to a current portfolio proof, compares the two, and restarts it there. */
-  async reconcileAccount(tracker: AccountTracker): Promise<Reconciliation> {
-    const portfolio = await this.fetchPortfolio(tracker.account);
-    const changes = await advanceTracker(this.#pool, tracker, portfolio.receipts.state.height);
-    return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };
+  /**
+   * Advances `tracker` to a current portfolio proof, compares the two, and restarts it there. Other
+   * calls for `tracker` wait until it ends.
+   */
+  reconcileAccount(tracker: AccountTracker): Promise<Reconciliation> {
+    const verifyProof = (candidate: AccountProof, period: bigint) => {
+      const proof = this.verifier.verifyAccountProof(candidate, tracker.account, { period });
+      const { height } = proof.state;
+      if (getFirstCursor(height + 1n) >= tracker.cursor) return proof;
+      throw new PendingError(
+        `expected a proof at or after cursor ${tracker.cursor}, got height ${height}`,
+      );
+    };
+    return getTrackerLock(tracker).runTask(async () => {
+      const path = `/v1/accounts/${tracker.account}/proof`;
+      const proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
+      const portfolio = await this.#documents.fetchPortfolio(proof);
+      const changes = await advanceTracker(this.#pool, this.#roster, tracker, proof.state.height);
+      return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };
+    });
   }
 
   /** Returns a verified proof of the limits and outstanding totals of `site`. */
@@ -238,7 +268,10 @@ export class Client {
     const { outcome, acknowledgment, result } = await this.findRequest(requestId);
     if (acknowledgment) return acknowledgment;
     if (!result)
-      throw new RefusedError("not_found", `the kept history has no request ${requestId}`);
+      throw new UnavailableError(
+        `the outcome of request ${requestId} is unknown: it is not in the kept history, ` +
+          "but may be pending or pruned; see findRequest",
+      );
     throw new UnavailableError(
       `request ${requestId} has the outcome ${outcome} at height ${result.height}, ` +
         "but no operator proves it; see findRequest",
@@ -254,15 +287,13 @@ export class Client {
     expiresAtMs?: Integer,
   ): Promise<RequestLookup> {
     if (typeof request !== "string") return this.findRequest(request.id, getExpiryMs(request));
-    const path = `/v1/requests/${HASH.parseValue(request, "requestId")}`;
+    const id = HASH.parseValue(request, "requestId");
     const expiry =
       expiresAtMs === undefined ? undefined : U64.parseValue(expiresAtMs, "expiresAtMs");
-    try {
-      const acknowledgment = await this.#exchangeForAcknowledgment(request, path);
-      return { outcome: acknowledgment.result.outcome, acknowledgment };
-    } catch {
-      return searchHistory(this.#pool, request, expiry);
-    }
+    const [lookup] = await this.#finder.findRequests([[id, expiry]]);
+    if (lookup instanceof Error) throw lookup;
+    if (lookup?.acknowledgment) this.#recordAcknowledgment(lookup.acknowledgment);
+    return lookup as RequestLookup;
   }
 
   /** Returns the registry file's id, or else one that more operators state than can be faulty. */
@@ -298,19 +329,19 @@ export class Client {
     // A malformed request must not fail the others of its page.
     defineHex().parseValue(request.encoding, "request.encoding");
     await this.#recordRequest?.(request);
-    const result = await this.#buildResult(request, await this.#submissions.runItem(request));
+    const [result] = await this.#buildResults(
+      [request],
+      [await this.#submissions.runItem(request)],
+    );
     if (result instanceof Error) throw result;
-    return result;
+    return result as Acknowledgment;
   }
 
   /** Submits independent `requests`, which may execute in any order, and returns a result for each. */
   submitRequests(requests: readonly SignedRequest[]): Promise<SubmitResult[]> {
     return mapPages(splitIntoPages(requests), async (page) => {
       for (const request of page) await this.#recordRequest?.(request);
-      const results: SubmitResult[] = [];
-      for (const [index, answer] of (await submitPage(this.#pool, this.verifier, page)).entries())
-        results.push(await this.#buildResult(page[index] as SignedRequest, answer));
-      return results;
+      return this.#buildResults(page, await submitPage(this.#pool, this.verifier, page));
     });
   }
 
@@ -351,25 +382,27 @@ export class Client {
 
   /**
    * Submits the operation that `buildOperation` returns for the current version of `receipt`.
-   * The version is first one operator's unproved statement, and after a conflict a proved one.
+   * The version is first one operator's unproved statement. After a conflict it signs once more,
+   * with the proved version, unless the receipt has changed since the call began.
    */
   async writeReceipt(
     key: AccountSigner,
     receipt: Integer,
     buildOperation: (receipt: VersionedReceipt) => Operation,
   ): Promise<Acknowledgment> {
-    const id = U64.parseValue(receipt, "receipt");
-    let version = await this.#fetchVersion(id);
-    for (let retryCount = 0; ; retryCount++) {
-      const request = await this.signOperations(key, [buildOperation({ id, version })]);
-      try {
-        return await this.submitRequest(request);
-      } catch (error) {
-        if (!(error instanceof RejectedError) || retryCount === MAX_CONFLICT_RETRIES) throw error;
-        const after = error.acknowledgment;
-        if (after.result.outcome !== "version_conflict") throw error;
-        version = (await this.fetchProof({ receipt: id }, { after })).receipt.version;
-      }
+    const [id, startedAtMs] = [U64.parseValue(receipt, "receipt"), getMonotonicMs()];
+    const submitVersion = async (version: number) =>
+      this.submitRequest(await this.signOperations(key, [buildOperation({ id, version })]));
+    try {
+      return await submitVersion(await this.#fetchVersion(id));
+    } catch (error) {
+      if (!(error instanceof RejectedError)) throw error;
+      if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
+      const version = await this.#findUnchangedVersion(id, startedAtMs, error.acknowledgment).catch(
+        ignoreFailedRead,
+      );
+      if (version === undefined) throw error;
+      return submitVersion(version);
     }
   }
 
@@ -397,36 +430,56 @@ export class Client {
     });
   }
 
-  async #buildResult(request: SignedRequest, answer: PageResult): Promise<SubmitResult> {
-    const result = answer instanceof Error ? await this.#resolveFailure(request, answer) : answer;
-    if (result instanceof Error) return result;
-    this.#reader.recordPeriod(getPeriod(result.block.record.timestamp_ms));
-    return result.result.outcome === "committed" ? result : new RejectedError(result);
+  /** Returns the version after `conflict`, if it is proved to predate `monotonicMs`. */
+  async #findUnchangedVersion(
+    receipt: bigint,
+    monotonicMs: number,
+    conflict: Acknowledgment,
+  ): Promise<number | undefined> {
+    const unixMs = await this.#clock.fetchOperatorTime(monotonicMs);
+    const period = getPeriod(conflict.block.record.timestamp_ms);
+    const { version } = (await this.fetchProof({ receipt, period })).receipt;
+    // Unlike a title, this needs no history.
+    const earlier = await this.fetchProof({ receipt, period: getPeriod(unixMs) - 1n }).catch(
+      ignoreFailedRead,
+    );
+    if (earlier?.receipt.version === version) return version;
+    const change = await this.#documents.fetchLastChange(receipt, period);
+    return change === undefined || change.timestamp_ms <= unixMs ? version : undefined;
   }
 
-  /** Looks up a request whose submission failed with `error`, if it may have executed earlier. */
-  async #resolveFailure(request: SignedRequest, error: Error): Promise<SubmitResult> {
-    if (!(error instanceof RefusedError)) return new UnknownOutcomeError(request, error);
-    if (error.code !== "invalid_expiry") return error;
-    const lookup = await this.findRequest(request).catch(() => undefined);
-    if (lookup?.acknowledgment) return lookup.acknowledgment;
-    const offsetMs = await this.#clock.checkOffset();
-    if (offsetMs !== 0) error.message += `; ${describeOffset(offsetMs)}`;
-    return lookup?.outcome === "expired" ? error : new UnknownOutcomeError(request, error);
-  }
-
-  async #exchangeForAcknowledgment(requestId: string, path: string) {
-    const acknowledgment = await this.#pool.runExchange({
-      path,
-      acceptResponse: (response) => {
-        if (getField(response, "status") === "pending")
-          throw new PendingError("the request is pending");
-        const field = getField(response, "acknowledgment");
-        const candidate = ACKNOWLEDGMENT.parseValue(field, "acknowledgment");
-        return this.verifier.verifyAcknowledgment(candidate, requestId);
-      },
+  async #buildResults(
+    requests: readonly SignedRequest[],
+    answers: readonly PageResult[],
+  ): Promise<SubmitResult[]> {
+    // A request that is refused for its expiry may have executed earlier.
+    const expired = requests.filter((_, index) => {
+      const answer = answers[index];
+      return answer instanceof RefusedError && answer.code === "invalid_expiry";
     });
-    this.#reader.recordPeriod(getPeriod(acknowledgment.block.record.timestamp_ms));
-    return acknowledgment;
+    const offsetMs = expired.length > 0 ? await this.#clock.checkOffset() : 0;
+    const found = await this.#finder.findRequests(
+      expired.map((item) => [item.id, getExpiryMs(item)]),
+    );
+    const lookups = new Map(expired.map((request, index) => [request, found[index]]));
+    return requests.map((request, index) => {
+      let answer = answers[index] as PageResult;
+      if (answer instanceof UnavailableError) return new UnknownOutcomeError(request, answer);
+      if (answer instanceof RefusedError) {
+        const lookup = lookups.get(request);
+        if (lookup === undefined) return answer;
+        if (offsetMs !== 0) answer.message += `; ${describeOffset(offsetMs)}`;
+        if (lookup instanceof Error) return new UnknownOutcomeError(request, answer);
+        if (lookup.outcome === "expired") return answer;
+        if (!lookup.acknowledgment) return new UnknownOutcomeError(request, answer);
+        answer = lookup.acknowledgment;
+      }
+      this.#recordAcknowledgment(answer);
+      return answer.result.outcome === "committed" ? answer : new RejectedError(answer);
+    });
+  }
+
+  #recordAcknowledgment({ block }: Acknowledgment): void {
+    this.#reader.recordPeriod(getPeriod(block.record.timestamp_ms));
   }
 }

@@ -4,7 +4,7 @@
  */
 
 import { U64 } from "./codec.js";
-import { type OperatorPool, UnconfirmedError } from "./failover/driver.js";
+import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
 import { getField } from "./json.js";
 
 /** A reported time confirms a clock within these bounds. An HTTP date is rounded down to 1 s. */
@@ -54,6 +54,20 @@ export class DeviceClock {
       await this.#measurement;
     }
     return this.offsetMs;
+  }
+
+  /** Returns a Unix time that an honest operator's clock had reached at `monotonicMs`. */
+  fetchOperatorTime(monotonicMs: number): Promise<number> {
+    const [samples, pool] = [new Map<string, number>(), this.#pool];
+    const acceptResponse = (status: unknown, apiUrl: string) => {
+      const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
+      samples.set(apiUrl, unixMs - (getMonotonicMs() - monotonicMs));
+      if (samples.size < pool.quorum) throw new UnconfirmedError("the time is unconfirmed");
+      return [...samples.values()].sort((left, right) => right - left)[
+        pool.agreementCount - 1
+      ] as number;
+    };
+    return pool.runExchange({ path: STATUS_READ.path, needsAgreement: true, acceptResponse });
   }
 
   async #updateOffset(): Promise<void> {

@@ -1,5 +1,6 @@
 /** Fetches request, title, batch and portfolio proofs, which can take several responses. */
 
+import type { Change } from "./changes.js";
 import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { UnavailableError, VerifyError, checkEqual } from "./errors.js";
 import type { Freshness, Integer } from "./expectation.js";
@@ -69,6 +70,11 @@ export class DocumentReader {
       pages.push(page.requests);
     }
     return checkTitle({ ...page, current, requests: pages.reverse().flat() });
+  }
+
+  /** Returns the change that produced the version at `period`, or none for a genesis version. */
+  async fetchLastChange(receipt: bigint, period: bigint): Promise<Change | undefined> {
+    return (await this.#fetchTitlePage(receipt, { period })).changes.at(-1);
   }
 
   async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {
@@ -161,7 +167,7 @@ export class DocumentReader {
       const page = TITLE_PROOF.parseValue(response, "proof");
       const period = selectPeriod(page.current.checkpoint.period);
       this.verifier.verifyReceiptProof(page.current, { receipt, period });
-      return { page, reached: checkTitlePage(page, end?.version).reached };
+      return { page, ...checkTitlePage(page, end?.version) };
     });
   }
 }

@@ -7,8 +7,12 @@ import { type OperatorPool, UnconfirmedError, WAIT_MS } from "./failover/driver.
 import { HASH } from "./formats.js";
 import { getField, parseResponseJson } from "./json.js";
 import { hashParts } from "./merkle.js";
+import type { Roster } from "./roster.js";
+import { Semaphore } from "./semaphore.js";
 import { AccountTracker, type ChangePage } from "./tracker.js";
 import { fetchJson } from "./transport.js";
+
+const TRACKER_LOCKS = new WeakMap<AccountTracker, Semaphore>();
 
 export interface ChangeQuery {
   /** The `next_cursor` of a page or the cursor of a portfolio; by default the first block. */
@@ -48,12 +52,16 @@ export function parseChangePage(value: unknown): ChangePage {
 
 export async function fetchChangePage(
   pool: OperatorPool,
+  roster: Roster,
   query: ChangeQuery,
   lastHeight: bigint,
 ): Promise<ChangePage> {
   const path = `${buildPath(query)}&last_height=${lastHeight}`;
-  const digest = await pool.fetchAgreedValue(`${path}&digest=true`, (response) =>
-    HASH.parseValue(getField(response, "digest"), "digest"),
+  const requiredCount = await roster.fetchRequiredCount();
+  const digest = await pool.fetchAgreedValue(
+    `${path}&digest=true`,
+    (response) => HASH.parseValue(getField(response, "digest"), "digest"),
+    () => requiredCount,
   );
   return pool.runExchange({
     path,
@@ -85,17 +93,28 @@ export async function waitForChange(
   await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
 }
 
+/** Returns the lock to hold from reading the cursor of `tracker` until writing it. */
+export function getTrackerLock(tracker: AccountTracker): Semaphore {
+  const lock = TRACKER_LOCKS.get(tracker) ?? new Semaphore(1);
+  TRACKER_LOCKS.set(tracker, lock);
+  return lock;
+}
+
 /** Applies the changes up to `lastHeight` and returns them. After an error, `tracker` is unchanged. */
 export async function advanceTracker(
   pool: OperatorPool,
+  roster: Roster,
   tracker: AccountTracker,
   lastHeight: bigint,
 ): Promise<Change[]> {
-  const advanced = new AccountTracker(tracker.account, tracker.cursor, tracker.receipts.values());
+  const advanced = new AccountTracker(tracker.account, tracker.cursor, []);
+  advanced.receipts = new Map(tracker.receipts);
   advanced.gaps = new Set(tracker.gaps);
   const pages: Change[][] = [];
   while (advanced.cursor < getFirstCursor(lastHeight + 1n)) {
-    pages.push(advanced.applyPage(await fetchChangePage(pool, buildQuery(advanced), lastHeight)));
+    pages.push(
+      advanced.applyPage(await fetchChangePage(pool, roster, buildQuery(advanced), lastHeight)),
+    );
   }
   Object.assign(tracker, advanced);
   return pages.flat();

@@ -1,11 +1,15 @@
-/** The outcome of a request according to the operators' history, without a proof. */
+/** The outcome of a request: its acknowledgment, or else what the operators' history states. */
 
 import { U32, U64, type ValueOf, defineOption, defineStruct } from "./codec.js";
-import { RefusedError } from "./errors.js";
-import type { OperatorPool } from "./failover/driver.js";
-import { type Acknowledgment, OUTCOME } from "./formats.js";
+import { RefusedError, UnavailableError } from "./errors.js";
+import { type OperatorPool, PendingError, getMonotonicMs } from "./failover/driver.js";
+import { ACKNOWLEDGMENT, type Acknowledgment, OUTCOME } from "./formats.js";
 import { getField } from "./json.js";
+import type { Roster } from "./roster.js";
+import type { Verifier } from "./verifier.js";
 
+/** The part of the timeout after which a lookup turns from acknowledgments to the history. */
+const ACKNOWLEDGMENT_TIME_SHARE = 0.75;
 /** Longest time between a block's timestamp and the expiry of a request that it executes. */
 const MAX_EXPIRY_MS = 60_000n;
 
@@ -38,20 +42,68 @@ function classifyHistory(history: unknown, expiresAtMs: bigint | undefined): Req
   return { outcome: isSearched ? "expired" : "unknown" };
 }
 
-export async function searchHistory(
-  pool: OperatorPool,
-  requestId: string,
-  expiresAtMs: bigint | undefined,
-): Promise<RequestLookup> {
-  try {
-    return await pool.fetchAgreedValue(
-      `/v1/requests/${requestId}/history`,
+type RequestQuery = readonly [id: string, expiresAtMs: bigint | undefined];
+
+export class RequestFinder {
+  constructor(
+    private readonly pool: OperatorPool,
+    private readonly roster: Roster,
+    private readonly verifier: Verifier,
+  ) {}
+
+  /** Looks up all `requests` within one timeout. */
+  async findRequests(
+    requests: readonly RequestQuery[],
+  ): Promise<(RequestLookup | UnavailableError)[]> {
+    const [startedAtMs, { timeoutMs }] = [getMonotonicMs(), this.pool];
+    const firstDeadlineMs = startedAtMs + ACKNOWLEDGMENT_TIME_SHARE * timeoutMs;
+    // All acknowledgments come first, so that no undecidable search delays one.
+    const acknowledged = await Promise.all(
+      requests.map(([id]) => this.#findAcknowledgment(id, firstDeadlineMs)),
+    );
+    let requiredCount: Promise<number> | undefined;
+    const deadlineMs = startedAtMs + timeoutMs;
+    return Promise.all(
+      requests.map(async (request, index) => {
+        if (acknowledged[index]) return acknowledged[index];
+        try {
+          requiredCount ??= this.roster.fetchRequiredCount(deadlineMs);
+          return await this.#searchHistory(request, await requiredCount, deadlineMs);
+        } catch (error) {
+          if (error instanceof RefusedError) return { outcome: "unknown" as const };
+          if (error instanceof UnavailableError) return error;
+          throw error;
+        }
+      }),
+    );
+  }
+
+  #findAcknowledgment(id: string, deadlineMs: number): Promise<RequestLookup | undefined> {
+    const acceptResponse = (response: unknown) => {
+      if (getField(response, "status") === "pending")
+        throw new PendingError("the request is pending");
+      const field = getField(response, "acknowledgment");
+      const candidate = ACKNOWLEDGMENT.parseValue(field, "acknowledgment");
+      const acknowledgment = this.verifier.verifyAcknowledgment(candidate, id);
+      return { outcome: acknowledgment.result.outcome, acknowledgment };
+    };
+    const path = `/v1/requests/${id}`;
+    return this.pool
+      .runExchange({ path, needsOptionalData: true, deadlineMs, acceptResponse })
+      .catch(() => undefined);
+  }
+
+  #searchHistory(
+    [id, expiresAtMs]: RequestQuery,
+    requiredCount: number,
+    deadlineMs: number,
+  ): Promise<RequestLookup> {
+    return this.pool.fetchAgreedValue(
+      `/v1/requests/${id}/history`,
       (history) => classifyHistory(history, expiresAtMs),
       // Faulty operators and one that has pruned its history must not hide what the others know.
-      ({ outcome }) => (outcome === "unknown" ? pool.quorum : pool.agreementCount),
+      ({ outcome }) => (outcome === "unknown" ? this.pool.quorum : requiredCount),
+      deadlineMs,
     );
-  } catch (error) {
-    if (error instanceof RefusedError) return { outcome: "unknown" };
-    throw error;
   }
 }

@@ -18,6 +18,7 @@ import { type Verifier, verifyInSameBlock } from "./verifier.js";
 export const MAX_PAGE_REQUESTS = 400;
 /** Half a second at 2 Mbit/s. */
 const MAX_PAGE_CHARACTERS = 125_000;
+const MAX_REQUEST_BYTES = 196_608;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
 
 export type PageResult = Acknowledgment | RefusedError | UnavailableError;
@@ -79,7 +80,9 @@ export async function submitPage(
     if (!REFUSAL_CODES.includes(code)) throw new Error("expected the status of each request");
     const tally = refusals.get(request) ?? new Tally();
     refusals.set(request, tally);
-    if (tally.addAnswer(apiUrl, code) < pool.agreementCount)
+    // `invalid_expiry` only starts a lookup. Every honest operator gives any other refusal.
+    const requiredCount = code === "invalid_expiry" ? pool.agreementCount : pool.quorum;
+    if (tally.addAnswer(apiUrl, code) < requiredCount)
       return new UnconfirmedError(`${code}: ${message}`);
     results.set(request, new RefusedError(code, message));
     return undefined;
@@ -93,20 +96,25 @@ export async function submitPage(
     const reason = reasons.find((error) => error instanceof OperatorError) ?? reasons[0];
     if (reason) throw reason;
   };
-  let failure: PageResult = new UnavailableError("no answer");
+  for (const request of requests) {
+    const byteCount = request.encoding.length / 2;
+    if (byteCount <= MAX_REQUEST_BYTES) continue;
+    const message = `expected at most ${MAX_REQUEST_BYTES} bytes, got ${byteCount}`;
+    results.set(request, new RefusedError("too_large", message));
+  }
+  let failure = new UnavailableError("no answer");
   try {
-    await pool.runExchange({
-      path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
-      traffic: "write",
-      parseBody: parseBulkJson,
-      buildBody,
-      acceptResponse,
-    });
+    if (requests.some((request) => !results.has(request)))
+      await pool.runExchange({
+        path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
+        traffic: "write",
+        parseBody: parseBulkJson,
+        buildBody,
+        acceptResponse,
+      });
   } catch (error) {
-    if (!(error instanceof RefusedError || error instanceof UnavailableError)) throw error;
-    // A refusal of the whole body does not say which of several requests can never apply.
-    const isFinal = error instanceof RefusedError && REFUSAL_CODES.includes(error.code);
-    failure = isFinal && requests.length === 1 ? error : new UnavailableError(error.message);
+    if (!(error instanceof UnavailableError)) throw error;
+    failure = error;
   }
   return requests.map((request) => results.get(request) ?? failure);
 }

@@ -1,6 +1,8 @@
 /** A portfolio that follows the change feed, and its reconciliation with a later proof. */
 
 import { type Change, getFirstCursor, listChangedReceipts } from "./changes.js";
+import { U32, U64 } from "./codec.js";
+import type { Integer } from "./expectation.js";
 import { RECEIPT, type Receipt } from "./formats.js";
 import type { PortfolioProof } from "./history-formats.js";
 import { isInPortfolio, listReceipts, sortIds } from "./portfolio.js";
@@ -41,17 +43,18 @@ function buildTemplate({
 
 /** The portfolio of `account` after all changes before `cursor`. */
 export class AccountTracker {
+  readonly account: number;
+  cursor: bigint;
   receipts: Map<bigint, Receipt>;
   /** The receipts with a change that did not follow their tracked version. */
   gaps = new Set<bigint>();
 
-  /** Resumes from stored values. */
-  constructor(
-    readonly account: number,
-    public cursor: bigint,
-    receipts: Iterable<Receipt>,
-  ) {
-    this.receipts = new Map(Array.from(receipts, (receipt) => [receipt.id, receipt]));
+  /** Resumes from stored values, whose integers may be numbers, as `JSON.parse` returns them. */
+  constructor(account: number, cursor: Integer, receipts: Iterable<Receipt>) {
+    this.account = U32.parseValue(account, "account");
+    this.cursor = U64.parseValue(cursor, "cursor");
+    const records = Array.from(receipts, (receipt) => RECEIPT.parseValue(receipt, "receipt"));
+    this.receipts = new Map(records.map((receipt) => [receipt.id, receipt]));
   }
 
   /** Starts at the verified `portfolio`. */

@@ -5,6 +5,17 @@ import { type TestContext, test } from "node:test";
 import { AccountKey, Client } from "vidalia-client";
 
 import {
+  NOW_MS,
+  PROOF,
+  REQUEST,
+  acknowledgeWith,
+  createClient,
+  failOnce,
+  refuseRequest,
+  reportTime,
+  respondNever,
+} from "./mock-client.js";
+import {
   type Behavior,
   refuseWith,
   respondWith,
@@ -12,37 +23,6 @@ import {
   startOperators,
 } from "./mock-operators.js";
 import { VECTORS, getDocument } from "./vectors.js";
-
-const PROOF = getDocument("pledged").text;
-const [REQUEST] = VECTORS.requests;
-/** Within the period of `PROOF`. */
-const NOW_MS = 900_000_000 * 2_000 + 1_499;
-const respondNever: Behavior = () => null;
-
-async function createClient(
-  context: TestContext,
-  behaviors: Behavior[],
-  timeoutMs = 20_000,
-  clockErrorMs = 0,
-) {
-  const registry = await startOperators(context, behaviors);
-  return new Client(registry, { timeoutMs, getTimeMs: () => NOW_MS + clockErrorMs });
-}
-
-function reportTime(unixMs: number): Record<string, Behavior> {
-  return { "/v1/status": respondWith(`{"unix_ms":${unixMs}}`) };
-}
-
-function acknowledgeWith(text: string): Behavior {
-  const status = `{"status":"acknowledged","acknowledgment":${text}}`;
-  return (url) => [200, url.includes("/batch") ? `{"results":[${status}]}` : status];
-}
-
-/** Fails the first call, so that the other operators answer first, whatever the order. */
-function failOnce(behavior: Behavior): Behavior {
-  let callCount = 0;
-  return (url) => (callCount++ === 0 ? refuseWith("not_ready") : behavior)(url);
-}
 
 test("fetch a proof past operators that stall, lie and refuse", async (context) => {
   const client = await createClient(context, [
@@ -108,7 +88,7 @@ test("share calls among many concurrent submissions", async (context) => {
 test("return a signing error as the result of its entry", async (context) => {
   const routes = {
     "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`),
-    "/v1/requests/batch": refuseWith("too_large"),
+    "/v1/requests/batch": refuseRequest("too_large"),
   };
   const client = await createClient(context, [routeByPath({ ...routes, ...reportTime(NOW_MS) })]);
   const entries = [-1, 2, 2 ** 32].map((to) => [
@@ -194,11 +174,11 @@ test("resolve a request that has left the result window", async (context) => {
   const createWith = (result: string, lastTimestampMs: number) => {
     const history = `{"result":${result},"first_timestamp_ms":0,"last_timestamp_ms":${lastTimestampMs}}`;
     const operator = routeByPath({
-      "/v1/requests/batch": refuseWith("invalid_expiry"),
+      "/v1/requests/batch": refuseRequest("invalid_expiry"),
       [`/v1/requests/${REQUEST.id}/history`]: failOnce(respondWith(history)),
     });
     const pruned = routeByPath({
-      "/v1/requests/batch": refuseWith("invalid_expiry"),
+      "/v1/requests/batch": refuseRequest("invalid_expiry"),
       [`/v1/requests/${REQUEST.id}/history`]: respondWith(
         `{"result":null,"first_timestamp_ms":${2 * NOW_MS},"last_timestamp_ms":${2 * NOW_MS}}`,
       ),
@@ -217,7 +197,7 @@ test("resolve a request that has left the result window", async (context) => {
 
 test("return the acknowledgment when an expired request is submitted again", async (context) => {
   const operator = routeByPath({
-    "/v1/requests/batch": refuseWith("invalid_expiry"),
+    "/v1/requests/batch": refuseRequest("invalid_expiry"),
     [`/v1/requests/${REQUEST.id}`]: acknowledgeWith(getDocument("committed").text),
   });
   const client = await createClient(context, [operator]);
@@ -260,7 +240,7 @@ test("submit past a false rejection and a false refusal", async (context) => {
   const committed = getDocument("committed").text;
   const client = await createClient(context, [
     acknowledgeWith(committed.replace('"committed"', '"not_holder"')),
-    refuseWith("invalid_signature"),
+    refuseRequest("invalid_signature"),
     respondWith(`{"results":[{"status":"pending","request_id":"${REQUEST.id}"}]}`),
     failOnce(acknowledgeWith(committed)),
   ]);
@@ -287,10 +267,11 @@ test("resolve each request of a batch by itself", async (context) => {
 test("distinguish a rejection, a refusal and an unknown outcome", async (context) => {
   for (const [behavior, name] of [
     [acknowledgeWith(getDocument("rejected").text), "RejectedError"],
-    [refuseWith("malformed_request"), "RefusedError"],
-    [refuseWith("invalid_expiry"), "UnknownOutcomeError"],
+    [refuseRequest("malformed_request"), "RefusedError"],
+    [refuseRequest("invalid_expiry"), "UnknownOutcomeError"],
   ] as const) {
-    await assert.rejects((await createClient(context, [behavior])).submitRequest(REQUEST), {
+    const operator = routeByPath({ "/v1/requests/batch": behavior });
+    await assert.rejects((await createClient(context, [operator])).submitRequest(REQUEST), {
       name,
     });
   }

@@ -1,20 +1,33 @@
 import _thread
-import gzip
 import json
 import signal
 import time
-from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from threading import Event, Thread
+from threading import Thread
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from vectors import TEXTS, VECTORS
+from mock_operators import (
+    NOT_READY,
+    NOW_MS,
+    PROOF,
+    PROOF_PATH,
+    REQUEST,
+    ClientFactory,
+    Reply,
+    Routes,
+    Script,
+    build_acknowledgment,
+    build_refusal,
+    build_refused_status,
+    build_registry,
+    report_time,
+)
+from mock_operators import provide_client_factory as provide_client_factory
+from vectors import TEXTS
 from vidalia import (
     AccountKey,
     Client,
@@ -27,102 +40,6 @@ from vidalia import (
     VerifyError,
     VersionedReceipt,
 )
-
-Reply = tuple[int, str] | None
-"""A status and a body, or None for no response. A batch gets the body as its list of results."""
-Script = list[Reply]
-"""An operator's replies in order; the last one repeats."""
-Routes = dict[str, Script]
-"""An operator's script for each path; any other path gets `not_found`."""
-ClientFactory = Callable[..., Client]
-
-PROOF = TEXTS["pledged"]
-NOW_MS = 900_000_000 * 2_000 + 1_499
-"""Within the period of `PROOF`."""
-PROOF_PATH = "/v1/receipts/2/proof"
-REQUEST = SignedRequest(
-    *(bytes.fromhex(VECTORS["requests"][0][name]) for name in ["id", "encoding"])
-)
-
-
-def build_refusal(code: str) -> Reply:
-    return 400, json.dumps({"code": code, "message": "refused"})
-
-
-def build_acknowledgment(text: str) -> Reply:
-    return 200, f'{{"status":"acknowledged","acknowledgment":{text}}}'
-
-
-NOT_READY = build_refusal("not_ready")
-"""The first reply of an operator that must answer after the others, whatever the order."""
-
-
-def report_time(unix_ms: int) -> Routes:
-    return {"/v1/status": [(200, json.dumps({"unix_ms": unix_ms}))]}
-
-
-def select_script(behavior: Script | Routes, url: str) -> Script:
-    if isinstance(behavior, list):
-        return behavior
-    path, _, query = url.partition("?")
-    if path == PROOF_PATH and "max_age_ms=" not in query:
-        return [build_refusal("malformed_request")]
-    return behavior.get(path, [build_refusal("not_found")])
-
-
-def start_operator(stack: ExitStack, behavior: Script | Routes) -> str:
-    shutdown = Event()
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            self.rfile.read(int(self.headers.get("content-length", 0)))
-            script = select_script(behavior, self.path)
-            reply = script.pop(0) if len(script) > 1 else script[0]
-            if reply is None:
-                shutdown.wait()
-                return
-            with suppress(ConnectionError):
-                self.send_response_only(reply[0])
-                self.send_header("content-encoding", "gzip")
-                self.end_headers()
-                is_batch = "/batch" in self.path and reply[0] < 400
-                body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
-                self.wfile.write(gzip.compress(body.encode()))
-
-        do_POST = do_GET  # noqa: N815
-
-    server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
-    Thread(target=server.serve_forever, args=[0.01]).start()
-    stack.callback(server.shutdown)
-    stack.callback(shutdown.set)
-    return f"http://127.0.0.1:{server.server_port}"
-
-
-def build_registry(api_urls: list[str]) -> dict[str, object]:
-    return {
-        "group_public_key": VECTORS["group_key"],
-        "operators": [{"api_url": api_url} for api_url in api_urls],
-    }
-
-
-@pytest.fixture
-def create_client() -> Iterator[ClientFactory]:
-    with ExitStack() as stack:
-
-        def start_registry(
-            *scripts: Script | Routes,
-            mirrors: tuple[Script, ...] = (),
-            timeout_s: float = 20,
-            clock_error_ms: int = 0,
-        ) -> Client:
-            registry = build_registry([start_operator(stack, script) for script in scripts])
-            registry["mirrors"] = [{"api_url": start_operator(stack, item)} for item in mirrors]
-            client = Client(
-                registry, timeout_s=timeout_s, get_time_ms=lambda: NOW_MS + clock_error_ms
-            )
-            return stack.enter_context(client)
-
-        yield start_registry
 
 
 def test_fetch_proof_past_operators_that_stall_lie_and_refuse(create_client: ClientFactory) -> None:
@@ -176,7 +93,7 @@ def test_share_calls_among_many_threads(create_client: ClientFactory) -> None:
 def test_return_signing_error_as_result_of_its_entry(create_client: ClientFactory) -> None:
     routes: Routes = {
         "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
-        "/v1/requests/batch": [build_refusal("too_large")],
+        "/v1/requests/batch": [build_refused_status("too_large")],
     }
     entries = [[Transfer(VersionedReceipt(1, 0), to)] for to in [-1, 2, 2**32]]
     client = create_client(routes | report_time(NOW_MS))
@@ -257,7 +174,7 @@ def test_resolve_request_that_has_left_result_window(create_client: ClientFactor
     def build_routes(result: object, first_ms: int, last_ms: int, *delay: Reply) -> Routes:
         history = {"result": result, "first_timestamp_ms": first_ms, "last_timestamp_ms": last_ms}
         return {
-            "/v1/requests/batch": [build_refusal("invalid_expiry")],
+            "/v1/requests/batch": [build_refused_status("invalid_expiry")],
             f"/v1/requests/{REQUEST.id.hex()}/history": [*delay, (200, json.dumps(history))],
         }
 
@@ -284,8 +201,8 @@ def test_resolve_request_that_has_left_result_window(create_client: ClientFactor
 
 
 def test_acknowledge_expired_request_that_is_submitted_again(create_client: ClientFactory) -> None:
-    routes = {
-        "/v1/requests/batch": [build_refusal("invalid_expiry")],
+    routes: Routes = {
+        "/v1/requests/batch": [build_refused_status("invalid_expiry")],
         f"/v1/requests/{REQUEST.id.hex()}": [build_acknowledgment(TEXTS["committed"])],
     }
     assert create_client(routes).submit_request(REQUEST).result.outcome == "committed"
@@ -353,7 +270,7 @@ def test_resolve_each_request_of_batch_by_itself(create_client: ClientFactory) -
 def test_submit_past_false_rejection_and_false_refusal(create_client: ClientFactory) -> None:
     client = create_client(
         [build_acknowledgment(TEXTS["committed"].replace('"committed"', '"not_holder"'))],
-        [build_refusal("invalid_signature")],
+        [build_refused_status("invalid_signature")],
         [(200, "<html>")],
         [(202, json.dumps({"status": "pending", "request_id": REQUEST.id.hex()}))],
         [NOT_READY, build_acknowledgment(TEXTS["committed"])],
@@ -365,8 +282,8 @@ def test_submit_past_false_rejection_and_false_refusal(create_client: ClientFact
     ("reply", "timeout_s", "error"),
     [
         (build_acknowledgment(TEXTS["rejected"]), 20, RejectedError),
-        (build_refusal("malformed_request"), 20, RefusedError),
-        (build_refusal("invalid_expiry"), 20, UnknownOutcomeError),
+        (build_refused_status("malformed_request"), 20, RefusedError),
+        (build_refused_status("invalid_expiry"), 20, UnknownOutcomeError),
         (None, 0.1, UnknownOutcomeError),
     ],
 )
@@ -374,7 +291,9 @@ def test_distinguish_rejection_refusal_and_unknown_outcome(
     create_client: ClientFactory, reply: Reply, timeout_s: float, error: type[Exception]
 ) -> None:
     with pytest.raises(error):
-        create_client([reply], timeout_s=timeout_s).submit_request(REQUEST)
+        create_client(
+            {"/v1/requests/batch": [reply]} | report_time(NOW_MS), timeout_s=timeout_s
+        ).submit_request(REQUEST)
 
 
 @pytest.mark.parametrize(

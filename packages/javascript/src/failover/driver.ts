@@ -37,6 +37,8 @@ export interface Exchange<T> {
   /** Time until an answer can exist. The timeout starts then. */
   readonly readyInMs?: number;
   readonly timeoutMs?: number;
+  /** A time of `getMonotonicMs` that replaces the timeout. */
+  readonly deadlineMs?: number;
   /** Ends the exchange like its timeout. */
   readonly signal?: AbortSignal;
   /** Makes the call a POST. */
@@ -60,11 +62,16 @@ export class Tally {
   /** Records `answer`. Returns the number of operators that gave it. */
   addAnswer(apiUrl: string, answer: string): number {
     this.#answers.set(apiUrl, answer);
-    return [...this.#answers.values()].filter((other) => other === answer).length;
+    return this.countOperators(answer);
+  }
+
+  /** Returns the number of operators that gave any of `answers`. */
+  countOperators(...answers: string[]): number {
+    return [...this.#answers.values()].filter((answer) => answers.includes(answer)).length;
   }
 }
 
-function getMonotonicMs(): number {
+export function getMonotonicMs(): number {
   return Math.floor(performance.now());
 }
 
@@ -103,6 +110,7 @@ export class OperatorPool {
     path: string,
     select: (response: unknown) => T,
     getRequiredCount: (value: T) => number = () => this.agreementCount,
+    deadlineMs?: number,
   ): Promise<T> {
     const tally = new Tally();
     const acceptResponse = (response: unknown, apiUrl: string) => {
@@ -115,7 +123,7 @@ export class OperatorPool {
         throw new UnconfirmedError(`${actual} operators agree, expected ${expected}`);
       return value;
     };
-    return this.runExchange({ path, needsAgreement: true, acceptResponse });
+    return this.runExchange({ path, needsAgreement: true, deadlineMs, acceptResponse });
   }
 
   /** Returns the first accepted result. Throws `RefusedError` or `UnavailableError`. */
@@ -130,12 +138,14 @@ export class OperatorPool {
 
   async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
     const { traffic = "read", needsAgreement = false, timeoutMs = this.timeoutMs } = exchange;
+    const { deadlineMs = readyAtMs + timeoutMs } = exchange;
+    const messages = new Map<string, string>();
     const attempts = new Attempts(this.#pool, { ...exchange, traffic, needsAgreement, readyAtMs });
     const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
     const replies: [operator: number, apiUrl: string, response: Promise<unknown>][] = [];
     let [lastError, wakeUp] = ["no response", () => {}];
     try {
-      while (getMonotonicMs() < readyAtMs + timeoutMs && !exchange.signal?.aborted) {
+      while (getMonotonicMs() < deadlineMs && !exchange.signal?.aborted) {
         const [operators, wakeAtMs] = attempts.pollCalls(getMonotonicMs());
         for (const operator of operators) {
           const apiUrl = [...this.apiUrls, ...this.mirrorUrls][operator] as string;
@@ -148,7 +158,7 @@ export class OperatorPool {
         if (replies.length === 0) {
           const timer = setTimeout(
             () => wakeUp(),
-            Math.min(wakeAtMs, readyAtMs + timeoutMs) - getMonotonicMs(),
+            Math.min(wakeAtMs, deadlineMs) - getMonotonicMs(),
           );
           await new Promise<void>((resolve) => (wakeUp = resolve));
           clearTimeout(timer);
@@ -160,18 +170,14 @@ export class OperatorPool {
             attempts.finishCall(this.#succeededAtMs, operator, "accepted");
             return value;
           } catch (error) {
-            const result = classifyError(error);
+            const result = classifyError(error, traffic);
             attempts.finishCall(getMonotonicMs(), operator, result);
             lastError = `${apiUrl}: ${(error as Error).message}`;
             if (!(error instanceof OperatorError) || result !== "unconfirmed") continue;
-            const isLocal =
-              (needsAgreement || exchange.needsOptionalData) && LOCAL_CODES.includes(error.code);
-            if (
-              refusals.addAnswer(apiUrl, error.code) >=
-              (isLocal ? this.quorum : this.agreementCount)
-            ) {
-              throw new RefusedError(error.code, error.message);
-            }
+            refusals.addAnswer(apiUrl, error.code);
+            messages.set(error.code, error.message);
+            const code = this.#findAgreedRefusal(exchange, refusals, error.code);
+            if (code !== undefined) throw new RefusedError(code, messages.get(code) ?? "");
           }
         }
       }
@@ -182,9 +188,24 @@ export class OperatorPool {
     throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
   }
 
+  /** Returns the code that `refusals`, whose latest is `code`, establish. */
+  #findAgreedRefusal(
+    exchange: Exchange<unknown>,
+    refusals: Tally,
+    code: string,
+  ): string | undefined {
+    let localCodes = exchange.needsAgreement ? LOCAL_CODES : [];
+    // An operator that has pruned a request does not find it.
+    if (exchange.needsOptionalData) localCodes = [...LOCAL_CODES, "not_found"];
+    const isLocal = localCodes.includes(code);
+    if (isLocal && refusals.countOperators(...localCodes) < this.quorum) return undefined;
+    const codes = isLocal ? localCodes : [code];
+    return codes.find((item) => refusals.countOperators(item) >= this.agreementCount);
+  }
+
   /** The call's controller is in `controllers` while the call is open. */
   async #sendCall(
-    { path, buildBody, parseBody }: Exchange<unknown>,
+    { path, traffic, buildBody, parseBody }: Exchange<unknown>,
     attempts: Attempts,
     operator: number,
     apiUrl: string,
@@ -218,7 +239,7 @@ export class OperatorPool {
       });
     } catch (error) {
       // A mirror does not count toward an agreement.
-      if (isMirror && classifyError(error) === "unconfirmed")
+      if (isMirror && classifyError(error, traffic) === "unconfirmed")
         throw new PendingError((error as Error).message);
       throw error;
     } finally {
@@ -228,10 +249,12 @@ export class OperatorPool {
   }
 }
 
-function classifyError(error: unknown): CallResult {
+function classifyError(error: unknown, traffic?: Traffic): CallResult {
   if (error instanceof OperatorError) {
     if (TRANSIENT_CODES.includes(error.code)) return RETRY_AFTER_MS;
-    return PENDING_CODES.includes(error.code) ? "pending" : "unconfirmed";
+    if (PENDING_CODES.includes(error.code)) return "pending";
+    // An error of the call, such as an incomplete upload, says nothing about its requests.
+    return traffic === "write" ? "failed" : "unconfirmed";
   }
   if (error instanceof UnconfirmedError) return "unconfirmed";
   return error instanceof PendingError ? "pending" : "failed";

@@ -8,7 +8,7 @@ from functools import partial
 from typing import Self
 
 from vidalia.batcher import Batcher
-from vidalia.changes import Change
+from vidalia.changes import Change, get_first_cursor
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import (
     HASH_CODEC,
@@ -16,17 +16,17 @@ from vidalia.codec import (
     U64_CODEC,
     JsonInput,
     raise_malformed,
-    require_object,
 )
 from vidalia.document_reader import DocumentReader
 from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
-from vidalia.failover.driver import Exchange, OperatorPool, PendingError
+from vidalia.failover.driver import OperatorPool, PendingError, get_monotonic_ms
 from vidalia.feed import (
     DEFAULT_PAGE_LENGTH,
     advance_tracker,
     build_feed_path,
     fetch_change_page,
+    get_tracker_lock,
     wait_for_change,
 )
 from vidalia.formats import (
@@ -37,13 +37,14 @@ from vidalia.formats import (
     SiteProof,
 )
 from vidalia.freshness import FreshReader, ProofRoute
-from vidalia.history import RequestLookup, search_history
+from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_collateral
 from vidalia.registry import parse_registry
+from vidalia.roster import Roster
 from vidalia.signing import (
     AccountSigner,
     RejectedError,
@@ -64,8 +65,6 @@ from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
-_MAX_CONFLICT_RETRIES = 2
-"""Number of times that `write_receipt` signs again after a proved version conflict."""
 
 SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError
 """What `Client.submit_request` returns or raises."""
@@ -100,6 +99,8 @@ class Client:
             lambda page: Submission(self._pool, self.verifier, page).submit_page(),
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
+        self._roster = Roster(self._pool)
+        self._finder = RequestFinder(self._pool, self._roster, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
 
@@ -182,7 +183,7 @@ class Client:
         """
         path = build_feed_path(cursor, limit, account, released_by)
         last_height = self.fetch_account_proof(0, period=period).state.height
-        return fetch_change_page(self._pool, path, cursor, last_height)
+        return fetch_change_page(self._pool, self._roster, path, cursor, last_height)
 
     def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
         """Waits up to 5 s for a change, and then advances `tracker` to a current checkpoint.
@@ -191,13 +192,32 @@ class Client:
         """
         wait_for_change(self._pool, tracker)
         last_height = self.fetch_account_proof(tracker.account).state.height
-        return advance_tracker(self._pool, tracker, last_height)
+        with get_tracker_lock(tracker):
+            return advance_tracker(self._pool, self._roster, tracker, last_height)
 
     def reconcile_account(self, tracker: AccountTracker) -> Reconciliation:
-        """Advances `tracker` to a current portfolio proof, compares them, and restarts it there."""
-        portfolio = self.fetch_portfolio(tracker.account)
-        changes = advance_tracker(self._pool, tracker, portfolio.receipts.state.height)
-        return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))
+        """Advances `tracker` to a current portfolio proof, compares them, and restarts it there.
+
+        Other calls for `tracker` wait until it ends.
+        """
+
+        def verify_proof(document: JsonInput, period: int) -> AccountProof:
+            proof = self.verifier.verify_account_proof(document, tracker.account, period=period)
+            if get_first_cursor(proof.state.height + 1) < tracker.cursor:
+                raise PendingError(
+                    f"expected a proof at or after cursor {tracker.cursor}, "
+                    f"got height {proof.state.height}"
+                )
+            return proof
+
+        route = ProofRoute(
+            f"/v1/accounts/{U32_CODEC.parse_value(tracker.account, 'account')}/proof"
+        )
+        with get_tracker_lock(tracker):
+            proof = self._reader.read_proof(route, verify_proof, None)
+            portfolio = self._documents.fetch_portfolio(proof)
+            changes = advance_tracker(self._pool, self._roster, tracker, proof.state.height)
+            return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))
 
     def fetch_site_proof(
         self,
@@ -243,7 +263,10 @@ class Client:
         if lookup.acknowledgment:
             return lookup.acknowledgment
         if lookup.result is None:
-            raise RefusedError("not_found", f"the kept history has no request {request_id.hex()}")
+            raise UnavailableError(
+                f"the outcome of request {request_id.hex()} is unknown: it is not in the kept "
+                "history, but may be pending or pruned; see find_request"
+            )
         raise UnavailableError(
             f"request {request_id.hex()} has the outcome {lookup.outcome} at height "
             f"{lookup.result.height}, but no operator proves it; see find_request"
@@ -258,11 +281,13 @@ class Client:
         """
         if isinstance(request, SignedRequest):
             return self.find_request(request.id, request.expires_at_ms)
-        path = f"/v1/requests/{HASH_CODEC.parse_value(request.hex(), 'request_id').hex()}"
-        with suppress(RefusedError, UnavailableError):
-            acknowledgment = self._exchange_for_acknowledgment(request, path)
-            return RequestLookup(acknowledgment.result.outcome, acknowledgment)
-        return search_history(self._pool, request, expires_at_ms)
+        request_id = HASH_CODEC.parse_value(request.hex(), "request_id")
+        [lookup] = self._finder.find_requests([(request_id, expires_at_ms)])
+        if isinstance(lookup, UnavailableError):
+            raise lookup
+        if lookup.acknowledgment:
+            self._record_acknowledgment(lookup.acknowledgment)
+        return lookup
 
     def fetch_registry_id(self) -> bytes:
         """Returns the registry file's id, or else one that more operators state than can lie."""
@@ -294,7 +319,7 @@ class Client:
             raise_malformed("request.encoding", "bytes")
         try:
             self._record_request(request)
-            result = self._build_result(request, self._submissions.run_item(request))
+            [result] = self._build_results([request], [self._submissions.run_item(request)])
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(
                 f"the outcome of request {request.id.hex()}, which expires at Unix time "
@@ -350,22 +375,25 @@ class Client:
     ) -> Acknowledgment:
         """Submits the operation that `build_operation` returns for the version of `receipt`.
 
-        The version is first one operator's unproved statement, and after a conflict a proved one.
+        The version is first one operator's unproved statement. After a conflict it signs once more,
+        with the proved version, unless the receipt has changed since the call began.
         """
 
         def submit_version(version: int) -> Acknowledgment:
             operation = build_operation(VersionedReceipt(receipt, version))
             return self.submit_request(self.sign_operations(key, [operation]))
 
+        started_at_ms = get_monotonic_ms()
         version = self._versions.fetch_version(U64_CODEC.parse_value(receipt, "receipt"))
-        for _ in range(_MAX_CONFLICT_RETRIES):
-            try:
-                return submit_version(version)
-            except RejectedError as error:
-                if error.acknowledgment.result.outcome != "version_conflict":
-                    raise
-                version = self.fetch_proof(receipt, after=error.acknowledgment).receipt.version
-        return submit_version(version)
+        try:
+            return submit_version(version)
+        except RejectedError as error:
+            if error.acknowledgment.result.outcome != "version_conflict":
+                raise
+            proved = self._find_unchanged_version(receipt, started_at_ms, error.acknowledgment)
+            if proved is None:
+                raise
+        return submit_version(proved)
 
     def transfer_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Transfer(versioned, to))
@@ -380,43 +408,58 @@ class Client:
         for request in requests:
             self._record_request(request)
         answers = Submission(self._pool, self.verifier, requests).submit_page()
-        return list(map(self._build_result, requests, answers))
+        return self._build_results(requests, answers)
 
-    def _build_result(self, request: SignedRequest, answer: PageResult) -> SubmitResult:
-        result = self._resolve_failure(request, answer) if isinstance(answer, Exception) else answer
-        if isinstance(result, Exception):
-            return result
-        self._reader.record_period(get_period(result.block.record.timestamp_ms))
-        return result if result.result.outcome == "committed" else RejectedError(result)
+    def _find_unchanged_version(
+        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
+    ) -> int | None:
+        """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
+        with suppress(RefusedError, UnavailableError):
+            unix_ms = self._clock.fetch_operator_time(monotonic_ms)
+            period = get_period(conflict.block.record.timestamp_ms)
+            version = self.fetch_proof(receipt, period=period).receipt.version
+            with suppress(RefusedError, UnavailableError):  # Unlike a title, this needs no history.
+                earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
+                if earlier.receipt.version == version:
+                    return version
+            change = self._documents.fetch_last_change(receipt, period)
+            if change is None or change.timestamp_ms <= unix_ms:
+                return version
+        return None
 
-    def _resolve_failure(
-        self, request: SignedRequest, error: RefusedError | UnavailableError
-    ) -> SubmitResult:
-        """Looks up a request whose submission failed with `error`, if it may have executed."""
-        if isinstance(error, UnavailableError):
-            return UnknownOutcomeError(request, error)
-        if error.code != "invalid_expiry":
-            return error
-        lookup = RequestLookup("unknown")
-        with suppress(UnavailableError):
-            lookup = self.find_request(request)
-        if lookup.acknowledgment:
-            return lookup.acknowledgment
-        if offset_ms := self._clock.check_offset():
-            error.args = (f"{error}; {describe_offset(offset_ms)}",)
-        return error if lookup.outcome == "expired" else UnknownOutcomeError(request, error)
+    def _build_results(
+        self, requests: Sequence[SignedRequest], answers: Sequence[PageResult]
+    ) -> list[SubmitResult]:
+        # A request that is refused for its expiry may have executed earlier.
+        expired = [
+            request
+            for request, answer in zip(requests, answers, strict=True)
+            if isinstance(answer, RefusedError) and answer.code == "invalid_expiry"
+        ]
+        offset_ms = self._clock.check_offset() if expired else 0
+        found = self._finder.find_requests([(item.id, item.expires_at_ms) for item in expired])
+        lookups = dict(zip(expired, found, strict=True))
 
-    def _exchange_for_acknowledgment(self, request_id: bytes, path: str) -> Acknowledgment:
-        def accept_response(response: object, _: str) -> Acknowledgment:
-            if get_field(response, "status") == "pending":
-                raise PendingError("the request is pending")
-            document = require_object(get_field(response, "acknowledgment"))
-            return self.verifier.verify_acknowledgment(document, request_id)
+        def build_result(request: SignedRequest, answer: PageResult) -> SubmitResult:
+            if isinstance(answer, UnavailableError):
+                return UnknownOutcomeError(request, answer)
+            if isinstance(answer, RefusedError):
+                if (lookup := lookups.get(request)) is None:
+                    return answer
+                if offset_ms:
+                    answer.args = (f"{answer}; {describe_offset(offset_ms)}",)
+                if isinstance(lookup, RequestLookup) and lookup.outcome == "expired":
+                    return answer
+                if isinstance(lookup, UnavailableError) or lookup.acknowledgment is None:
+                    return UnknownOutcomeError(request, answer)
+                answer = lookup.acknowledgment
+            self._record_acknowledgment(answer)
+            return answer if answer.result.outcome == "committed" else RejectedError(answer)
 
-        exchange = Exchange(path, accept_response)
-        acknowledgment = self._pool.run_exchange(exchange)
+        return list(map(build_result, requests, answers))
+
+    def _record_acknowledgment(self, acknowledgment: Acknowledgment) -> None:
         self._reader.record_period(get_period(acknowledgment.block.record.timestamp_ms))
-        return acknowledgment
 
     def _record_date(self, unix_ms: int) -> None:
         self._clock.record_operator_time(unix_ms)

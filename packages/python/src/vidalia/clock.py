@@ -10,7 +10,7 @@ from threading import Lock
 
 from vidalia.codec import U64_CODEC
 from vidalia.errors import RefusedError, UnavailableError
-from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
 from vidalia.json_text import get_field
 
 _CONFIRMING_LEAD_MS = range(-2_000, 501)
@@ -56,6 +56,21 @@ class DeviceClock:
                         self._update_offset()
                     self._measurement_count += 1
         return self.offset_ms
+
+    def fetch_operator_time(self, monotonic_ms: int) -> int:
+        """Returns a Unix time that an honest operator's clock had reached at `monotonic_ms`."""
+        samples: dict[str, int] = {}
+
+        def accept_response(status: object, api_url: str) -> int:
+            unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
+            samples[api_url] = unix_ms - (get_monotonic_ms() - monotonic_ms)
+            if len(samples) < self._pool.quorum:
+                raise UnconfirmedError("the time is unconfirmed")
+            return sorted(samples.values())[-self._pool.agreement_count]
+
+        return self._pool.run_exchange(
+            Exchange(_STATUS_PATH, accept_response, needs_agreement=True)
+        )
 
     def _update_offset(self) -> None:
         exchange = Exchange(_STATUS_PATH, self._take_sample, timeout_s=_STATUS_TIMEOUT_S)

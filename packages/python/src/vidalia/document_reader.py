@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
+from vidalia.changes import Change
 from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
 from vidalia.errors import UnavailableError, VerifyError, check_equal
 from vidalia.failover.driver import OperatorPool
@@ -56,10 +57,10 @@ class DocumentReader:
         return self._reader.read_proof(route, verify_proof, period)
 
     def fetch_title(self, receipt: int, period: int | None) -> Title:
-        page, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
+        page, _, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
         current, requests = page.current, list(page.requests)
         while reached:
-            page, reached = self._fetch_title_page(
+            page, _, reached = self._fetch_title_page(
                 reached.id,
                 current.checkpoint.period,
                 reached.version,
@@ -67,6 +68,11 @@ class DocumentReader:
             )
             requests[:0] = page.requests
         return check_title(replace(page, current=current, requests=tuple(requests)))
+
+    def fetch_last_change(self, receipt: int, period: int) -> Change | None:
+        """Returns the change that produced the version at `period`, or None for a genesis one."""
+        changes = self._fetch_title_page(receipt, period)[1]
+        return changes[-1] if changes else None
 
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})
@@ -136,15 +142,15 @@ class DocumentReader:
 
     def _fetch_title_page(
         self, receipt: int, period: int | None, version: int | None = None, last_height: int = 0
-    ) -> tuple[TitleProof, VersionedReceipt | None]:
+    ) -> tuple[TitleProof, list[Change], VersionedReceipt | None]:
         def verify_page(
             document: Mapping[str, object], period: int
-        ) -> tuple[TitleProof, VersionedReceipt | None]:
+        ) -> tuple[TitleProof, list[Change], VersionedReceipt | None]:
             page = parse_struct(TitleProof, document, "proof")
             self._verifier.verify_receipt_proof(
                 require_object(document["current"]), receipt=receipt, period=period
             )
-            return page, check_title_page(page, version)[1]
+            return page, *check_title_page(page, version)
 
         route = ProofRoute(
             f"/v1/receipts/{receipt}/title",

@@ -3,15 +3,20 @@
 import copy
 from collections.abc import Iterable
 from hashlib import sha256
+from threading import Lock
+from weakref import WeakKeyDictionary
 
 from vidalia.changes import Change, get_first_cursor, parse_change
 from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
 from vidalia.json_text import get_field, parse_response_json
+from vidalia.roster import Roster
 from vidalia.tracker import AccountTracker, ChangePage
 from vidalia.transport import WAIT_MS
 
 DEFAULT_PAGE_LENGTH = 1_000
+_TRACKER_LOCKS: WeakKeyDictionary[AccountTracker, Lock] = WeakKeyDictionary()
+"""Kept outside the trackers, so that those can be copied and pickled."""
 
 
 def build_feed_path(
@@ -39,12 +44,16 @@ def parse_change_page(value: object) -> ChangePage:
     )
 
 
-def fetch_change_page(pool: OperatorPool, path: str, cursor: int, last_height: int) -> ChangePage:
+def fetch_change_page(
+    pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
+) -> ChangePage:
     """Returns the page at `path`, which starts at `cursor`."""
     path += f"&last_height={last_height}"
+    required_count = roster.fetch_required_count()
     digest = pool.fetch_agreed_value(
         f"{path}&digest=true",
         lambda response: HASH_CODEC.parse_value(get_field(response, "digest"), "digest"),
+        lambda _: required_count,
     )
 
     def accept_response(content: object, _: str) -> ChangePage:
@@ -66,12 +75,21 @@ def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     pool.wait_for_any_response(f"{_build_tracker_path(tracker, 1)}&wait_ms={WAIT_MS}")
 
 
-def advance_tracker(pool: OperatorPool, tracker: AccountTracker, last_height: int) -> list[Change]:
+def get_tracker_lock(tracker: AccountTracker) -> Lock:
+    """Returns the lock to hold from reading the cursor of `tracker` until writing it."""
+    return _TRACKER_LOCKS.setdefault(tracker, Lock())
+
+
+def advance_tracker(
+    pool: OperatorPool, roster: Roster, tracker: AccountTracker, last_height: int
+) -> list[Change]:
     """Applies and returns the changes up to `last_height`. An error leaves `tracker` unchanged."""
     advanced, changes = copy.copy(tracker), []
     advanced.receipts, advanced.gaps = dict(tracker.receipts), set(tracker.gaps)
     while advanced.cursor < get_first_cursor(last_height + 1):
         path = _build_tracker_path(advanced, DEFAULT_PAGE_LENGTH)
-        changes += advanced.apply_page(fetch_change_page(pool, path, advanced.cursor, last_height))
+        changes += advanced.apply_page(
+            fetch_change_page(pool, roster, path, advanced.cursor, last_height)
+        )
     vars(tracker).update(vars(advanced))
     return changes

@@ -1,13 +1,23 @@
-"""The outcome of a request according to the operators' history, without a proof."""
+"""The outcome of a request: its acknowledgment, or else what the operators' history states."""
 
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, TypeVar
 
 from vidalia.codec import U32, U64, U64_CODEC, parse_struct, require_object
-from vidalia.errors import RefusedError
-from vidalia.failover.driver import OperatorPool
+from vidalia.errors import RefusedError, UnavailableError
+from vidalia.failover.driver import Exchange, OperatorPool, PendingError, get_monotonic_ms
 from vidalia.formats import Acknowledgment, Outcome
 from vidalia.json_text import get_field
+from vidalia.roster import Roster
+from vidalia.verifier import Verifier
+
+T = TypeVar("T")
+
+_MAX_LOOKUP_THREADS = 32
+_ACKNOWLEDGMENT_TIME_SHARE = 0.75
+"""The part of the timeout after which a lookup turns from acknowledgments to the history."""
 
 _MAX_EXPIRY_MS = 60_000
 """Longest time between a block's timestamp and the expiry of a request that it executes."""
@@ -44,15 +54,65 @@ def _classify_history(history: object, expires_at_ms: int | None) -> RequestLook
     return RequestLookup("expired" if is_searched else "unknown")
 
 
-def search_history(
-    pool: OperatorPool, request_id: bytes, expires_at_ms: int | None
-) -> RequestLookup:
-    try:
-        return pool.fetch_agreed_value(
-            f"/v1/requests/{request_id.hex()}/history",
-            lambda history: _classify_history(history, expires_at_ms),
-            # Faulty operators and one that has pruned its history must not hide what others know.
-            lambda lookup: pool.quorum if lookup.outcome == "unknown" else pool.agreement_count,
+def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
+    if count <= 1:
+        return list(map(run_item, range(count)))
+    with ThreadPoolExecutor(_MAX_LOOKUP_THREADS) as executor:
+        return list(executor.map(run_item, range(count)))
+
+
+class RequestFinder:
+    def __init__(self, pool: OperatorPool, roster: Roster, verifier: Verifier) -> None:
+        self._pool, self._roster, self._verifier = pool, roster, verifier
+
+    def find_requests(
+        self, requests: Sequence[tuple[bytes, int | None]]
+    ) -> list[RequestLookup | UnavailableError]:
+        """Looks up pairs of a request id and its expiry, all within one timeout."""
+        started_at_ms, timeout_ms = get_monotonic_ms(), 1_000 * self._pool.timeout_s
+        first_deadline_ms = started_at_ms + int(_ACKNOWLEDGMENT_TIME_SHARE * timeout_ms)
+        # All acknowledgments come first, so that no undecidable search delays one.
+        acknowledged = _map_indexes(
+            lambda index: self._find_acknowledgment(requests[index][0], first_deadline_ms),
+            len(requests),
         )
-    except RefusedError:
-        return RequestLookup("unknown")
+        deadline_ms = started_at_ms + int(timeout_ms)
+        return _map_indexes(
+            lambda index: (
+                acknowledged[index] or self._search_history(*requests[index], deadline_ms)
+            ),
+            len(requests),
+        )
+
+    def _find_acknowledgment(self, request_id: bytes, deadline_ms: int) -> RequestLookup | None:
+        def accept_response(response: object, _: str) -> RequestLookup:
+            if get_field(response, "status") == "pending":
+                raise PendingError("the request is pending")
+            document = require_object(get_field(response, "acknowledgment"))
+            acknowledgment = self._verifier.verify_acknowledgment(document, request_id)
+            return RequestLookup(acknowledgment.result.outcome, acknowledgment)
+
+        path = f"/v1/requests/{request_id.hex()}"
+        try:
+            return self._pool.run_exchange(
+                Exchange(path, accept_response, needs_optional_data=True, deadline_ms=deadline_ms)
+            )
+        except (RefusedError, UnavailableError):
+            return None
+
+    def _search_history(
+        self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
+    ) -> RequestLookup | UnavailableError:
+        try:
+            required_count = self._roster.fetch_required_count(deadline_ms)
+            return self._pool.fetch_agreed_value(
+                f"/v1/requests/{request_id.hex()}/history",
+                lambda history: _classify_history(history, expires_at_ms),
+                # Faulty operators and one that has pruned must not hide what others know.
+                lambda lookup: self._pool.quorum if lookup.outcome == "unknown" else required_count,
+                deadline_ms,
+            )
+        except RefusedError:
+            return RequestLookup("unknown")
+        except UnavailableError as error:
+            return error

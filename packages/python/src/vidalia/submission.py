@@ -24,6 +24,7 @@ from vidalia.verifier import Verifier, verify_in_same_block
 MAX_PAGE_REQUESTS = 400
 _MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
+_MAX_REQUEST_BYTES = 196_608
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
 _VERIFICATION_LOCK = Lock()
 """Interleaved pages would finish later, and their objects would reach full garbage collections."""
@@ -55,24 +56,22 @@ class Submission:
 
     def submit_page(self) -> list[PageResult]:
         """Returns the verified acknowledgment of each request, or the reason for its absence."""
-        path = f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}"
+        for request in self._requests:
+            if (byte_count := len(request.encoding)) > _MAX_REQUEST_BYTES:
+                message = f"expected at most {_MAX_REQUEST_BYTES} bytes, got {byte_count}"
+                self._results[request] = RefusedError("too_large", message)
+        exchange = Exchange(
+            f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}",
+            self._accept_body,
+            self._build_body,
+            traffic="write",
+            parse_body=bytes,
+        )
         try:
-            self._pool.run_exchange(
-                Exchange(
-                    path,
-                    self._accept_body,
-                    self._build_body,
-                    traffic="write",
-                    parse_body=bytes,
-                )
-            )
-        except (RefusedError, UnavailableError) as error:
-            # A refusal of the whole body does not say which of several requests can never apply.
-            is_final = isinstance(error, RefusedError) and error.code in _REFUSAL_CODES
-            failure = (
-                error if is_final and len(self._requests) == 1 else UnavailableError(str(error))
-            )
-            return [self._results.get(request, failure) for request in self._requests]
+            if any(request not in self._results for request in self._requests):
+                self._pool.run_exchange(exchange)
+        except UnavailableError as error:
+            return [self._results.get(request, error) for request in self._requests]
         return [self._results[request] for request in self._requests]
 
     def _build_body(self, api_url: str) -> object:
@@ -121,7 +120,10 @@ class Submission:
         if code not in _REFUSAL_CODES:
             raise_malformed("results", "the status of each request")
         tally = self._refusals.setdefault(request, Tally())
-        if tally.add_answer(api_url, code) < self._pool.agreement_count:
+        # `invalid_expiry` only starts a lookup. Every honest operator gives any other refusal.
+        pool = self._pool
+        required_count = pool.agreement_count if code == "invalid_expiry" else pool.quorum
+        if tally.add_answer(api_url, code) < required_count:
             return UnconfirmedError(f"{code}: {message}")
         self._results[request] = RefusedError(code, message)
         return None

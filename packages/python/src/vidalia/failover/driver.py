@@ -45,7 +45,11 @@ class Tally:
     def add_answer(self, api_url: str, answer: object) -> int:
         """Records `answer`. Returns the number of operators that gave it."""
         self._answers[api_url] = answer
-        return list(self._answers.values()).count(answer)
+        return self.count_operators(answer)
+
+    def count_operators(self, *answers: object) -> int:
+        """Returns the number of operators that gave any of `answers`."""
+        return sum(answer in answers for answer in self._answers.values())
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,8 @@ class Exchange(Generic[T]):
     ready_in_s: float = 0
     """Time until an answer can exist. The timeout starts then."""
     timeout_s: float | None = None
+    deadline_ms: int | None = None
+    """A time of `get_monotonic_ms` that replaces the timeout."""
     parse_body: Callable[[bytes], object] = parse_response_json
     needs_optional_data: bool = False
     """Whether the answer needs history or an index that only some operators keep."""
@@ -70,15 +76,18 @@ class Exchange(Generic[T]):
     """Whether the client verifies the answer, so that a mirror may give it."""
 
 
-def _get_monotonic_ms() -> int:
+def get_monotonic_ms() -> int:
     return time.monotonic_ns() // 1_000_000
 
 
-def _classify_error(error: VidaliaError) -> CallResult:
+def _classify_error(error: VidaliaError, traffic: Traffic) -> CallResult:
     if isinstance(error, OperatorError) and error.code is not None:
         if error.code in TRANSIENT_CODES:
             return _RETRY_AFTER_MS
-        return "pending" if error.code in _PENDING_CODES else "unconfirmed"
+        if error.code in _PENDING_CODES:
+            return "pending"
+        # An error of the call, such as an incomplete upload, says nothing about its requests.
+        return "failed" if traffic == "write" else "unconfirmed"
     if isinstance(error, UnconfirmedError):
         return "unconfirmed"
     return "pending" if isinstance(error, PendingError) else "failed"
@@ -96,12 +105,12 @@ class _Calls:
         with self._lock:
             if self._is_closed:
                 raise OperatorError(None, "the exchange has ended")
-            return method(self._attempts, _get_monotonic_ms(), *arguments)
+            return method(self._attempts, get_monotonic_ms(), *arguments)
 
     def close_calls(self) -> None:
         with self._lock:
             self._is_closed = True
-            self._attempts.close_calls(_get_monotonic_ms())
+            self._attempts.close_calls(get_monotonic_ms())
 
     def send_call(
         self,
@@ -137,7 +146,7 @@ class OperatorPool:
         timeout_s: float,
         record_date: Callable[[int], None],
     ) -> None:
-        self._api_urls, self.timeout_s = api_urls, timeout_s
+        self.api_urls, self.timeout_s = api_urls, timeout_s
         self._pool = Pool(len(api_urls), _MAX_OPEN_CALLS, secrets.randbits(32), len(mirror_urls))
         self._server_urls = [*api_urls, *mirror_urls]
         self._pool_lock, self._succeeded_at_ms = Lock(), 0
@@ -155,7 +164,7 @@ class OperatorPool:
 
         def send_call() -> None:
             with suppress(Exception):
-                api_url = secrets.choice(self._api_urls)
+                api_url = secrets.choice(self.api_urls)
                 self._transport.fetch_json(api_url, path, None, bytes, lambda: None, lambda: None)
 
         thread = Thread(target=send_call, daemon=True)
@@ -167,6 +176,7 @@ class OperatorPool:
         path: str,
         select: Callable[[object], T],
         get_required_count: Callable[[T], int] | None = None,
+        deadline_ms: int | None = None,
     ) -> T:
         """Returns `select` of the response to `path` once enough operators agree on it."""
         tally = Tally()
@@ -178,11 +188,13 @@ class OperatorPool:
                 raise UnconfirmedError(f"{actual} operators agree, expected {expected}")
             return value
 
-        return self.run_exchange(Exchange(path, accept_response, needs_agreement=True))
+        return self.run_exchange(
+            Exchange(path, accept_response, needs_agreement=True, deadline_ms=deadline_ms)
+        )
 
     def run_exchange(self, exchange: Exchange[T]) -> T:
         """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
-        ready_at_ms = _get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
+        ready_at_ms = get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
         timeout_s = exchange.timeout_s or self.timeout_s
         plan = Plan(
             exchange.traffic,
@@ -196,13 +208,27 @@ class OperatorPool:
             # The wait for a permit counts toward the timeout only while no exchange succeeds.
             deadline_ms = max(ready_at_ms, self._succeeded_at_ms) + int(1_000 * timeout_s)
             try:
-                return self._wait_for_result(calls, exchange, deadline_ms)
+                return self._wait_for_result(calls, exchange, exchange.deadline_ms or deadline_ms)
             finally:
                 calls.close_calls()
 
+    def _find_agreed_refusal(self, exchange: Exchange[T], refusals: Tally, code: str) -> str | None:
+        """Returns the code that `refusals`, whose latest is `code`, establish."""
+        local_codes: tuple[str, ...] = _LOCAL_CODES if exchange.needs_agreement else ()
+        if exchange.needs_optional_data:
+            # An operator that has pruned a request does not find it.
+            local_codes = (*_LOCAL_CODES, "not_found")
+        if code in local_codes and refusals.count_operators(*local_codes) < self.quorum:
+            return None
+        codes = local_codes if code in local_codes else (code,)
+        return next(
+            (item for item in codes if refusals.count_operators(item) >= self.agreement_count), None
+        )
+
     def _wait_for_result(self, calls: _Calls, exchange: Exchange[T], deadline_ms: int) -> T:
         refusals, last_error = Tally(), "no response"
-        while (now_ms := _get_monotonic_ms()) < deadline_ms:
+        messages: dict[str, str] = {}
+        while (now_ms := get_monotonic_ms()) < deadline_ms:
             operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
             for operator in operators:
                 api_url = self._server_urls[operator]
@@ -222,19 +248,17 @@ class OperatorPool:
                     raise response
                 value = exchange.accept_response(response, api_url)
             except VidaliaError as error:
-                result, last_error = _classify_error(error), f"{api_url}: {error}"
-                if result == "unconfirmed" and operator >= len(self._api_urls):
+                result, last_error = _classify_error(error, exchange.traffic), f"{api_url}: {error}"
+                if result == "unconfirmed" and operator >= len(self.api_urls):
                     result = "pending"  # A mirror does not count toward an agreement.
                 calls.update_policy(Attempts.finish_call, operator, result)
                 if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
-                    is_local = error.code in _LOCAL_CODES and (
-                        exchange.needs_agreement or exchange.needs_optional_data
-                    )
-                    required_count = self.quorum if is_local else self.agreement_count
-                    if refusals.add_answer(api_url, error.code) >= required_count:
-                        raise RefusedError(error.code, str(error)) from None
+                    refusals.add_answer(api_url, error.code)
+                    messages[error.code] = str(error)
+                    if code := self._find_agreed_refusal(exchange, refusals, error.code):
+                        raise RefusedError(code, messages[code]) from None
             else:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
-                self._succeeded_at_ms = _get_monotonic_ms()
+                self._succeeded_at_ms = get_monotonic_ms()
                 return value
         raise UnavailableError(f"no valid answer before the timeout; last error: {last_error}")

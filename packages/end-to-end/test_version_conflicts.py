@@ -1,0 +1,107 @@
+"""After a version conflict, a write is signed again only for the state at the start of the call."""
+
+import pytest
+
+from devnet import Devnet
+from programs import Application
+from vidalia import (
+    AccountKey,
+    Client,
+    RejectedError,
+    SignedRequest,
+    Transfer,
+    VersionedReceipt,
+    get_unix_ms,
+)
+
+BANK = 70
+UNDETECTED_CLOCK_ERROR_MS = 900
+
+
+def read_key(devnet: Devnet, account: int) -> AccountKey:
+    return AccountKey.parse_file(devnet.write_key_file(account).read_bytes())
+
+
+def test_keep_later_pledge_in_python(devnet: Devnet) -> None:
+    registry, receipt = devnet.registry_file.read_bytes(), 871
+    borrower, bank = read_key(devnet, 71), read_key(devnet, BANK)
+    requests: list[SignedRequest] = []
+
+    def replace_pledge(request: SignedRequest) -> None:
+        requests.append(request)
+        if len(requests) == 1:
+            other.release_receipt(bank, receipt)
+            other.pledge_receipt(borrower, receipt, BANK)
+
+    def get_time_ms() -> int:
+        return get_unix_ms() + UNDETECTED_CLOCK_ERROR_MS
+
+    with (
+        Client(registry) as other,
+        Client(registry, record_request=replace_pledge, get_time_ms=get_time_ms) as client,
+    ):
+        other.pledge_receipt(borrower, receipt, BANK)
+        with pytest.raises(RejectedError, match="version_conflict"):
+            client.release_receipt(bank, receipt)
+        assert other.fetch_proof(receipt).receipt.pledgee == BANK
+
+
+def test_keep_later_pledge_in_javascript(
+    devnet: Devnet, applications: dict[str, Application]
+) -> None:
+    source = f"""
+        import {{ AccountKey, Client }} from "vidalia-client";
+        const [registry, receipt] = [{devnet.registry_file.read_text()}, 872];
+        const borrower = AccountKey.parseFile({devnet.write_key_file(72).read_text()});
+        const bank = AccountKey.parseFile({devnet.write_key_file(BANK).read_text()});
+        const other = new Client(registry);
+        let requestCount = 0;
+        const client = new Client(registry, {{
+          getTimeMs: () => Date.now() + {UNDETECTED_CLOCK_ERROR_MS},
+          async recordRequest() {{
+            if (requestCount++ > 0) return;
+            await other.releaseReceipt(bank, receipt);
+            await other.pledgeReceipt(borrower, receipt, bank.account);
+          }},
+        }});
+        await other.pledgeReceipt(borrower, receipt, bank.account);
+        const error = await client.releaseReceipt(bank, receipt).catch((error) => error);
+        console.log(error.message, `${{(await other.fetchProof({{ receipt }})).receipt.pledgee}}`);
+    """
+    expected = f"operation 0 was rejected: version_conflict {BANK}\n"
+    assert applications["javascript"].run_source(source) == expected
+
+
+def test_sign_again_after_stale_read_with_fast_clock_in_python(devnet: Devnet) -> None:
+    key, receipt, versions = read_key(devnet, 73), 873, []
+
+    def build_transfer(versioned: VersionedReceipt) -> Transfer:
+        versions.append(versioned.version)
+        return Transfer(versioned if len(versions) > 1 else VersionedReceipt(receipt, 0), 6)
+
+    registry = devnet.registry_file.read_bytes()
+    with Client(registry, get_time_ms=lambda: get_unix_ms() + 60_000) as client:
+        acknowledgment = client.transfer_receipt(key, receipt, key.account)
+        client.fetch_checkpoint(acknowledgment.block.record.timestamp_ms // 2_000)
+        client.write_receipt(key, receipt, build_transfer)
+    assert versions[1:] == [1]
+
+
+def test_sign_again_after_stale_read_with_fast_clock_in_javascript(
+    devnet: Devnet, applications: dict[str, Application]
+) -> None:
+    source = f"""
+        import {{ AccountKey, Client, getPeriod }} from "vidalia-client";
+        const getTimeMs = () => Date.now() + 60_000;
+        const client = new Client({devnet.registry_file.read_text()}, {{ getTimeMs }});
+        const key = AccountKey.parseFile({devnet.write_key_file(74).read_text()});
+        const {{ block }} = await client.transferReceipt(key, 874, key.account);
+        await client.fetchCheckpoint({{ period: getPeriod(block.record.timestamp_ms) }});
+        let callCount = 0;
+        const {{ result }} = await client.writeReceipt(key, 874, ({{ id, version }}) => {{
+          const receipt = {{ id, version: callCount++ === 0 ? 0 : version }};
+          return {{ transfer: {{ receipt, to: 6 }} }};
+        }});
+        console.log(result.outcome, String(callCount));
+    """
+    assert applications["javascript"].run_source(source) == "committed 2\n"

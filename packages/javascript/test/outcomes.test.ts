@@ -1,0 +1,106 @@
+/** A client reports a refusal or an expiry only if it is certain. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import type { Client } from "vidalia-client";
+
+import {
+  NOW_MS,
+  REQUEST,
+  acknowledgeWith,
+  createClient,
+  failOnce,
+  refuseRequest,
+  respondNever,
+} from "./mock-client.js";
+import { type Behavior, refuseWith, respondWith, routeByPath } from "./mock-operators.js";
+import { getDocument } from "./vectors.js";
+
+const REQUEST_PATH = `/v1/requests/${REQUEST.id}`;
+const acknowledgeRequest = acknowledgeWith(getDocument("committed").text);
+
+function reportHistory(firstTimestampMs: number): Behavior {
+  return respondWith(
+    `{"result":null,"first_timestamp_ms":${firstTimestampMs},"last_timestamp_ms":${2 * NOW_MS}}`,
+  );
+}
+
+test("report an unknown outcome after errors of whole calls", async (context) => {
+  for (const code of ["malformed_request", "too_large", "invalid_signature"]) {
+    const client = await createClient(context, Array<Behavior>(4).fill(refuseWith(code)), 500);
+    await assert.rejects(client.submitRequest(REQUEST), { name: "UnknownOutcomeError" });
+  }
+});
+
+test("refuse an oversized request without a call", async (context) => {
+  const client = await createClient(context, [respondNever], 1_000);
+  const request = { id: REQUEST.id, encoding: "00".repeat(196_609) };
+  await assert.rejects(client.submitRequest(request), { code: "too_large" });
+});
+
+test("submit past the refusals of a removed and a faulty operator", async (context) => {
+  const refusal = refuseRequest("malformed_request");
+  const honest = [1, 2, 3].map(() => failOnce(acknowledgeRequest));
+  const client = await createClient(context, [refusal, refusal, ...honest]);
+  assert.equal((await client.submitRequest(REQUEST)).result.outcome, "committed");
+});
+
+test("count no removed operator toward an expiry", async (context) => {
+  for (const [memberCount, expected] of [
+    [5, "expired"],
+    [4, "UnavailableError"],
+  ] as const) {
+    const reportMembers: Behavior = () => [
+      200,
+      JSON.stringify({ operators: client.registry.operators.slice(0, memberCount) }),
+    ];
+    const operators = [false, false, false, true, true].map((isDenying) =>
+      routeByPath({
+        "/v1/info": reportMembers,
+        [`${REQUEST_PATH}/history`]: isDenying ? reportHistory(0) : refuseWith("not_ready"),
+      }),
+    );
+    const client: Client = await createClient(context, operators, 3_000);
+    const actual = client.findRequest(REQUEST).then(
+      ({ outcome }) => outcome,
+      (error: unknown) => (error as Error).name,
+    );
+    assert.equal(await actual, expected);
+  }
+});
+
+test("fetch an acknowledgment past pruned operators", async (context) => {
+  const complete = [1, 2].map(() => routeByPath({ [REQUEST_PATH]: failOnce(acknowledgeRequest) }));
+  const client = await createClient(context, [routeByPath({}), routeByPath({}), ...complete]);
+  assert.equal((await client.fetchAcknowledgment(REQUEST.id)).result.outcome, "committed");
+});
+
+test("report a pruned request as unavailable", async (context) => {
+  const operator = routeByPath({ [`${REQUEST_PATH}/history`]: reportHistory(2 * NOW_MS) });
+  const client = await createClient(context, [operator]);
+  await assert.rejects(client.fetchAcknowledgment(REQUEST.id), { name: "UnavailableError" });
+});
+
+test(
+  "look up the expired requests of a page within one timeout",
+  { timeout: 8_000 },
+  async (context) => {
+    const requests = Array.from({ length: 100 }, (_, index) => ({
+      id: index.toString(16).padStart(64, "0"),
+      encoding: REQUEST.encoding,
+    }));
+    const refusal = { status: "refused", error: { code: "invalid_expiry", message: "" } };
+    const operator = routeByPath({
+      ...Object.fromEntries(requests.map(({ id }) => [`/v1/requests/${id}/history`, respondNever])),
+      "/v1/requests/batch": respondWith(JSON.stringify({ results: Array(101).fill(refusal) })),
+      [REQUEST_PATH]: acknowledgeRequest,
+    });
+    const client = await createClient(context, [operator], 4_000);
+    const results = await client.submitRequests([...requests, REQUEST]);
+    assert.deepEqual(
+      results.map((result) => (result instanceof Error ? result.name : result.result.outcome)),
+      [...requests.map(() => "UnknownOutcomeError"), "committed"],
+    );
+  },
+);

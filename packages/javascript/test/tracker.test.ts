@@ -1,0 +1,63 @@
+/** A tracker returns each change once. */
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+
+import { AccountTracker, type Receipt, Verifier, formatJson } from "vidalia-client";
+
+import { parseChangePage } from "../src/feed.js";
+import { createClient } from "./mock-client.js";
+import { respondWith, routeByPath } from "./mock-operators.js";
+import { HISTORY_VECTORS, getDocument, readVectorFile } from "./vectors.js";
+
+const ACCOUNT_PROOF = getDocument("account").text;
+const END_CURSOR =
+  BigInt((JSON.parse(ACCOUNT_PROOF) as { state: { height: number } }).state.height + 1) << 20n;
+const PROOF_ROUTE = { "/v1/accounts/1/proof": respondWith(ACCOUNT_PROOF) };
+
+function getFeedPage(name: string): { changes: object[] } {
+  const cases = readVectorFile("feeds.json") as { name: string; page: { changes: object[] } }[];
+  return cases.find((item) => item.name === name)?.page ?? assert.fail(`no feed case ${name}`);
+}
+
+test("return a change once from overlapping polls", async (context) => {
+  const change = {
+    ...getFeedPage("purchase and sale").changes[0],
+    cursor: 0,
+    signer: 2,
+    holder: 1,
+  };
+  const page = formatJson({ changes: [change], next_cursor: END_CURSOR, has_more: false });
+  const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
+  const operator = routeByPath({
+    ...PROOF_ROUTE,
+    "/v1/changes": (url) => [200, url.includes("digest=true") ? digest : page],
+  });
+  const [client, tracker] = [
+    await createClient(context, [operator]),
+    new AccountTracker(1, 0n, []),
+  ];
+  const results = await Promise.all([1, 2].map(() => client.pollAccountChanges(tracker)));
+  assert.equal(results.flat().length, 1);
+});
+
+test("refuse a portfolio from before the cursor", async (context) => {
+  const client = await createClient(context, [routeByPath(PROOF_ROUTE)], 2_000);
+  const tracker = new AccountTracker(1, END_CURSOR + 1n, []);
+  await assert.rejects(client.reconcileAccount(tracker), new RegExp(`cursor ${END_CURSOR + 1n}`));
+  assert.equal(tracker.cursor, END_CURSOR + 1n);
+});
+
+test("apply an enforcement to records that JSON.parse has restored", () => {
+  const { group_key, now_ms } = HISTORY_VECTORS;
+  const verifier = new Verifier(group_key, { getTimeMs: () => now_ms });
+  const portfolio = verifier.verifyPortfolioProof(getDocument("holder_portfolio").text, 4);
+  const { cursor, receipts } = AccountTracker.fromPortfolio(portfolio);
+  const stored = JSON.parse(formatJson([cursor, [...receipts.values()]])) as [bigint, Receipt[]];
+  const tracker = new AccountTracker(4, ...stored);
+  assert.equal(tracker.cursor, cursor);
+  const changes = tracker.applyPage(parseChangePage(getFeedPage("enforcement")));
+  assert.deepEqual([changes.length, [...tracker.receipts.keys()]], [1, [3n]]);
+  assert.throws(() => new AccountTracker(4, cursor, [{ id: "4" } as never]), { code: "malformed" });
+});

@@ -1,0 +1,129 @@
+"""Operators on loopback that give scripted responses."""
+
+import gzip
+import json
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Event, Thread
+
+import pytest
+
+from vectors import TEXTS, VECTORS
+from vidalia import Client, SignedRequest
+
+Reply = tuple[int, str] | None
+"""A status and a body, or None for no response. A batch gets the body as its list of results."""
+Script = list[Reply]
+"""An operator's replies in order; the last one repeats."""
+Routes = dict[str, Script]
+"""An operator's script for each path; any other path gets `not_found`."""
+Responder = Callable[[str, bytes], Reply]
+"""Returns the reply to a URL and a request body."""
+Behavior = Script | Routes | Responder
+ClientFactory = Callable[..., Client]
+
+PROOF = TEXTS["pledged"]
+NOW_MS = 900_000_000 * 2_000 + 1_499
+"""Within the period of `PROOF`."""
+PROOF_PATH = "/v1/receipts/2/proof"
+REQUEST = SignedRequest(
+    *(bytes.fromhex(VECTORS["requests"][0][name]) for name in ["id", "encoding"])
+)
+
+
+def build_refusal(code: str) -> Reply:
+    return 400, json.dumps({"code": code, "message": "refused"})
+
+
+def build_refused_status(code: str) -> Reply:
+    """Returns the status of one request of a batch."""
+    return 200, json.dumps({"status": "refused", "error": {"code": code, "message": "refused"}})
+
+
+def build_acknowledgment(text: str) -> Reply:
+    return 200, f'{{"status":"acknowledged","acknowledgment":{text}}}'
+
+
+NOT_READY = build_refusal("not_ready")
+"""The first reply of an operator that must answer after the others, whatever the order."""
+
+
+def report_time(unix_ms: int) -> Routes:
+    return {"/v1/status": [(200, json.dumps({"unix_ms": unix_ms}))]}
+
+
+def report_members(api_urls: Sequence[str]) -> Routes:
+    return {"/v1/info": [(200, json.dumps(build_registry(list(api_urls))))]}
+
+
+def select_script(behavior: Behavior, url: str, body: bytes) -> Script:
+    if callable(behavior):
+        return [behavior(url, body)]
+    if isinstance(behavior, list):
+        return behavior
+    path, _, query = url.partition("?")
+    if path == PROOF_PATH and "max_age_ms=" not in query:
+        return [build_refusal("malformed_request")]
+    return behavior.get(path, [build_refusal("not_found")])
+
+
+def start_operator(stack: ExitStack, behavior: Behavior) -> str:
+    shutdown = Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            content = self.rfile.read(int(self.headers.get("content-length", 0)))
+            script = select_script(behavior, self.path, content)
+            reply = script.pop(0) if len(script) > 1 else script[0]
+            if reply is None:
+                shutdown.wait()
+                return
+            with suppress(ConnectionError):
+                self.send_response_only(reply[0])
+                self.send_header("content-encoding", "gzip")
+                self.end_headers()
+                is_batch = "/batch" in self.path and reply[0] < 400
+                body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
+                self.wfile.write(gzip.compress(body.encode()))
+
+        do_POST = do_GET  # noqa: N815
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    server = stack.enter_context(Server(("127.0.0.1", 0), Handler))
+    Thread(target=server.serve_forever, args=[0.01]).start()
+    stack.callback(server.shutdown)
+    stack.callback(shutdown.set)
+    return f"http://127.0.0.1:{server.server_port}"
+
+
+def build_registry(api_urls: list[str]) -> dict[str, object]:
+    return {
+        "group_public_key": VECTORS["group_key"],
+        "operators": [{"api_url": api_url} for api_url in api_urls],
+    }
+
+
+@pytest.fixture(name="create_client")
+def provide_client_factory() -> Iterator[ClientFactory]:
+    with ExitStack() as stack:
+
+        def start_registry(
+            *scripts: Behavior,
+            mirrors: tuple[Behavior, ...] = (),
+            timeout_s: float = 20,
+            clock_error_ms: int = 0,
+        ) -> Client:
+            registry = build_registry([start_operator(stack, script) for script in scripts])
+            registry["mirrors"] = [{"api_url": start_operator(stack, item)} for item in mirrors]
+            client = Client(
+                registry, timeout_s=timeout_s, get_time_ms=lambda: NOW_MS + clock_error_ms
+            )
+            for routes in scripts:
+                if isinstance(routes, dict) and "/v1/info" not in routes:
+                    routes.update(report_members(client.registry.api_urls))
+            return stack.enter_context(client)
+
+        yield start_registry

@@ -1,0 +1,91 @@
+"""A client reports a refusal or an expiry only if it is certain."""
+
+import json
+import time
+
+import pytest
+
+from mock_operators import (
+    NOT_READY,
+    NOW_MS,
+    REQUEST,
+    ClientFactory,
+    Reply,
+    Routes,
+    build_acknowledgment,
+    build_refusal,
+    build_refused_status,
+    report_members,
+)
+from mock_operators import provide_client_factory as provide_client_factory
+from vectors import TEXTS
+from vidalia import RefusedError, SignedRequest, UnavailableError, UnknownOutcomeError
+
+HISTORY_PATH = f"/v1/requests/{REQUEST.id.hex()}/history"
+
+
+def build_history(first_timestamp_ms: int) -> Reply:
+    times = {"first_timestamp_ms": first_timestamp_ms, "last_timestamp_ms": 2 * NOW_MS}
+    return 200, json.dumps({"result": None, **times})
+
+
+@pytest.mark.parametrize("code", ["malformed_request", "too_large", "invalid_signature"])
+def test_report_unknown_outcome_after_errors_of_whole_calls(
+    create_client: ClientFactory, code: str
+) -> None:
+    client = create_client(*([build_refusal(code)] for _ in range(4)), timeout_s=0.5)
+    with pytest.raises(UnknownOutcomeError, match=REQUEST.id.hex()):
+        client.submit_request(REQUEST)
+
+
+def test_refuse_oversized_request_without_call(create_client: ClientFactory) -> None:
+    with pytest.raises(RefusedError, match="too_large"):
+        create_client([None], timeout_s=1).submit_request(SignedRequest(bytes(32), bytes(196_609)))
+
+
+def test_submit_past_refusals_of_removed_and_faulty_operator(create_client: ClientFactory) -> None:
+    false = ([build_refused_status("malformed_request")] for _ in range(2))
+    honest = ([NOT_READY, build_acknowledgment(TEXTS["committed"])] for _ in range(3))
+    assert create_client(*false, *honest).submit_request(REQUEST).result.outcome == "committed"
+
+
+@pytest.mark.parametrize(("member_count", "expected"), [(5, "expired"), (4, "unavailable")])
+def test_count_no_removed_operator_toward_expiry(
+    create_client: ClientFactory, member_count: int, expected: str
+) -> None:
+    operators: list[Routes] = [
+        {HISTORY_PATH: [reply]} for reply in [NOT_READY] * 3 + [build_history(0)] * 2
+    ]
+    client = create_client(*operators, timeout_s=3)
+    for routes in operators:
+        routes.update(report_members(client.registry.api_urls[:member_count]))
+    try:
+        actual: str = client.find_request(REQUEST).outcome
+    except UnavailableError:
+        actual = "unavailable"
+    assert actual == expected
+
+
+def test_fetch_acknowledgment_past_pruned_operators(create_client: ClientFactory) -> None:
+    path = f"/v1/requests/{REQUEST.id.hex()}"
+    complete = ({path: [NOT_READY, build_acknowledgment(TEXTS["committed"])]} for _ in range(2))
+    client = create_client({}, {}, *complete)
+    assert client.fetch_acknowledgment(REQUEST.id).result.outcome == "committed"
+
+
+def test_report_pruned_request_as_unavailable(create_client: ClientFactory) -> None:
+    client = create_client({HISTORY_PATH: [build_history(2 * NOW_MS)]})
+    with pytest.raises(UnavailableError, match="is unknown"):
+        client.fetch_acknowledgment(REQUEST.id)
+
+
+def test_look_up_expired_requests_of_page_within_one_timeout(create_client: ClientFactory) -> None:
+    requests = [SignedRequest(bytes([byte]) * 32, bytes([byte])) for byte in range(100)]
+    refusal = '{"status":"refused","error":{"code":"invalid_expiry","message":""}}'
+    routes: Routes = {f"/v1/requests/{request.id.hex()}/history": [None] for request in requests}
+    routes["/v1/requests/batch"] = [(200, ",".join([refusal] * 101))]
+    routes[f"/v1/requests/{REQUEST.id.hex()}"] = [build_acknowledgment(TEXTS["committed"])]
+    client, started_at = create_client(routes, timeout_s=4), time.monotonic()
+    names = [type(result).__name__ for result in client.submit_requests([*requests, REQUEST])]
+    assert names == ["UnknownOutcomeError"] * 100 + ["Acknowledgment"]
+    assert time.monotonic() - started_at < 8
