@@ -89,7 +89,7 @@ class Benchmark:
         if program:
             command = [*program, self.registry_file, key_file, recipient, *receipts]
         else:
-            table = self.write_table("receipt,to", *(f"{item},{recipient}" for item in receipts))
+            table = self.write_table("receipt_id,to", *(f"{item},{recipient}" for item in receipts))
             command = self.build_command(name, table, "--key", key_file)
         self.measure_command(f"{name}, {condition}", command, count)
 

@@ -1,8 +1,8 @@
 //! The file that `vidalia import` reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use vidalia_types::{AccountId, Mass, SiteId};
+use vidalia_types::{AccountId, Hash, Mass, SiteId, hash_parts};
 
 use crate::{
     Entry, FileFormat, ParsedFile, TableError, TermsFields, ValueError, build_number_key,
@@ -12,7 +12,8 @@ use crate::{
     parse_terms, parse_text,
     table::{Cells, Column, Table, define_column},
     text::{
-        normalize_id, normalize_keyword, normalize_name, parse_account, parse_commodity, parse_unit,
+        is_digits, normalize_id, normalize_keyword, normalize_name, parse_account, parse_commodity,
+        parse_id, parse_unit, unescape_text,
     },
 };
 
@@ -27,7 +28,8 @@ const COLUMNS: [Column; 9] = [
     define_column(&["pledgee", "pledged_to", "pledgee_number"], false),
     define_column(&["status"], false),
 ];
-/// The further columns of an export. The registry assigns ids and serials, so only `terms` is read.
+/// The further columns of an export. The registry assigns ids and serials, so those only
+/// identify the parts of a split.
 const EXPORT_COLUMNS: [Column; 3] = [
     define_column(&["receipt_id"], false),
     define_column(&["serial"], false),
@@ -46,6 +48,8 @@ struct BookParser<'a> {
     included_columns: Vec<String>,
     /// The line of each receipt number's key.
     number_lines: BTreeMap<String, usize>,
+    /// The ids of the exported rows, by the key of their number, their serial and their terms.
+    part_ids: BTreeMap<(String, u64, Hash), BTreeSet<u64>>,
 }
 
 /// Parses a book. Each of `included_columns` must exist, and becomes a field of the terms.
@@ -92,6 +96,7 @@ pub fn parse_book(
         dates: DateParser::new(table.iterate_column("issue_date"), format.date_order),
         included_columns,
         number_lines: BTreeMap::new(),
+        part_ids: BTreeMap::new(),
     };
     Ok(table.parse_rows(|cells| parser.parse_entry(cells)))
 }
@@ -135,8 +140,23 @@ impl BookParser<'_> {
         Some(entry)
     }
 
+    /// Returns `NUMBER/N` if the row is part N > 1 of a split receipt in an export.
+    ///
+    /// The first part keeps `number` and the others are counted, so an import into a site that has
+    /// the original or another division of it finds a number with another quantity, and stops.
+    fn build_part_number(&mut self, number: &str, cells: &Cells) -> Option<String> {
+        let [id, serial] = ["receipt_id", "serial"].map(|name| parse_id(cells.get_cell(name)).ok());
+        let (id, serial, key) = (id?, serial?, build_number_key(number));
+        let terms = hash_parts(&[cells.get_cell("terms").as_bytes()]);
+        let ids = (self.part_ids.entry((key.clone(), serial, terms))).or_default();
+        // With a suffix, the leading zeros of an integer would become significant.
+        let prefix = if is_digits(&key) { &key } else { number };
+        (ids.insert(id) && ids.len() > 1).then(|| format!("{prefix}/{}", ids.len()))
+    }
+
     fn parse_unique_number(&mut self, cells: &mut Cells) -> Option<String> {
         let number = cells.parse_cell("receipt_number", parse_receipt_number)?;
+        let number = self.build_part_number(&number, cells).unwrap_or(number);
         let first_line = *self
             .number_lines
             .entry(build_number_key(&number))
@@ -173,8 +193,7 @@ impl BookParser<'_> {
 
 /// Returns the further fields in the `terms` cell of an export.
 fn parse_exported_fields(cell: &str) -> Result<TermsFields, ValueError> {
-    let mut fields =
-        parse_terms(cell.trim_start_matches('\'').as_bytes()).ok_or(ValueError::Terms)?;
+    let mut fields = parse_terms(unescape_text(cell).as_bytes()).ok_or(ValueError::Terms)?;
     fields.retain(|key, _| !STANDARD_FIELDS.contains(&key.as_str()));
     Ok(fields)
 }

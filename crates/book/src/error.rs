@@ -24,6 +24,11 @@ pub enum TableError {
     Quote(usize),
     #[error("no header row; expected a CSV file with the columns {0}")]
     NoHeader(String),
+    #[error(
+        "line {line}: a data row precedes the header in line {header_line}; move the header above \
+         all rows, or delete line {line} if it is a title"
+    )]
+    RowAboveHeader { line: usize, header_line: usize },
     #[error("line {line}: the header has no column {names}; add or rename it")]
     MissingColumns { line: usize, names: String },
     #[error("line {line}: more than one column means {name}; rename all but one")]
@@ -45,10 +50,10 @@ pub enum TableError {
     )]
     NumberWithoutSite,
     #[error(
-        "with a site, the column receipt is ambiguous; name it receipt_number for the numbers of \
+        "the column receipt is ambiguous; name it receipt_number for the numbers of \
          the warehouse, or receipt_id for the ids of the registry"
     )]
-    SiteWithoutNumber,
+    AmbiguousReceiptColumn,
     #[error("{0:?} is a standard column and cannot be included again")]
     StandardColumn(String),
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use vidalia_types::{Mass, Receipt, ReceiptStatus, Terms};
+use vidalia_types::{AccountId, Mass, Receipt, ReceiptStatus, Terms};
 
 use crate::{Totals, get_issue_unit, parse_terms, text::escape_text};
 
@@ -22,6 +22,11 @@ const HEADER: [&str; 12] = [
     "serial",
     "terms",
 ];
+
+/// Returns whether `bytes`, which have no byte-order mark, start with the header of an export.
+pub fn is_export(bytes: &[u8]) -> bool {
+    bytes.starts_with(HEADER.join(",").as_bytes())
+}
 
 /// Writes one row for each receipt, and sums the active ones.
 pub struct ExportWriter<W: Write> {
@@ -70,10 +75,12 @@ impl<W: Write> ExportWriter<W> {
             issue_date
                 .parse::<jiff::civil::Date>()
                 .map_or_else(|_| escape_text(issue_date), |date| date.to_string()),
-            receipt
-                .pledgee
-                .map(|pledgee| pledgee.to_string())
-                .unwrap_or_default(),
+            match receipt.pledgee {
+                None => String::new(),
+                // An import refuses a plain 0.
+                Some(pledgee @ AccountId(0)) => pledgee.to_checksummed(),
+                Some(pledgee) => pledgee.to_string(),
+            },
             status.to_owned(),
             receipt.id.to_string(),
             terms.serial.to_string(),

@@ -27,7 +27,7 @@ pub use amount::Amount;
 pub use book::{Book, parse_book};
 pub use entry::{Entry, TermsFields, build_number_key, get_issue_unit, parse_terms};
 pub use error::{RowError, TableError, ValueError};
-pub use export::ExportWriter;
+pub use export::{ExportWriter, is_export};
 pub use format::{BushelWeight, DateOrder, DecimalSeparator, FileFormat, TextEncoding};
 pub use records::Row;
 pub use table::ParsedFile;

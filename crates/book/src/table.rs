@@ -5,7 +5,7 @@ use csv::StringRecord;
 use crate::{
     FileFormat, Row, RowError, TableError, ValueError,
     records::{check_quotes, decode_text, read_records},
-    text::{normalize_heading, normalize_keyword, unwrap_text_formula},
+    text::{normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
 };
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -138,7 +138,29 @@ impl Table {
                 names,
             });
         }
+        // Each line is read separately, because a title may have an unclosed quote.
+        let data_row = (text[..header_offset].lines().zip(1..))
+            .flat_map(|(line_text, line)| read_records(line_text, delimiter, line))
+            .find(|record| table.is_data_row(&record.value, columns));
+        if let Some(record) = data_row {
+            return Err(TableError::RowAboveHeader {
+                line: record.line,
+                header_line: line,
+            });
+        }
         Ok(table)
+    }
+
+    /// Returns whether `record` fills more than half of the required `columns`, at least one with
+    /// an account id. Every kind of file requires an account, so this holds for every valid row.
+    fn is_data_row(&self, record: &StringRecord, columns: &[Column]) -> bool {
+        let required_columns = columns.iter().filter(|column| column.is_required);
+        // Without `check_quotes`, a cell keeps its quotes if a space precedes them.
+        let mut values = (required_columns.clone())
+            .map(|column| self.get_cell(record, column.names[0]).trim_matches('"'))
+            .filter(|cell| !cell.is_empty());
+        2 * values.clone().count() > required_columns.count()
+            && values.any(|cell| parse_account(cell).is_ok())
     }
 
     /// Returns whether the first column has ascending integers, as the index of a data frame does.
@@ -194,7 +216,7 @@ impl Table {
             .iter()
             .enumerate()
             .filter(|(_, cell)| !cell.is_empty());
-        cells.find_map(|(index, cell)| {
+        let cell_error = cells.find_map(|(index, cell)| {
             let role = self.roles.get(index).unwrap_or(&Role::Unnamed);
             let message = if *role == Role::Unnamed {
                 // An unquoted delimiter also shifts the values before this one.
@@ -209,7 +231,22 @@ impl Table {
                 _ => &format!("column {}", index + 1),
             };
             Some(RowError::new(*line, column, cell, message))
-        })
+        });
+        // An empty surplus cell also indicates shifted values.
+        let (cell_count, column_count) = (record.len(), self.roles.len());
+        if cell_error.is_some() || cell_count <= column_count {
+            return cell_error;
+        }
+        let message = format!(
+            "the row has {cell_count} cells and the header {column_count}; quote the value that \
+             contains the field separator, or delete the surplus separator"
+        );
+        Some(RowError::new(
+            *line,
+            &format!("column {cell_count}"),
+            "",
+            message,
+        ))
     }
 
     pub(crate) fn iterate_column(&self, name: &str) -> impl Iterator<Item = &str> {
@@ -306,7 +343,7 @@ impl<'a> Cells<'a> {
 }
 
 /// Returns the delimiter, line, byte offset and cells of the first row that has every
-/// required column.
+/// required column and two known ones. One alone is a label such as `To:`.
 fn find_header(
     text: &str,
     columns: &[Column],
@@ -322,6 +359,7 @@ fn find_header(
             .collect()
     };
     let mut error = TableError::NoHeader(list_missing(&[]).join(", "));
+    let mut label_row = None;
     let (mut offset, mut min_missing_count) = (0, list_missing(&[]).len());
     for (line, line_text) in (1..=MAX_HEADER_LINES).zip(text.split_inclusive('\n')) {
         for delimiter in DELIMITERS {
@@ -333,6 +371,12 @@ fn find_header(
             };
             let names = Vec::from_iter(record.value.iter().map(normalize_heading));
             let missing = list_missing(&names);
+            let is_known = |name: &&String| columns.iter().any(|column| column.has_name(name));
+            if missing.is_empty() && names.iter().filter(is_known).count() < 2 {
+                // Without a better row, the caller names the columns that this one lacks.
+                label_row.get_or_insert((delimiter, line, offset, record.value));
+                continue;
+            }
             if missing.is_empty() {
                 return Ok((delimiter, line, offset, record.value));
             }
@@ -346,5 +390,5 @@ fn find_header(
         }
         offset += line_text.len();
     }
-    Err(error)
+    label_row.ok_or(error)
 }

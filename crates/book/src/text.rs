@@ -9,6 +9,8 @@ use crate::ValueError;
 
 /// Marks a cell as text for a spreadsheet.
 const TEXT_MARKER: char = '\'';
+/// A spreadsheet that does not split at commas ignores the quotes of a cell, and may split it here.
+const CELL_SEPARATORS: [char; 4] = [';', '\t', '\n', '\r'];
 /// A spreadsheet saves a longer integer with an exponent.
 const MAX_UNCHANGED_DIGITS: usize = 11;
 const SPREADSHEET_ERRORS: [&str; 7] = [
@@ -29,10 +31,11 @@ const MONTHS: [&str; 12] = [
     "december",
 ];
 
-/// Returns `cell` in Unicode normal form C, with plain spaces, and without the marker of
+/// Returns `cell` in Unicode normal form C, with plain spaces, and without the markers of
 /// `escape_text`.
 pub fn parse_text(cell: &str) -> Result<String, ValueError> {
-    let text = cell.strip_prefix(TEXT_MARKER).unwrap_or(cell).trim();
+    let text = unescape_text(cell);
+    let text = text.trim();
     if text.is_empty() {
         return Err(ValueError::Empty);
     }
@@ -52,8 +55,26 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
     Ok(text.nfc().map(replace_space).collect())
 }
 
+/// Returns whether `segment` starts with a formula, after any spaces, quotes and markers.
+fn is_formula(segment: &str) -> bool {
+    (segment.trim_start_matches([' ', '"', TEXT_MARKER])).starts_with(['=', '+', '-', '@'])
+}
+
+/// Inverts `escape_text`.
+pub(crate) fn unescape_text(cell: &str) -> String {
+    if !cell.starts_with(TEXT_MARKER) {
+        return cell.to_owned();
+    }
+    let segments = cell.split_inclusive(CELL_SEPARATORS).enumerate();
+    String::from_iter(segments.map(|(index, segment)| {
+        (segment.strip_prefix(TEXT_MARKER))
+            .filter(|rest| index == 0 || is_formula(rest))
+            .unwrap_or(segment)
+    }))
+}
+
 /// Returns `text`, with a marker if a spreadsheet might read it as a formula, a date, a boolean or
-/// a number that it saves differently.
+/// a number that it saves differently. A formula after one of `CELL_SEPARATORS` gets one too.
 pub(crate) fn escape_text(text: &str) -> String {
     let keyword = normalize_keyword(text);
     let first_word = keyword
@@ -64,11 +85,16 @@ pub(crate) fn escape_text(text: &str) -> String {
         && !matches!(keyword.as_str(), "true" | "false");
     let is_integer =
         text.len() <= MAX_UNCHANGED_DIGITS && !text.starts_with('0') && is_digits(text);
-    if is_word || is_integer || text.is_empty() {
-        text.to_owned()
-    } else {
-        format!("{TEXT_MARKER}{text}")
+    let segments = text.split_inclusive(CELL_SEPARATORS);
+    if (is_word || is_integer) && !segments.clone().any(is_formula) {
+        return text.to_owned();
     }
+    let mut cell = String::new();
+    for (index, segment) in segments.enumerate() {
+        cell.extend((index == 0 || is_formula(segment)).then_some(TEXT_MARKER));
+        cell.push_str(segment);
+    }
+    cell
 }
 
 /// Returns `cell` in lowercase, with compatibility characters such as full-width digits and

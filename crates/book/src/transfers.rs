@@ -83,8 +83,8 @@ pub fn parse_transfers(
     let has_site = default_site.is_some() || table.has_column("site");
     if !table.has_column("receipt_number") {
         table.require_column("receipt")?;
-        if has_site && table.names.iter().any(|name| name == "receipt") {
-            return Err(TableError::SiteWithoutNumber);
+        if table.names.iter().any(|name| name == "receipt") {
+            return Err(TableError::AmbiguousReceiptColumn);
         }
     } else if !has_site && !table.has_column("receipt") {
         return Err(TableError::NumberWithoutSite);

@@ -285,7 +285,18 @@ fn publish_only_included_columns() {
     );
 }
 
-fn write_entry(writer: &mut ExportWriter<&mut Vec<u8>>, entry: &Entry) {
+/// Returns the export of `entries`, each with the id of its receipt.
+fn export_entries<'a>(entries: impl IntoIterator<Item = (u64, &'a Entry)>) -> String {
+    let mut bytes = Vec::new();
+    let mut writer = ExportWriter::new(&mut bytes).unwrap();
+    for (id, entry) in entries {
+        write_entry(&mut writer, id, entry);
+    }
+    writer.finish().unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+fn write_entry(writer: &mut ExportWriter<&mut Vec<u8>>, id: u64, entry: &Entry) {
     let Issuance {
         site,
         serial,
@@ -298,7 +309,7 @@ fn write_entry(writer: &mut ExportWriter<&mut Vec<u8>>, entry: &Entry) {
     } = entry.build_issuance(SiteId(0), 0).unwrap();
     let status = ReceiptStatus::Active;
     let receipt = Receipt {
-        id: ReceiptId(0),
+        id: ReceiptId(id),
         holder,
         pledgee,
         quantity,
@@ -347,7 +358,7 @@ fn export_text_as_text_and_import_it_unchanged() {
     let mut bytes = Vec::new();
     let mut writer = ExportWriter::new(&mut bytes).unwrap();
     for entry in &entries {
-        write_entry(&mut writer, entry);
+        write_entry(&mut writer, 0, entry);
     }
     writer
         .finish()
@@ -369,6 +380,61 @@ fn export_text_as_text_and_import_it_unchanged() {
         );
     }
     assert_eq!(get_entries(parse(&text)), entries);
+}
+
+#[test]
+fn escape_formula_after_any_separator() {
+    let template = get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1);
+    let build_entry = |text: &str| Entry {
+        grade: text.to_owned(),
+        further_fields: [("note".into(), text.to_owned())].into(),
+        ..template.clone()
+    };
+    for text in ["No. 2;=1+1;dry", "a; @b", "a;\"+1", "a;'-1", "1;'b'", "a;b"] {
+        let entry = build_entry(text);
+        assert_eq!(get_entries(parse(&export_entries([(0, &entry)]))), [entry]);
+        for separator in [";", "\t", "\n", "\r"] {
+            let export = export_entries([(0, &build_entry(&text.replace(';', separator)))]);
+            for cell in export.split([';', '\t', '\n', '\r']) {
+                let value = cell.trim_start_matches([' ', '"']);
+                assert!(!value.starts_with(['=', '+', '-', '@']), "{export}");
+            }
+        }
+    }
+}
+
+#[test]
+fn import_exported_parts_and_pledge_to_account_zero() {
+    let entry = Entry {
+        receipt_number: "0017".to_owned(),
+        pledgee: Some(AccountId(0)),
+        ..get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1)
+    };
+    let expected = ["0017", "17/2", "17/3"].map(|number| Entry {
+        receipt_number: number.to_owned(),
+        ..entry.clone()
+    });
+    let export = export_entries([4, 5, 8].map(|id| (id, &entry)));
+    assert_eq!(get_entries(parse(&export)), expected);
+    // A repeated row is no further part, and neither is a receipt with other terms.
+    let other = Entry {
+        grade: "other".to_owned(),
+        ..entry.clone()
+    };
+    for last_row in [(4, &entry), (5, &entry), (8, &other)] {
+        let book = parse(&export_entries([(4, &entry), (5, &entry), last_row]));
+        assert_eq!(
+            Vec::from_iter(book.errors.iter().map(|error| error.line)),
+            [4]
+        );
+    }
+}
+
+#[test]
+fn skip_addressee_line_above_header() {
+    let text = b"To:,Prairie Bank\nreceipt_id,to\n7,42";
+    let file = parse_transfers(text, &FileFormat::default(), None).unwrap();
+    assert_eq!((file.row_count, file.rows[0].line), (1, 3));
 }
 
 #[test]
@@ -395,7 +461,7 @@ fn parse_transfers_and_refuse_numbers_as_ids() {
         ("Receipt No.,To", "pass --site"),
         ("Receipt №,To", "pass --site"),
         ("site,receipt,to", "name it receipt_number"),
-        ("receipt,to,quantity", "no column unit"),
+        ("receipt_id,to,quantity", "no column unit"),
         ("to", "no column receipt"),
     ] {
         let error = parse_transfers(header.as_bytes(), &format, None).unwrap_err();
@@ -458,6 +524,45 @@ fn name_row_of_subtotals_in_one_error() {
     ));
     assert_eq!((book.rows.len(), book.errors.len()), (1, 1));
     assert!(book.errors[0].message.contains("row of totals"));
+}
+
+#[test]
+fn refuse_row_with_more_cells_than_header() {
+    let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
+    for (other_rows, expected_count) in [("", 0), ("B,2024-10-14,43,corn,2,kg,980,", 1)] {
+        let book = parse(&format!(
+            "{header}\nA,2024-10-14,42,corn,2,kg,25,401,\n{other_rows}"
+        ));
+        assert_eq!((book.rows.len(), book.errors.len()), (expected_count, 1));
+        assert_eq!(book.errors[0].line, 2);
+        assert!(book.errors[0].message.contains("9 cells and the header 8"));
+    }
+}
+
+#[test]
+fn refuse_ambiguous_receipt_heading_without_site() {
+    let format = FileFormat::default();
+    let error = parse_transfers(b"Receipt,Commodity,To\n1001,corn,43", &format, None).unwrap_err();
+    assert!(error.to_string().contains("column receipt is ambiguous"));
+    let file = parse_transfers(b"receipt,receipt_number,to\n7,1001,43", &format, None).unwrap();
+    assert_eq!(file.rows[0].value.id, Some(ReceiptId(7)));
+}
+
+#[test]
+fn refuse_data_rows_above_header() {
+    let format = FileFormat::default();
+    let book = format!("Title\n\n{ROWS}{HEADER}");
+    let transfers = b"Date;2026-10-14\n\n1007;ACC-42-69\nreceipt_id;to\n8;42";
+    for error in [
+        parse_book(book.as_bytes(), &format, &[]).unwrap_err(),
+        parse_transfers(transfers, &format, None).unwrap_err(),
+    ] {
+        let message = error.to_string();
+        assert!(
+            message.starts_with("line 3: a data row precedes"),
+            "{message}"
+        );
+    }
 }
 
 #[test]

@@ -143,7 +143,7 @@ pub fn build_csv_target() -> Target {
          A-17,42,corn,\"dry, clean\",25401.2,kg,2026-10-14,7\n",
         "\u{feff}receipt_number;holder;commodity;grade;quantity;unit;issue_date\r\n\
          18;43;wheat;Qualité 1;1.200,5;bu;31.10.2026\r\n",
-        "receipt,to\n1,2\n",
+        "receipt_id,to\n1,2\n",
         ",Site,Receipt #,To,Quantity,Unit\n0,1,=\"017\",2,5.5,bu (34 lb)\n",
     ];
     Target::new(seed_inputs.map(Vec::from), |input| {

@@ -116,12 +116,19 @@ impl HistoryIndex {
             if listed_id.replace(id) != Some(id) {
                 heights = self.list_receipt_heights(id, last_height.min(tree_height))?;
             }
-            let height = heights.pop().ok_or(HistoryError::Pruned(Height(1)))?;
-            let Selection { block, matches } = select_requests(&self.log, height, |request| {
-                let mut changes = request.changes.iter();
-                (changes.any(|change| change.receipt == Some(id) || change.parts.contains(&id)))
-                    .then(|| (request.changes.to_vec(), request.raw.get_body().len()))
-            })?;
+            let height = heights.pop().ok_or(HistoryError::Pruned(Height(1)));
+            let selection = height.and_then(|height| {
+                select_requests(&self.log, height, |request| {
+                    let mut changes = request.changes.iter();
+                    (changes.any(|change| change.receipt == Some(id) || change.parts.contains(&id)))
+                        .then(|| (request.changes.to_vec(), request.raw.get_body().len()))
+                })
+            });
+            let Selection { block, matches } = match selection {
+                // The client may need only the newer requests. Its next page gets the error.
+                Err(HistoryError::Pruned(_)) if !entries.is_empty() => break,
+                selection => selection?,
+            };
             let mut indexes = Vec::new();
             for (index, (changes, body_bytes)) in matches.into_iter().rev() {
                 let steps = changes

@@ -101,4 +101,15 @@ fn page_title_within_blocks_and_beyond_one_index_lookup() {
     }
     let without_issue = index.prove_title_page(&mut walk, (last_height, log.height), 7);
     assert!(matches!(without_issue, Err(HistoryError::Pruned(_))));
+    // A page ends at the oldest request that the history has.
+    let [start, end] = [3, 0].map(|version| {
+        TitleWalk(Some(VersionedReceipt {
+            id: RECEIPT,
+            version,
+        }))
+    });
+    walk = start;
+    let page = index.prove_title_page(&mut walk, (log.height, log.height), 7);
+    assert!(!page.unwrap().is_empty());
+    assert_eq!(walk, end);
 }

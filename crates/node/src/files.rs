@@ -10,6 +10,8 @@ use std::{
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
+use crate::output_file::{OutputFile, PUBLIC_MODE, ReplacementCheck};
+
 /// Largest text file; a genesis with 128 operators and 10,000 sites has about 3 MB.
 const MAX_TEXT_BYTES: u64 = 16 * 1024 * 1024;
 
@@ -89,26 +91,62 @@ pub fn check_replaceable(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces `path` atomically, so that a concurrent reader never sees a part of `text`. A path
-/// that is not a regular file, such as `/dev/stdout`, is written directly. Refuses a `path` that
-/// fails `check_replaceable`.
-pub fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
-    check_replaceable(path).map_err(|cause| FileError::new(path, cause))?;
-    let replace_file = || {
-        let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)
-    };
-    let result = match path.symlink_metadata() {
-        Ok(metadata) if !metadata.is_file() => fs::write(path, text),
-        _ => replace_file(),
-    };
+/// Writes `bytes` to `path` through an [`OutputFile`].
+pub fn write_file(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+    check_replacement: ReplacementCheck,
+) -> Result<(), FileError> {
+    let result = OutputFile::create_file(path, mode, check_replacement).and_then(|mut file| {
+        file.write_all(bytes)?;
+        file.commit_file()
+    });
     result.map_err(|cause| FileError::new(path, cause))
 }
 
+/// Replaces `path` atomically and durably, unless it fails `check_replaceable`.
+pub fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
+    write_file(path, text.as_bytes(), PUBLIC_MODE, &check_replaceable)
+}
+
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    write_checked_json(path, value, &check_replaceable)
+}
+
+/// Like `write_json`, with `check_replacement` in place of `check_replaceable`.
+pub fn write_checked_json(
+    path: &Path,
+    value: &impl Serialize,
+    check_replacement: ReplacementCheck,
+) -> Result<(), FileError> {
     let text = serde_json::to_string_pretty(value).map_err(|cause| FileError::new(path, cause))?;
-    write_text(path, &(text + "\n"))
+    write_file(
+        path,
+        (text + "\n").as_bytes(),
+        PUBLIC_MODE,
+        check_replacement,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_pem_private_key_and_replace_certificate() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for label in [
+            "PRIVATE KEY",
+            "EC PRIVATE KEY",
+            "OPENSSH PRIVATE KEY",
+            "CERTIFICATE",
+        ] {
+            let pem = format!("comment\r\n-----BEGIN {label}-----\r\nAA==\r\n");
+            fs::write(&file, &pem).unwrap();
+            let is_key = label != "CERTIFICATE";
+            assert_eq!(write_text(file.path(), "new").is_err(), is_key, "{label}");
+            assert_eq!(read_text(file.path()).unwrap() == pem, is_key, "{label}");
+        }
+    }
 }

@@ -33,6 +33,7 @@ mod metered_scheme;
 mod metrics;
 pub mod mirror_metrics;
 mod node;
+pub mod output_file;
 pub mod preflight;
 pub mod shutdown;
 pub mod transport;

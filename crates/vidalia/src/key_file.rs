@@ -1,14 +1,19 @@
 //! The file that holds an account's signing key.
 
-use std::{io::Write, path::Path};
+use std::{io, path::Path};
 
 use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, derive_test_account_key};
-use vidalia_node::files::{FileError, read_text};
+use vidalia_node::{
+    files::{FileError, read_text, write_file},
+    output_file::PRIVATE_MODE,
+};
 use vidalia_types::AccountId;
 use zeroize::Zeroizing;
 
 const KEY_FILE_VERSION: u8 = 1;
+/// Exceeds the length of a written file, so that no reallocation leaves a copy of the seed.
+const KEY_FILE_CAPACITY: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,43 +84,28 @@ pub fn save_key(
     account: Option<AccountId>,
     key: &SigningKey,
 ) -> Result<(), FileError> {
-    let is_new_file = path.symlink_metadata().is_err();
-    if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+    let check_replacement = |path: &Path| {
         let (existing_account, existing_key) = load_key(path).map_err(|_| {
-            FileError::new(
-                path,
-                "the file exists and may be a damaged key; remove it first",
-            )
+            io::Error::other("the file exists and may be a damaged key; remove it first")
         })?;
         let test_key =
             existing_account.map(|account| derive_test_account_key(account).get_public_key());
         if ![test_key, Some(key.get_public_key())].contains(&Some(existing_key.get_public_key())) {
-            return Err(FileError::new(
-                path,
+            return Err(io::Error::other(
                 "the file holds another key; remove it first",
             ));
         }
-    }
+        Ok(())
+    };
     let stored = StoredKey {
         format_version: KEY_FILE_VERSION,
         account,
         seed: const_hex::encode(key.get_seed().as_slice()).into(),
     };
-    let write_file = || -> std::io::Result<()> {
-        let directory = std::path::absolute(path)?.with_file_name(".");
-        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-        serde_json::to_writer(&mut file, &stored)?;
-        writeln!(file)?;
-        file.as_file().sync_all()?;
-        if is_new_file {
-            // Another process may have created `path` since the check.
-            file.persist_noclobber(path)?;
-        } else {
-            file.persist(path)?;
-        }
-        std::fs::File::open(directory)?.sync_all()
-    };
-    write_file().map_err(|cause| FileError::new(path, cause))
+    let mut bytes = Zeroizing::new(Vec::with_capacity(KEY_FILE_CAPACITY));
+    serde_json::to_writer(&mut *bytes, &stored).map_err(|cause| FileError::new(path, cause))?;
+    bytes.push(b'\n');
+    write_file(path, &bytes, PRIVATE_MODE, &check_replacement)
 }
 
 #[cfg(test)]

@@ -15,11 +15,12 @@ use vidalia_node::{
     config::Config,
     core_dumps::disable_core_dumps,
     directories::Directories,
-    files::{read_json, write_json},
+    files::{read_json, write_checked_json},
 };
 use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestState};
 
 use super::{
+    documents::files::parse_replaced_file,
     governance::{
         addresses::{check_public_addresses, derive_listen_address},
         identities::read_signed_identities,
@@ -145,7 +146,11 @@ pub fn write_genesis(arguments: GenesisArguments, output: Output) -> CommandResu
         has_incompressible_terms: arguments.incompressible_terms,
     });
     let genesis = build_genesis(arguments.name, parameters, operators, sites, test_state)?;
-    write_json(&arguments.output, &genesis)?;
+    write_checked_json(&arguments.output, &genesis, &|path| {
+        parse_replaced_file(path, "this genesis", |bytes| {
+            (serde_json::from_slice::<Genesis>(bytes).ok()? == genesis).then_some(())
+        })
+    })?;
     report_registry_id(&genesis, output)
 }
 

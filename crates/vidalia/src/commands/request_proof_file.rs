@@ -1,49 +1,50 @@
-//! The `--output` of a write command.
+//! The `--output` of a write command. The file keeps every request proof that it has.
 
 use std::{
     cell::RefCell,
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::File,
+    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     rc::Rc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use vidalia_cli::output::get_variant_name;
 use vidalia_client::SignedRequest;
-use vidalia_node::files::{FileError, check_replaceable, write_json};
+use vidalia_node::{
+    files::{FileError, write_checked_json},
+    output_file::{OutputFile, PUBLIC_MODE},
+};
 use vidalia_types::Acknowledgment;
 use vidalia_verify::{RequestProof, parse_large_document};
 
-use super::documents::files::{read_document, write_compact_json};
+use super::documents::files::{parse_replaced_file, write_compact_json};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct RequestProofFile {
-    /// Write a proof of the content and the outcome of each request to this file
+    /// Add a proof of the content and the outcome of each request to this file
     #[arg(long = "output", value_name = "FILE", global = true, value_parser = parse_writable_path)]
     proof_path: Option<PathBuf>,
     #[arg(skip)]
     unsaved_proofs: Rc<RefCell<Vec<RequestProof>>>,
 }
 
-/// Refuses a path that cannot be written or holds a key, before a request is sent.
-fn parse_writable_path(text: &str) -> std::io::Result<PathBuf> {
+/// Refuses a path that cannot be written or holds another kind of file, before a request is sent.
+fn parse_writable_path(text: &str) -> io::Result<PathBuf> {
     let path = std::path::absolute(text)?;
-    check_replaceable(&path)?;
-    match path.parent() {
-        _ if path.is_dir() => return Err(std::io::ErrorKind::IsADirectory.into()),
-        Some(directory) if path.is_file() || !path.exists() => {
-            drop(tempfile::tempfile_in(directory)?)
-        }
-        _ => {}
-    }
+    OutputFile::create_file(&path, PUBLIC_MODE, &|path| {
+        read_saved_proofs(path)?;
+        // `lock_proof_list` needs write access.
+        File::options().append(true).open(path).map(drop)
+    })?;
     Ok(path)
 }
 
 /// Waits for an exclusive lock on `path`, which it creates if necessary. Returns `None` for a
 /// device or a pipe.
-fn lock_proof_list(path: &Path) -> std::io::Result<Option<File>> {
+fn lock_proof_list(path: &Path) -> io::Result<Option<File>> {
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         return Ok(None);
     }
@@ -63,7 +64,7 @@ fn build_proof(request: &SignedRequest, acknowledgment: &Acknowledgment) -> Requ
 }
 
 impl RequestProofFile {
-    /// Replaces the file with the proof of the command's one request.
+    /// Adds the proof of the command's one request to the file.
     pub fn write_proof(
         &self,
         request: &SignedRequest,
@@ -72,7 +73,7 @@ impl RequestProofFile {
         let Some(path) = &self.proof_path else {
             return Ok(());
         };
-        write_json(path, &build_proof(request, acknowledgment)).map_err(|error| {
+        save_request_proof(path, build_proof(request, acknowledgment)).map_err(|error| {
             let outcome = get_variant_name(&acknowledgment.result.outcome);
             anyhow::anyhow!(
                 "request {} has the outcome {outcome}, but its proof was not saved: {error}",
@@ -93,8 +94,6 @@ impl RequestProofFile {
         &self,
         submission: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        // A file with other content is refused before a request is sent.
-        self.append_proofs()?;
         let result = submission.await;
         self.append_proofs().and(result)
     }
@@ -103,31 +102,66 @@ impl RequestProofFile {
         let Some(path) = &self.proof_path else {
             return Ok(());
         };
-        let _lock = lock_proof_list(path).map_err(|cause| FileError::new(path, cause))?;
-        let mut proofs = read_proof_list(path)
-            .context("--output must be a new file or a list of request proofs")?;
-        proofs.append(&mut self.unsaved_proofs.borrow_mut());
-        let mut ids = BTreeSet::new();
-        proofs.retain(|proof| ids.insert(proof.request.result.request_id));
-        Ok(write_compact_json(path, &proofs)?)
+        save_request_proofs(path, self.unsaved_proofs.take(), true)
     }
 
-    /// Replaces the file with the last recorded proof, if there is one.
+    /// Adds the last recorded proof to the file, if there is one.
     pub fn write_last_proof(&self) -> Result<()> {
         let last = self
             .proof_path
             .as_ref()
             .zip(self.unsaved_proofs.take().pop());
-        Ok(last.map_or(Ok(()), |(path, proof)| write_json(path, &proof))?)
+        last.map_or(Ok(()), |(path, proof)| save_request_proof(path, proof))
     }
 }
 
-fn read_proof_list(path: &Path) -> Result<Vec<RequestProof>, FileError> {
-    if !path
-        .metadata()
-        .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
-    {
-        return Ok(Vec::new());
+/// Writes `proof` to `path`, as a list if the file has a list or the proof of another request.
+pub fn save_request_proof(path: &Path, proof: RequestProof) -> Result<()> {
+    save_request_proofs(path, vec![proof], false)
+}
+
+/// Adds `new_proofs` to those at `path`. Unless `is_list` or the file has a list, a sole proof is
+/// written as an object.
+fn save_request_proofs(path: &Path, new_proofs: Vec<RequestProof>, is_list: bool) -> Result<()> {
+    let build_error = |cause| FileError::new(path, cause);
+    let lock = lock_proof_list(path).map_err(build_error)?;
+    let (mut proofs, was_list) = match &lock {
+        Some(file) if file.metadata().map_err(build_error)?.len() > 0 => {
+            read_saved_proofs(path).map_err(build_error)?
+        }
+        _ => (Vec::new(), false),
+    };
+    let get_id = |proof: &RequestProof| proof.request.result.request_id;
+    let mut indexes = BTreeMap::from_iter(proofs.iter().map(get_id).zip(0..));
+    for proof in new_proofs {
+        let id = get_id(&proof);
+        let index = *indexes.entry(id).or_insert(proofs.len());
+        if index == proofs.len() {
+            proofs.push(proof);
+            continue;
+        }
+        // A restart may have declared the block of the saved proof lost.
+        let message =
+            format!("the file proves another execution of request {id}; choose another name");
+        ensure!(
+            proofs[index].request == proof.request,
+            FileError::new(path, message)
+        );
+        proofs[index] = proof;
     }
-    parse_large_document(&read_document(path)?).map_err(|cause| FileError::new(path, cause))
+    // `proofs` has the whole content, which `lock` keeps unchanged.
+    let accept_file = |_: &Path| Ok(());
+    Ok(match &proofs[..] {
+        [proof] if !is_list && !was_list => write_checked_json(path, proof, &accept_file),
+        _ => write_compact_json(path, &proofs, &accept_file),
+    }?)
+}
+
+/// Returns the proofs in the nonempty file at `path`, and whether they are a JSON list.
+fn read_saved_proofs(path: &Path) -> io::Result<(Vec<RequestProof>, bool)> {
+    parse_replaced_file(path, "a request proof or a list of them", |bytes| {
+        (parse_large_document(bytes).map(|proofs| (proofs, true)))
+            .or_else(|_| parse_large_document(bytes).map(|proof| (vec![proof], false)))
+            .ok()
+    })
 }

@@ -15,13 +15,16 @@ use vidalia_client::get_unix_ms;
 use vidalia_crypto::Bls;
 use vidalia_node::{
     directories::Directories,
-    files::{FileError, read_json, read_limited_text, write_json},
+    files::{FileError, read_json, read_limited_text},
     load_secrets, prepare_storage,
 };
 use vidalia_replica::{OperatorReport, RestartError, RestartFile, StoppedOperator, draft_restart};
 use vidalia_types::{Genesis, Period, RestartDocument, limits::PERIOD_MS};
 
-use super::{documents::reports::format_time, node::ConfigArguments};
+use super::{
+    documents::{files::write_document, reports::format_time},
+    node::ConfigArguments,
+};
 
 /// A report or document holds a few blocks with their batches, in hex.
 const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
@@ -158,7 +161,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
         RestartCommand::Inspect { config, output } => {
             let mut report =
                 run_on_operator(&config, |operator| operator.build_report(get_unix_ms()))?;
-            write_json(&output, &report)?;
+            write_document(&output, &report, "a restart report")?;
             report.uncommitted_blocks.0.clear();
             (json!(report), describe_report(&report))
         }
@@ -168,7 +171,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
                 .map(read_file)
                 .collect::<Result<Vec<_>, _>>()?;
             let file = draft_restart(&reports).map_err(convert_error)?;
-            write_json(&output, &file)?;
+            write_document(&output, &file, "a restart document")?;
             build_result(
                 &file.document,
                 &Vec::from_iter(reports.iter().map(describe_report)).join("\n"),
@@ -188,7 +191,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
             let endorsement = run_on_operator(&config, |operator| {
                 operator.endorse_document(&file, get_unix_ms())
             })?;
-            write_json(&output, &endorsement)?;
+            write_document(&output, &endorsement, "an endorsement")?;
             build_result(&file.document, "endorsed")
         }
         RestartCommand::Apply {

@@ -8,12 +8,16 @@ use vidalia_cli::{
     output::{Output, get_variant_name, print_diagnostic},
 };
 use vidalia_client::{Client, ProofTarget};
-use vidalia_node::files::{check_replaceable, write_json};
+use vidalia_node::{
+    files::write_checked_json,
+    output_file::{OutputFile, PUBLIC_MODE},
+};
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
 };
 
 use super::{
+    documents::files::check_state_proof,
     interruption::run_interruptible_write,
     registry::{Session, SignerArguments},
 };
@@ -39,9 +43,9 @@ pub struct RecipientArguments {
     proof: Option<PathBuf>,
 }
 
-/// Refuses a path that holds a key, before a request is sent.
+/// Refuses a path that cannot be written or holds another kind of file, before a request is sent.
 fn parse_replaceable_path(text: &str) -> std::io::Result<PathBuf> {
-    check_replaceable(text.as_ref()).map(|()| text.into())
+    OutputFile::create_file(text.as_ref(), PUBLIC_MODE, &check_state_proof).map(|_| text.into())
 }
 
 pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
@@ -126,7 +130,8 @@ async fn save_proof(
     path: &Path,
 ) -> anyhow::Result<()> {
     let target = ProofTarget::from_acknowledgment(acknowledgment);
-    Ok(write_json(path, &client.fetch_proof(id, target).await?)?)
+    let proof = client.fetch_proof(id, target).await?;
+    Ok(write_checked_json(path, &proof, &check_state_proof)?)
 }
 
 /// Prints the outcome of a verified `acknowledgment` and returns the exit status for it.

@@ -158,6 +158,9 @@ async fn save_proof_only_of_a_committed_transfer() {
         &format!("verify sale.json --receipt 1 --holder 2 --group-key {key}"),
         0,
     );
-    let report = workspace.check_write(2, "pledge --receipt 1 --to 3 --proof sale.json/child", 3);
+    let pledge = "pledge --receipt 1 --to 3 --proof";
+    let unwritable = format!("{pledge} sale.json/child --registry net/registry.json --key key");
+    assert_eq!(workspace.run_command(&unwritable).status.code(), Some(2));
+    let report = workspace.check_write(2, &format!("{pledge} /dev/full"), 3);
     assert_eq!(report["outcome"], "committed");
 }

@@ -63,6 +63,7 @@ async fn verify_output_of_write_commands() {
             json!(RECEIPT_COUNT + 1),
         ),
     ] {
+        fs::write(workspace.get_path("request.json"), "").unwrap();
         workspace.check_write(account, &format!("{command} --output request.json"), status);
         let proof: Value = read_json(&workspace.get_path("request.json")).unwrap();
         let id = proof["request"]["result"]["request_id"].as_str().unwrap();
@@ -80,6 +81,7 @@ async fn verify_output_of_write_commands() {
         );
     }
     verify_file(&cluster, "request.json", 2);
+    fs::remove_file(workspace.get_path("request.json")).unwrap();
     let config_file = cluster
         .processes
         .get_layout()
@@ -102,7 +104,7 @@ async fn verify_lists_of_proofs_and_acknowledgment() {
     for (rows, expected_count) in [("9,1\n", 1), ("9,1\n59,1\n109,1\n", 3)] {
         fs::write(
             workspace.get_path("rows.csv"),
-            format!("receipt,to\n{rows}"),
+            format!("receipt_id,to\n{rows}"),
         )
         .unwrap();
         workspace.check_write(9, "transfer-file rows.csv --output list.json", 0);
@@ -263,6 +265,7 @@ async fn prove_history_and_portfolio_through_mirror() {
     fetch_file(&format!("request --id {id}"), 0);
     let request = verify_file(&cluster, &format!("proof.json --request {id}"), 0);
     assert_eq!(request["changes"][0]["receipt"], part);
+    fs::remove_file(workspace.get_path("proof.json")).unwrap();
 
     let title = fetch_file(&format!("title --receipt {part}"), 0);
     assert_eq!(

@@ -9,20 +9,30 @@ use crate::harness::{RECEIPT_COUNT, TestCluster, Workspace};
 const HEADER: &str = "receipt_number,holder,commodity,grade,quantity,unit,issue_date";
 
 #[track_caller]
-fn import_rows(workspace: &Workspace, rows: &str, options: &str, expected_status: i32) -> Value {
+pub fn import_rows(
+    workspace: &Workspace,
+    rows: &str,
+    options: &str,
+    expected_status: i32,
+) -> Value {
     fs::write(workspace.get_path("book.csv"), format!("{HEADER}{rows}")).unwrap();
     workspace.check_write(0, &format!("import book.csv {options}"), expected_status)
 }
 
 #[track_caller]
-fn transfer_rows(workspace: &Workspace, text: &str, options: &str, expected_status: i32) -> Value {
+pub fn transfer_rows(
+    workspace: &Workspace,
+    text: &str,
+    options: &str,
+    expected_status: i32,
+) -> Value {
     fs::write(workspace.get_path("sales.csv"), text).unwrap();
     let command = format!("transfer-file sales.csv {options}");
     workspace.check_write(14, &command, expected_status)
 }
 
 #[track_caller]
-fn check_text(report: Value, expected: &str) {
+pub fn check_text(report: Value, expected: &str) {
     assert!(report.to_string().contains(expected), "{report}");
 }
 
@@ -37,7 +47,7 @@ async fn refuse_unknown_column_until_it_is_ignored() {
     let report = import_rows(workspace, rows, options, 0);
     assert_eq!(report["ignored_columns"], json!(["secured_party", "void"]));
     assert_eq!(report["issued_count"], 1);
-    let sales = "receipt,to,Void\n14,9,Y\n";
+    let sales = "receipt_id,to,Void\n14,9,Y\n";
     check_text(
         transfer_rows(workspace, sales, "", 2),
         "--ignore-column void",
@@ -79,7 +89,7 @@ async fn name_bushel_weight_and_keep_it_with_the_receipt() {
     assert_eq!(report["unit_weights"][0]["pounds"], 34);
     assert_eq!(report["totals"]["oats"]["kg"], "100000.243948836");
 
-    let sales = format!("receipt,to,quantity,unit\n{RECEIPT_COUNT},9,6484.2,bu");
+    let sales = format!("receipt_id,to,quantity,unit\n{RECEIPT_COUNT},9,6484.2,bu");
     transfer_rows(workspace, &sales, "--dry-run", 0);
     let split = format!("split --receipt {RECEIPT_COUNT} --parts 100bu");
     workspace.check_write(14, &split, 0);
@@ -116,7 +126,7 @@ async fn compare_stated_quantity_and_commodity_with_proof() {
     let workspace = &cluster.workspace;
     import_rows(workspace, "\nW,14,corn,2,23,t,2026-10-14", "", 0);
     for (cells, expected_status) in [("5,t,corn", 1), ("23,t,rye", 1), ("23000,kg,maize", 0)] {
-        let sales = format!("receipt,to,quantity,unit,commodity\n200,42,{cells}");
+        let sales = format!("receipt_id,to,quantity,unit,commodity\n200,42,{cells}");
         let report = transfer_rows(workspace, &sales, "", expected_status);
         assert_eq!(report["committed_count"], 1 - expected_status);
     }
@@ -126,10 +136,10 @@ async fn compare_stated_quantity_and_commodity_with_proof() {
 async fn continue_transfers_after_buyer_has_resold_one() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
-    transfer_rows(workspace, "receipt,to\n14,9", "", 0);
+    transfer_rows(workspace, "receipt_id,to\n14,9", "", 0);
     workspace.check_write(9, "transfer --receipt 14 --to 10", 0);
-    transfer_rows(workspace, "receipt,to\n14,8\n64,9", "", 1);
-    let report = transfer_rows(workspace, "receipt,to\n14,9\n64,9", "", 0);
+    transfer_rows(workspace, "receipt_id,to\n14,8\n64,9", "", 1);
+    let report = transfer_rows(workspace, "receipt_id,to\n14,9\n64,9", "", 0);
     assert_eq!(
         [&report["existing_count"], &report["committed_count"]],
         [1, 1]
@@ -140,7 +150,12 @@ async fn continue_transfers_after_buyer_has_resold_one() {
 async fn count_rows_of_concurrent_run_as_done() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
-    transfer_rows(workspace, "receipt,to\n14,9\n64,9\n114,9", "--dry-run", 0);
+    transfer_rows(
+        workspace,
+        "receipt_id,to\n14,9\n64,9\n114,9",
+        "--dry-run",
+        0,
+    );
     let command = "transfer-file sales.csv --registry net/registry.json --key key";
     let reports = std::thread::scope(|scope| {
         [(); 3]

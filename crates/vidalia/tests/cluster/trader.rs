@@ -105,7 +105,7 @@ async fn transfer_file_once_and_page_through_holdings() {
     let transfer = |rows: &str, options: &str, expected_status| {
         fs::write(
             workspace.get_path("sales.csv"),
-            format!("receipt,to\n{rows}"),
+            format!("receipt_id,to\n{rows}"),
         )
         .unwrap();
         workspace.check_write(
@@ -258,7 +258,7 @@ async fn keep_proofs_of_concurrent_transfer_files() {
         );
         fs::write(
             workspace.get_path(format!("{id}.csv")),
-            format!("receipt,to\n{id},9\n"),
+            format!("receipt_id,to\n{id},9\n"),
         )
         .unwrap();
         format!("transfer-file {id}.csv --key {id}.key --output list.json")

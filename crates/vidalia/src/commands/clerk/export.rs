@@ -1,23 +1,25 @@
 //! `export`.
 
 use std::{
-    fs::Permissions,
-    os::unix::fs::PermissionsExt,
+    io,
     path::{Path, PathBuf},
 };
 
 use anyhow::ensure;
 use serde_json::json;
-use vidalia_book::{ExportWriter, Totals};
+use vidalia_book::{ExportWriter, Totals, is_export};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UnavailableError},
     output::{Output, Progress},
 };
 use vidalia_client::{ProofTarget, ReadError};
-use vidalia_node::files::FileError;
+use vidalia_node::{
+    files::FileError,
+    output_file::{OutputFile, PUBLIC_MODE},
+};
 use vidalia_types::{Period, ReceiptStatus, SiteId, api::ErrorCode};
 
-use crate::commands::registry::RegistryArguments;
+use crate::commands::{documents::files::parse_replaced_file, registry::RegistryArguments};
 
 /// Number of proofs that are in memory together.
 const CHUNK_RECEIPTS: usize = 8_192;
@@ -40,14 +42,17 @@ pub struct ExportArguments {
     allow_mixed_periods: bool,
 }
 
+fn check_export(path: &Path) -> io::Result<()> {
+    parse_replaced_file(path, "an export", |bytes| is_export(bytes).then_some(()))
+}
+
 pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandResult {
     let path = &arguments.output;
     ensure!(
         !path.metadata().is_ok_and(|metadata| !metadata.is_file()),
         FileError::new(path, "expected a regular file")
     );
-    let file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o666)))
-        .tempfile_in(std::path::absolute(path)?.with_file_name("."))
+    let mut file = OutputFile::create_file(path, PUBLIC_MODE, &check_export)
         .map_err(|cause| FileError::new(path, cause))?;
     let (client, progress) = (arguments.registry.create_client()?, Progress::start());
     let site = client
@@ -55,7 +60,7 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
         .await?;
     let ids = client.fetch_site_receipt_ids(&site).await?;
     let (mut writer, mut row_count, mut period) =
-        (ExportWriter::new(&file)?, 0, site.checkpoint.period);
+        (ExportWriter::new(&mut file)?, 0, site.checkpoint.period);
     for (index, chunk) in ids.chunks(CHUNK_RECEIPTS).enumerate() {
         progress.report_step(
             "receipts verified",
@@ -96,9 +101,8 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
         }
     }
     let totals = writer.finish()?;
-    file.as_file().sync_all()?;
-    file.persist(path)
-        .map_err(|cause| FileError::new(path, cause.error))?;
+    file.commit_file()
+        .map_err(|cause| FileError::new(path, cause))?;
     drop(progress);
 
     print_summary(

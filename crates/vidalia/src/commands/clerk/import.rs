@@ -67,7 +67,7 @@ pub struct IssueArguments {
     /// A number and kg, t, lb, cwt, bu or "bu (34 lb)", such as 25401.2kg
     #[arg(long, value_name = "AMOUNT")]
     quantity: Amount,
-    /// [default: today in UTC]
+    /// [default: today in UTC, or the date with which the number was issued before]
     #[arg(long, value_name = "YYYY-MM-DD")]
     issue_date: Option<Date>,
     /// Issue the receipt in pledge to this account
@@ -182,6 +182,7 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
         value: entry,
     }];
     let mut issuer = Issuer::open(&arguments.signer, ProofTarget::get_current()).await?;
+    issuer.has_default_date = arguments.issue_date.is_none();
     let plan = issuer.plan_rows(&rows).await?;
     ensure!(
         issuer.find_cancelled_lines(&plan).await?.is_empty(),

@@ -1,10 +1,11 @@
 //! The receipt numbers that a site has issued, known only from proofs and acknowledgments.
 //!
 //! Terms never change, so what has been verified once is cached in a file beside the key.
+//! A restart can drop issued receipts, so the cache is valid only for a prefix of the terms tree.
 
 use std::{collections::BTreeMap, path::Path};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{build_number_key, parse_terms};
@@ -12,13 +13,13 @@ use vidalia_cli::output::{Progress, print_diagnostic};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
-    Hash, ReceiptId, SiteId, SiteProof,
+    Hash, ReceiptId, ReceiptProof, SiteId, SiteProof,
     api::{InfoResponse, MAX_PROOF_RECEIPTS},
     hash_parts, hash_value,
     queries::SerialRange,
 };
 
-const CACHE_VERSION: u32 = 2;
+const CACHE_VERSION: u32 = 3;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.
 const MIN_UNCACHED_SERIALS: u64 = 2_000;
 const MAX_CONCURRENT_PAGES: usize = 8;
@@ -31,6 +32,23 @@ fn compute_digest(bytes: &[u8]) -> Digest {
         .0
         .first_chunk()
         .expect("a hash has 32 bytes")
+}
+
+/// Returns a hash of the id of the verified `proof`, and of all terms up to its own. The left
+/// siblings of a leaf cover exactly the leaves before it, in a tree of any size.
+fn compute_prefix_hash(proof: &ReceiptProof) -> Hash {
+    let (mut index, mut last_index) = (u64::from(proof.terms.index), proof.state.terms.size - 1);
+    let (mut path, mut left_siblings) = (proof.terms_path.iter(), Vec::new());
+    while index > 0 {
+        if index % 2 == 1 {
+            left_siblings.extend(path.next().copied());
+        } else if index < last_index {
+            path.next();
+        }
+        (index, last_index) = (index / 2, last_index / 2);
+    }
+    let prefix = (proof.receipt.id, &proof.terms, left_siblings);
+    hash_value("vidalia/issued-prefix/v1", &prefix)
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -53,7 +71,11 @@ pub struct IssuedNumbers {
     /// The generated receipts of a test registry, whose numbers are known without reading them.
     generated_count: u64,
     pub next_serial: u64,
+    /// `compute_prefix_hash` of the last serial, or `None` if only its acknowledgment is known.
+    prefix_hash: Option<Hash>,
     receipts: BTreeMap<Digest, IssuedReceipt>,
+    #[borsh(skip)]
+    last_receipt: Option<IssuedReceipt>,
     #[borsh(skip)]
     cached_serial: u64,
 }
@@ -70,7 +92,7 @@ fn locate_cache(key_file: &Path) -> Result<(DiskFileSystem, String)> {
 }
 
 impl IssuedNumbers {
-    /// Starts from the cache of `key_file` if it is intact and belongs to `site`.
+    /// Starts from the cache of `key_file` if it is intact and `site` has issued all of it.
     pub async fn load(client: &Client, site: &SiteProof, key_file: &Path) -> Result<Self> {
         let group_key = client.get_verifier().get_group_key().get_encoding();
         let scope = hash_value(
@@ -80,8 +102,14 @@ impl IssuedNumbers {
         let cached = locate_cache(key_file).ok().and_then(|(directory, name)| {
             read_atomic_file::<Self>(&directory, &name, CACHE_VERSION).ok()?
         });
+        let target = ProofTarget::NotBefore(site.checkpoint.period);
         if let Some(cached) = cached
-            .filter(|cached| cached.scope == scope && cached.next_serial <= site.leaf.next_serial)
+            && cached.scope == scope
+            && (1..=site.leaf.next_serial).contains(&cached.next_serial)
+            && let proof = cached
+                .fetch_last_proof(client, site.leaf.id, target)
+                .await?
+            && cached.prefix_hash == Some(compute_prefix_hash(&proof))
         {
             return Ok(Self {
                 cached_serial: cached.next_serial,
@@ -98,24 +126,56 @@ impl IssuedNumbers {
             scope,
             generated_count,
             next_serial: generated_count,
+            prefix_hash: None,
             receipts: BTreeMap::new(),
+            last_receipt: None,
             cached_serial: generated_count,
         })
     }
 
+    async fn fetch_last_proof(
+        &self,
+        client: &Client,
+        site: SiteId,
+        target: ProofTarget,
+    ) -> Result<ReceiptProof> {
+        let serials = SerialRange {
+            first_serial: self.next_serial - 1,
+            count: 1,
+        };
+        Ok(client
+            .fetch_issued_proofs(site, serials, target)
+            .await?
+            .remove(0))
+    }
+
     /// A failure only makes the next command slower.
-    pub fn save_cache(&self, key_file: &Path) {
-        if self.next_serial - self.cached_serial < MIN_UNCACHED_SERIALS {
-            return;
-        }
-        let result = locate_cache(key_file).and_then(|(directory, name)| {
-            Ok(write_atomic_file(&directory, &name, CACHE_VERSION, self)?)
-        });
-        if let Err(error) = result {
+    pub async fn save_cache(&mut self, client: &Client, site: SiteId, key_file: &Path) {
+        if self.next_serial - self.cached_serial >= MIN_UNCACHED_SERIALS
+            && let Err(error) = self.write_cache(client, site, key_file).await
+        {
             print_diagnostic(format_args!(
                 "warning: cannot cache the verified receipt numbers: {error:#}"
             ));
         }
+    }
+
+    async fn write_cache(&mut self, client: &Client, site: SiteId, key_file: &Path) -> Result<()> {
+        if self.prefix_hash.is_none() {
+            let proof = self
+                .fetch_last_proof(client, site, ProofTarget::get_current())
+                .await?;
+            let (id, terms) = (proof.receipt.id, &proof.terms.text.0);
+            ensure!(
+                (self.last_receipt).is_some_and(|last| last.id == id && last.has_terms(terms)),
+                "the proof of receipt {id} differs from its acknowledgment"
+            );
+            self.prefix_hash = Some(compute_prefix_hash(&proof));
+        }
+        let (directory, name) = locate_cache(key_file)?;
+        write_atomic_file(&directory, &name, CACHE_VERSION, self)?;
+        self.cached_serial = self.next_serial;
+        Ok(())
     }
 
     /// Verifies the terms of each serial that `site` has issued and that is not known yet.
@@ -142,7 +202,7 @@ impl IssuedNumbers {
             .map(fetch_page)
             .buffered(MAX_CONCURRENT_PAGES);
         while let Some(proofs) = pages.try_next().await? {
-            for proof in proofs {
+            for proof in &proofs {
                 let fields = parse_terms(&proof.terms.text.0).unwrap_or_default();
                 self.add_receipt(
                     fields.get("receipt_number").map(String::as_str),
@@ -150,6 +210,7 @@ impl IssuedNumbers {
                     proof.receipt.id,
                 );
             }
+            self.prefix_hash = proofs.last().map(compute_prefix_hash);
             progress.report_step(
                 "existing receipts verified",
                 self.next_serial - first,
@@ -162,11 +223,12 @@ impl IssuedNumbers {
     /// Records the receipt with serial `next_serial`.
     pub fn add_receipt(&mut self, receipt_number: Option<&str>, terms: &[u8], id: ReceiptId) {
         self.next_serial += 1;
+        let receipt = IssuedReceipt {
+            id,
+            terms: compute_digest(terms),
+        };
+        (self.prefix_hash, self.last_receipt) = (None, Some(receipt));
         if let Some(number) = receipt_number {
-            let receipt = IssuedReceipt {
-                id,
-                terms: compute_digest(terms),
-            };
             self.receipts
                 .entry(compute_digest(build_number_key(number).as_bytes()))
                 .or_insert(receipt);
@@ -194,14 +256,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_cache_of_version_2() {
+    fn decode_cache_of_version_3() {
         let entry = (compute_digest(b"number"), 4u64, compute_digest(b"terms"));
-        let bytes = vidalia_types::encode(&([1u8; 32], 2u64, 3u64, vec![entry]));
+        let bytes = vidalia_types::encode(&([1u8; 32], 2u64, 3u64, Some([5u8; 32]), vec![entry]));
         let cache: IssuedNumbers = vidalia_types::decode(&bytes).unwrap();
         assert_eq!(
             (cache.scope, cache.generated_count, cache.next_serial),
             (Hash([1; 32]), 2, 3)
         );
+        assert_eq!(cache.prefix_hash, Some(Hash([5; 32])));
         let receipt = cache.receipts[&entry.0];
         assert!(receipt.id == ReceiptId(4) && receipt.has_terms(b"terms"));
     }

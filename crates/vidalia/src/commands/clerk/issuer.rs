@@ -4,7 +4,7 @@
 //! or with an `After` operation that names the request which issues the serials in between. So
 //! whenever it applies, none of its numbers exists, whatever other runs or operators do.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::{Timestamp, tz::Offset};
@@ -15,12 +15,12 @@ use vidalia_cli::{
 };
 use vidalia_client::{ProofTarget, SignedRequest};
 use vidalia_types::{
-    Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, ReceiptStatus, SiteProof,
-    limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES},
+    Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof,
+    limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES, MAX_SITE_TOTALS},
     queries::SiteQuota,
 };
 
-use super::issued_numbers::IssuedNumbers;
+use super::{cancellations::find_cancelled_receipts, issued_numbers::IssuedNumbers};
 use crate::commands::{
     files::{CHUNK_ROWS, Problems},
     registry::{Session, SignerArguments},
@@ -32,8 +32,6 @@ const OPERATION_BYTES: usize = 48;
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES - 8 * 1024;
 /// A chain ends at this size, so that it fits one HTTP body and thus keeps its order in one lane.
 const FULL_CHAIN_BYTES: usize = vidalia_types::api::MAX_BODY_BYTES - MAX_REQUEST_BYTES - 1024;
-/// Most conflicts for which the differing field is looked up.
-const MAX_EXPLAINED_CONFLICTS: usize = 1_000;
 /// The time zone in which each day starts first.
 const EARLIEST_OFFSET: Offset = Offset::constant(14);
 
@@ -45,6 +43,8 @@ pub struct Issuer {
     progress: Progress,
     /// The number of receipts for which this process has an acknowledgment.
     pub issued_count: usize,
+    /// Whether the caller stated no `issue_date`, so that any date of an issued receipt matches.
+    pub has_default_date: bool,
 }
 
 /// The rows that the site has not issued, and the reasons not to issue them.
@@ -69,6 +69,9 @@ impl Issuer {
         let mut numbers = IssuedNumbers::load(&session.client, &site, &arguments.key).await?;
         let progress = Progress::start();
         numbers.update(&session.client, &site, &progress).await?;
+        numbers
+            .save_cache(&session.client, site.leaf.id, &arguments.key)
+            .await;
         Ok(Self {
             session,
             key_file: arguments.key.clone(),
@@ -76,6 +79,7 @@ impl Issuer {
             numbers,
             progress,
             issued_count: 0,
+            has_default_date: false,
         })
     }
 
@@ -110,9 +114,7 @@ impl Issuer {
                 );
             }
         }
-        plan.problems
-            .rows
-            .extend(self.explain_conflicts(&conflicts).await?);
+        self.resolve_conflicts(&conflicts, &mut plan).await?;
         plan.problems.rows.extend(self.check_dates(&plan.new_rows)?);
         let available_count = self.count_issuable_rows(plan.new_rows.len() as u64).await?;
         plan.problems.file = self.check_limits(&plan.new_rows, available_count);
@@ -132,55 +134,55 @@ impl Issuer {
 
     /// Returns the lines of the existing rows of `plan` whose receipts are proved to be cancelled.
     pub async fn find_cancelled_lines(&self, plan: &Plan<'_>) -> Result<Vec<usize>> {
-        let target = ProofTarget::NotBefore(self.site.checkpoint.period);
-        let mut lines = Vec::new();
-        for chunk in plan.existing_rows.chunks(CHUNK_ROWS) {
-            let ids = Vec::from_iter(chunk.iter().map(|(_, id)| *id));
-            let proofs = self.session.client.fetch_records(&ids, target).await?;
-            lines.extend(chunk.iter().zip(proofs).filter_map(|((line, _), proof)| {
-                (proof.receipt.status == ReceiptStatus::Cancelled).then_some(*line)
-            }));
-        }
-        Ok(lines)
+        let ids = Vec::from_iter(plan.existing_rows.iter().map(|(_, id)| *id));
+        let cancelled_ids = find_cancelled_receipts(&self.session.client, &self.site, &ids).await?;
+        Ok((plan.existing_rows.iter())
+            .filter_map(|(line, id)| cancelled_ids.contains(id).then_some(*line))
+            .collect())
     }
 
     fn build_issuance(&self, entry: &Entry, serial: u64) -> Result<Issuance> {
         Ok(entry.build_issuance(self.site.leaf.id, serial)?)
     }
 
-    async fn explain_conflicts(
+    /// Adds each of `conflicts`, whose terms differ from the issued ones as bytes, to the existing
+    /// rows of `plan` if the content is the same, and otherwise to its problems.
+    async fn resolve_conflicts(
         &self,
         conflicts: &[(&Row<Entry>, ReceiptId)],
-    ) -> Result<Vec<RowError>> {
-        let ids = Vec::from_iter(
-            conflicts
-                .iter()
-                .take(MAX_EXPLAINED_CONFLICTS)
-                .map(|(_, id)| *id),
-        );
-        let proofs = self
-            .session
-            .client
-            .fetch_proofs(&ids, ProofTarget::NotBefore(self.site.checkpoint.period))
-            .await?;
-        let mut errors = Vec::new();
-        for (index, (row, id)) in conflicts.iter().enumerate() {
-            let terms = self.build_issuance(&row.value, 0)?.terms;
-            let difference = proofs
-                .get(index)
-                .and_then(|proof| describe_difference(&proof.terms.text.0, &terms.0));
-            let message = format!(
-                "receipt {id} was issued with this number and different content{}; correct the row, or give it a new number",
-                difference.unwrap_or_default()
-            );
-            errors.push(RowError::new(
-                row.line,
-                "receipt_number",
-                &row.value.receipt_number,
-                message,
-            ));
+        plan: &mut Plan<'_>,
+    ) -> Result<()> {
+        let target = ProofTarget::NotBefore(self.site.checkpoint.period);
+        // The numbers have one key, so they differ only in spelling.
+        let ignored_fields: &[&str] = match self.has_default_date {
+            true => &["receipt_number", "issue_date"],
+            false => &["receipt_number"],
+        };
+        for chunk in conflicts.chunks(CHUNK_ROWS) {
+            let ids = Vec::from_iter(chunk.iter().map(|(_, id)| *id));
+            let proofs = self.session.client.fetch_records(&ids, target).await?;
+            for ((row, id), proof) in chunk.iter().zip(proofs) {
+                let terms = self.build_issuance(&row.value, 0)?.terms;
+                let Some(difference) =
+                    describe_difference(&proof.terms.text.0, &terms.0, ignored_fields)
+                else {
+                    plan.existing_rows.push((row.line, *id));
+                    continue;
+                };
+                let message = format!(
+                    "receipt {id} was issued with this number and different content ({difference}); correct the row, and use a new number only for other grain"
+                );
+                let number = &row.value.receipt_number;
+                (plan.problems.rows).push(RowError::new(
+                    row.line,
+                    "receipt_number",
+                    number,
+                    message,
+                ));
+            }
         }
-        Ok(errors)
+        plan.existing_rows.sort_unstable();
+        Ok(())
     }
 
     /// Returns how many of `row_count` receipts the site may issue. Its proof does not tell how
@@ -210,7 +212,23 @@ impl Issuer {
         let mass: Mass = outstanding
             .chain(rows.iter().map(|row| row.value.mass))
             .sum();
+        let total_keys = BTreeSet::from_iter(
+            (site
+                .totals
+                .iter()
+                .map(|total| (total.commodity, total.unit)))
+            .chain(
+                (rows.iter()).map(|row| (row.value.commodity, row.value.unit.get_stored_unit())),
+            ),
+        );
         let checks = [
+            (
+                total_keys.len() <= MAX_SITE_TOTALS,
+                format!(
+                    "would have {} pairs of a commodity and a unit, above the limit of {MAX_SITE_TOTALS}",
+                    total_keys.len()
+                ),
+            ),
             (limits.is_active, "is not active".to_owned()),
             (
                 rows.len() as u64 <= available_count,
@@ -276,6 +294,9 @@ impl Issuer {
                 .await?;
             plan = self.plan_rows(rows).await?;
         }
+        (self.numbers)
+            .save_cache(&self.session.client, self.site.leaf.id, &self.key_file)
+            .await;
         Ok(plan.problems)
     }
 
@@ -362,22 +383,12 @@ impl Issuer {
     }
 }
 
-impl Drop for Issuer {
-    fn drop(&mut self) {
-        self.numbers.save_cache(&self.key_file);
-    }
-}
-
-/// Names the first field in which the `issued` terms and the `new` ones differ.
-fn describe_difference(issued: &[u8], new: &[u8]) -> Option<String> {
-    let (issued, new) = (parse_terms(issued)?, parse_terms(new)?);
-    let key = new
-        .keys()
-        .chain(issued.keys())
-        .find(|key| issued.get(*key) != new.get(*key))?;
+/// Names the first field except `ignored_fields` in which the `issued` terms and the `new` ones
+/// differ. Terms that are no JSON object have no fields.
+fn describe_difference(issued: &[u8], new: &[u8], ignored_fields: &[&str]) -> Option<String> {
+    let [issued, new] = [issued, new].map(|terms| parse_terms(terms).unwrap_or_default());
+    let key = (new.keys().chain(issued.keys()))
+        .find(|key| !ignored_fields.contains(&key.as_str()) && issued.get(*key) != new.get(*key))?;
     let [issued, new] = [&issued, &new].map(|fields| fields.get(key).map_or("", String::as_str));
-    Some(format!(
-        " ({} {issued:?}, here {new:?})",
-        key.escape_debug()
-    ))
+    Some(format!("{} {issued:?}, here {new:?}", key.escape_debug()))
 }

@@ -9,10 +9,13 @@ use vidalia_cli::{
     output::Output,
 };
 use vidalia_client::ProofTarget;
-use vidalia_node::files::write_json;
+use vidalia_node::files::write_checked_json;
 use vidalia_types::SiteId;
 
-use crate::commands::{documents::reports::build_site_report, registry::RegistryArguments};
+use crate::commands::{
+    documents::{files::check_state_proof, reports::build_site_report},
+    registry::RegistryArguments,
+};
 
 const MAX_CONCURRENT_PROOFS: usize = 16;
 
@@ -49,7 +52,7 @@ pub async fn show_totals(arguments: TotalsArguments, output: Output) -> CommandR
         );
     }
     if let Some(path) = &arguments.output {
-        write_json(path, &proofs)?;
+        write_checked_json(path, &proofs, &check_state_proof)?;
     }
     let (sites, texts): (Vec<_>, Vec<_>) = (proofs.iter())
         .map(|proof| build_site_report(&proof.leaf))

@@ -1,28 +1,95 @@
-//! Reading and writing of proof files, which may be far larger than other text files.
+//! Reading and writing of documents, which may be far larger than other text files. An output
+//! replaces only a document of its own kind.
 
-use std::{fs::File, io::Read, path::Path};
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 
-use serde::Serialize;
-use vidalia_node::files::{FileError, write_text};
-use vidalia_verify::MAX_LARGE_DOCUMENT_BYTES;
+use serde::{Serialize, de::DeserializeOwned};
+use vidalia_node::{
+    files::{FileError, check_replaceable, write_checked_json, write_file},
+    output_file::{PUBLIC_MODE, ReplacementCheck},
+};
+use vidalia_types::{ReceiptProof, SiteProof};
+use vidalia_verify::{BatchProof, MAX_LARGE_DOCUMENT_BYTES, PortfolioProof, TitleProof};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Returns the content of `path` without a byte-order mark, or enough of it to exceed every limit.
 pub fn read_document(path: &Path) -> Result<Vec<u8>, FileError> {
+    read_bytes(path).map_err(|cause| FileError::new(path, cause))
+}
+
+fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
     let (mut bytes, limit) = (
         Vec::new(),
         MAX_LARGE_DOCUMENT_BYTES + BYTE_ORDER_MARK.len() + 1,
     );
-    let result = File::open(path).and_then(|file| file.take(limit as u64).read_to_end(&mut bytes));
-    result.map_err(|cause| FileError::new(path, cause))?;
+    File::open(path)?
+        .take(limit as u64)
+        .read_to_end(&mut bytes)?;
     if bytes.starts_with(BYTE_ORDER_MARK) {
         bytes.drain(..BYTE_ORDER_MARK.len());
     }
     Ok(bytes)
 }
 
-pub fn write_compact_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+/// Returns what `parse` makes of the file at `path`, which an output is about to replace. Fails if
+/// that is `None`, with `expected_kind` in the message.
+pub fn parse_replaced_file<T>(
+    path: &Path,
+    expected_kind: &str,
+    parse: impl FnOnce(&[u8]) -> Option<T>,
+) -> io::Result<T> {
+    check_replaceable(path)?;
+    parse(&read_bytes(path)?).ok_or_else(|| {
+        io::Error::other(format!(
+            "the file exists and is not {expected_kind}; choose another name, or remove it"
+        ))
+    })
+}
+
+fn is_document<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    serde_json::from_slice::<T>(bytes).is_ok()
+}
+
+/// Fails unless `path` has a proof of the state, which a newer one supersedes.
+pub fn check_state_proof(path: &Path) -> io::Result<()> {
+    let kinds = [
+        is_document::<ReceiptProof>,
+        is_document::<BatchProof>,
+        is_document::<TitleProof>,
+        is_document::<PortfolioProof>,
+        is_document::<Vec<SiteProof>>,
+    ];
+    parse_replaced_file(path, "a proof of receipts or sites", |bytes| {
+        kinds.iter().any(|is_kind| is_kind(bytes)).then_some(())
+    })
+}
+
+/// Writes `document` to `path`, where it replaces only another `T`, which `kind` describes.
+pub fn write_document<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    document: &T,
+    kind: &str,
+) -> Result<(), FileError> {
+    write_checked_json(path, document, &|path| {
+        parse_replaced_file(path, kind, |bytes| is_document::<T>(bytes).then_some(()))
+    })
+}
+
+pub fn write_compact_json(
+    path: &Path,
+    value: &impl Serialize,
+    check_replacement: ReplacementCheck,
+) -> Result<(), FileError> {
     let text = serde_json::to_string(value).map_err(|cause| FileError::new(path, cause))?;
-    write_text(path, &(text + "\n"))
+    write_file(
+        path,
+        (text + "\n").as_bytes(),
+        PUBLIC_MODE,
+        check_replacement,
+    )
 }

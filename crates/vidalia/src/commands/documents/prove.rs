@@ -7,11 +7,11 @@ use vidalia_cli::{
     output::Output,
 };
 use vidalia_client::ProofTarget;
-use vidalia_node::files::write_json;
+use vidalia_node::files::write_checked_json;
 use vidalia_types::{AccountId, Period, ReceiptId};
 
 use super::{
-    files::write_compact_json,
+    files::{check_state_proof, write_compact_json},
     reports::{build_batch_report, build_receipt_report},
 };
 use crate::commands::registry::RegistryArguments;
@@ -53,7 +53,7 @@ pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> Command
         .period
         .map_or(ProofTarget::Current, ProofTarget::Period);
     let proof = client.fetch_proof(arguments.receipt, target).await?;
-    write_json(&arguments.output, &proof)?;
+    write_checked_json(&arguments.output, &proof, &check_state_proof)?;
     build_receipt_report(&proof).print_after_write(Some(&arguments.output), output);
     Ok(ExitStatus::Success)
 }
@@ -64,7 +64,7 @@ pub async fn check_collateral(arguments: CollateralArguments, output: Output) ->
         .fetch_batch_proof(&arguments.receipts, ProofTarget::Current)
         .await?;
     if let Some(path) = &arguments.output {
-        write_compact_json(path, &proof)?;
+        write_compact_json(path, &proof, &check_state_proof)?;
     }
     let mut report = build_batch_report(&proof, Some(arguments.pledgee));
     let mut problems = Vec::new();

@@ -15,12 +15,13 @@ use vidalia_governance::{
 use vidalia_node::{
     config::Config,
     core_dumps::disable_core_dumps,
-    files::{FileError, read_json, write_json},
+    files::{FileError, read_json},
 };
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{Genesis, OperatorIdentity, Signature};
 
 use super::{addresses::check_public_addresses, text::format_identity};
+use crate::commands::documents::files::write_document;
 
 #[derive(Debug, clap::Args)]
 pub struct SignIdentityArguments {
@@ -107,7 +108,7 @@ pub fn write_signed_identity(arguments: SignIdentityArguments, output: Output) -
         signature: Some(secrets.sign_identity()),
         identity: secrets.identity,
     };
-    write_json(&arguments.output, &document)?;
+    write_document(&arguments.output, &document, "an identity file")?;
     let json = json!({"fingerprint": compute_fingerprint(&document.identity), "identity_file": arguments.output});
     output.print_result(&json, format_identity(&document.identity));
     Ok(ExitStatus::Success)

@@ -9,7 +9,6 @@ use vidalia_cli::{
     output::{Output, get_variant_name},
 };
 use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
-use vidalia_node::files::write_json;
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     api::ErrorCode,
@@ -18,10 +17,11 @@ use vidalia_types::{
 
 use crate::commands::{
     documents::{
-        files::write_compact_json,
+        files::{check_state_proof, write_compact_json},
         reports::{build_request_report, build_title_report, describe_change, format_time},
     },
     registry::RegistryArguments,
+    request_proof_file::save_request_proof,
     writes::report_acknowledgment,
 };
 
@@ -84,7 +84,7 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
         .fetch_title(arguments.receipt, ProofTarget::Current)
         .await?;
     if let Some(path) = &arguments.output {
-        write_compact_json(path, &title.proof)?;
+        write_compact_json(path, &title.proof, &check_state_proof)?;
     }
     // The text has no cursors. The proof is valid without them, and may come from one operator.
     let has_feed_cursors = matches!(output, Output::Json)
@@ -201,7 +201,7 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
             Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => {}
             result => {
                 let proof = result?;
-                write_json(path, &proof)?;
+                save_request_proof(path, proof.clone())?;
                 build_request_report(&proof.request).print_after_write(Some(path), output);
                 return Ok(get_exit_status(proof.request.result.outcome));
             }

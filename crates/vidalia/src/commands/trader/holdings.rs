@@ -16,7 +16,7 @@ use vidalia_types::{
 
 use crate::commands::{
     documents::{
-        files::write_compact_json,
+        files::{check_state_proof, write_compact_json},
         reports::{build_portfolio_report, describe_receipt, format_table_header},
     },
     registry::RegistryArguments,
@@ -81,7 +81,7 @@ async fn write_portfolio(
         }
         result => result?,
     };
-    write_compact_json(path, &proof)?;
+    write_compact_json(path, &proof, &check_state_proof)?;
     build_portfolio_report(&proof).print_after_write(Some(path), output);
     Ok(ExitStatus::Success)
 }

@@ -20,7 +20,7 @@ use crate::commands::{
 
 #[derive(Debug, clap::Args)]
 pub struct TransferFileArguments {
-    /// CSV file with the columns to and either receipt (the registry's id) or receipt_number (the
+    /// CSV file with the columns to and either receipt_id (the registry's id) or receipt_number (the
     /// warehouse's); site, commodity, quantity and unit are optional, and must match the receipt
     file: PathBuf,
     #[command(flatten)]

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use vidalia_book::{Row, RowError, Transfer};
 use vidalia_cli::output::{Progress, get_variant_name};
-use vidalia_client::{ProofTarget, ProvedRecord};
+use vidalia_client::{ProofTarget, ProvedRecord, ReadError};
 use vidalia_types::{
-    AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus, queries::ChangeKind,
+    AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus,
+    api::ErrorCode,
+    queries::{ChangeKind, TitleQuery},
 };
 
 use crate::commands::{
@@ -82,7 +84,7 @@ impl Planner<'_> {
                 let proof = client.fetch_site_proof(site, target).await?;
                 let mut numbers = IssuedNumbers::load(client, &proof, key_file).await?;
                 numbers.update(client, &proof, self.progress).await?;
-                numbers.save_cache(key_file);
+                numbers.save_cache(client, site, key_file).await;
                 site_numbers.insert(site, numbers);
             }
             let find_by_number = || {
@@ -131,9 +133,14 @@ impl Planner<'_> {
                     continue;
                 }
                 match find_transfer_error(receipt, self.session.account) {
-                    _ if receipt.holder == row.value.to => self.existing_count += 1,
+                    // A retired record keeps its last holder, to whom nothing may have moved.
+                    _ if receipt.holder == row.value.to
+                        && receipt.status == ReceiptStatus::Active =>
+                    {
+                        self.existing_count += 1
+                    }
                     None => possible.push((resolved, receipt.version)),
-                    // A sale and a resale take two versions.
+                    // A sale and a resale or retirement take two versions.
                     Some(error)
                         if receipt.holder == self.session.account || receipt.version < 2 =>
                     {
@@ -146,11 +153,15 @@ impl Planner<'_> {
                 let lookups = titles
                     .iter()
                     .map(|(_, proof, _)| self.find_last_buyer(proof));
-                for ((row, _, error), buyer) in titles.iter().zip(try_join_all(lookups).await?) {
-                    if buyer == Some(row.value.to) {
-                        self.existing_count += 1;
-                    } else {
-                        self.add_error(row, error);
+                for ((row, _, error), buyer) in titles.iter().zip(join_all(lookups).await) {
+                    match buyer {
+                        Ok(Some(buyer)) if buyer == row.value.to => self.existing_count += 1,
+                        Ok(_) => self.add_error(row, error),
+                        Err(ReadError::Refused(refusal)) if refusal.code == ErrorCode::PeriodExpired => self.add_error(
+                            row,
+                            format!("{error}, and the history that shows whether you transferred it is pruned; delete the row"),
+                        ),
+                        Err(failure) => return Err(failure.into()),
                     }
                 }
             }
@@ -158,20 +169,33 @@ impl Planner<'_> {
         Ok(possible)
     }
 
-    /// Returns the account to which the signer last transferred the receipt of `proof`.
-    async fn find_last_buyer(&self, proof: &ProvedRecord) -> Result<Option<AccountId>> {
-        let chain = self
-            .session
-            .client
-            .fetch_title(proof.receipt.id, ProofTarget::NotBefore(proof.period))
-            .await?;
-        let expected = (
-            ChangeKind::Transfer,
-            Some(proof.receipt.id),
-            self.session.account,
-        );
-        Ok((chain.changes.iter())
-            .rfind(|change| (change.kind, change.receipt, change.signer) == expected)
-            .and_then(|change| change.holder))
+    /// Returns the account to which the signer last transferred the receipt of `proof`. Reads the
+    /// title backwards only as far as that transfer, because older history may be pruned.
+    async fn find_last_buyer(&self, proof: &ProvedRecord) -> Result<Option<AccountId>, ReadError> {
+        let (id, mut target) = (proof.receipt.id, ProofTarget::NotBefore(proof.period));
+        let expected = (ChangeKind::Transfer, Some(id), self.session.account);
+        let mut query = TitleQuery::default();
+        loop {
+            let (page, walk) = (self.session.client)
+                .fetch_title_page(id, query, target)
+                .await?;
+            let mut changes = (page.requests.iter()).flat_map(|entry| entry.request.list_changes());
+            if let Some(sale) =
+                changes.rfind(|change| (change.kind, change.receipt, change.signer) == expected)
+            {
+                return Ok(sale.holder);
+            }
+            let Some(reached) = walk
+                .0
+                .filter(|reached| reached.id == id && reached.version > 0)
+            else {
+                return Ok(None);
+            };
+            target = ProofTarget::NotBefore(page.current.checkpoint.period);
+            query = TitleQuery {
+                version: Some(reached.version),
+                last_height: (page.requests.first()).map(|entry| entry.request.block.height),
+            };
+        }
     }
 }

@@ -74,6 +74,7 @@ fn check_proofs(cluster: &TestCluster, transfer: &Value) {
             &format!("verify proof.json --group-key {key} {expectation}"),
             0,
         );
+        std::fs::remove_file(workspace.get_path("proof.json")).unwrap();
     }
 }
 

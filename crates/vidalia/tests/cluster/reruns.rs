@@ -1,0 +1,144 @@
+//! Repeated `issue`, `import` and `transfer-file` commands report exactly what has applied.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::{Value, json};
+use vidalia_client::ProofTarget;
+use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
+use vidalia_types::SiteId;
+
+use crate::{
+    harness::{RECEIPT_COUNT, TestCluster, Workspace},
+    spreadsheets::{check_text, import_rows, transfer_rows},
+};
+
+const ISSUE: &str = "issue --receipt-number W --holder 0 --commodity corn --grade 2";
+const CACHE_VERSION: u32 = 3;
+
+#[tokio::test]
+async fn refuse_transfer_of_retired_receipt_to_its_last_holder() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(5, "split --receipt 5 --parts 1kg", 0);
+    workspace.check_write(0, "cancel --receipt 0", 0);
+    for (row, expected) in [("5,5", "it is split"), ("0,0", "it is cancelled")] {
+        let report = transfer_rows(workspace, &format!("receipt_id,to\n{row}"), "", 1);
+        check_text(report, expected);
+    }
+    let delivery = "receipt_id,to\n14,0";
+    transfer_rows(workspace, delivery, "", 0);
+    workspace.check_write(0, "cancel --receipt 14", 0);
+    let report = transfer_rows(workspace, delivery, "", 0);
+    assert_eq!(report["existing_count"], 1);
+}
+
+#[tokio::test]
+async fn repeat_issue_with_default_date_on_later_day() {
+    let cluster = TestCluster::start().await;
+    let run_issue = |options: &str, expected_status| {
+        (cluster.workspace).check_write(0, &format!("{ISSUE} {options}"), expected_status)
+    };
+    run_issue("--quantity 5t --issue-date 2024-10-14", 0);
+    assert_eq!(run_issue("--quantity 5t", 0)["issued_count"], 0);
+    check_text(run_issue("--quantity 6t", 1), "(quantity");
+    let report = run_issue("--quantity 5t --issue-date 2024-10-15", 1);
+    check_text(report, "(issue_date");
+}
+
+#[tokio::test]
+async fn repeat_import_with_other_spelling_of_number() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    import_rows(workspace, "\n0017,7,corn,2,5,t,2024-10-14", "", 0);
+    let report = import_rows(workspace, "\n17,7,corn,2,5,kg,2024-10-14", "", 1);
+    check_text(report, "(unit");
+    let rows = "\n17,7,corn,2,5,t,2024-10-14\n18,7,corn,2,5,t,2024-10-14";
+    let report = import_rows(workspace, rows, "", 0);
+    assert_eq!([&report["existing_count"], &report["issued_count"]], [1, 1]);
+}
+
+#[tokio::test]
+async fn report_number_as_cancelled_after_its_last_part() {
+    let cluster = TestCluster::start().await;
+    let (workspace, issue) = (&cluster.workspace, format!("{ISSUE} --quantity 5t"));
+    let issue = format!("{issue} --issue-date 2024-10-14");
+    workspace.check_write(0, &issue, 0);
+    for id in [RECEIPT_COUNT, RECEIPT_COUNT + 2] {
+        workspace.check_write(0, &format!("split --receipt {id} --parts 1t"), 0);
+    }
+    for (offset, expected_status) in [(1, 0), (3, 0), (4, 1)] {
+        let command = format!("cancel --receipt {}", RECEIPT_COUNT + offset);
+        workspace.check_write(0, &command, 0);
+        workspace.check_write(0, &issue, expected_status);
+    }
+    let report = import_rows(workspace, "\nW,0,corn,2,5,t,2024-10-14", "", 0);
+    assert_eq!(report["cancelled_lines"], json!([2]));
+}
+
+#[tokio::test]
+async fn check_limit_of_totals_before_import() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let client = cluster.create_client();
+    let site = client
+        .fetch_site_proof(SiteId(0), ProofTarget::Latest)
+        .await;
+    let existing_count = site.unwrap().leaf.totals.len();
+    let build_rows = |count: usize| {
+        let build_row = |id| format!("\nW{id},7,commodity {id},2,5,kg,2024-10-14");
+        String::from_iter((1_000..1_000 + count).map(build_row))
+    };
+    let report = import_rows(workspace, &build_rows(257 - existing_count), "--dry-run", 1);
+    check_text(report, "limit of 256");
+    import_rows(workspace, &build_rows(256 - existing_count), "", 0);
+}
+
+/// The content of `KEY_FILE.issued`, whose first 32 bytes identify the registry and the site.
+struct CacheBytes(Vec<u8>);
+
+impl BorshDeserialize for CacheBytes {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).map(|_| Self(bytes))
+    }
+}
+
+impl BorshSerialize for CacheBytes {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+/// Imports enough rows for a cache: the number `first_number`, then the same ones in every call.
+fn import_cached_rows(workspace: &Workspace, first_number: &str) -> (Value, CacheBytes) {
+    let numbers = (0..2_000).map(|index| format!("W{index}"));
+    let rows = String::from_iter(
+        (std::iter::once(first_number.to_owned()).chain(numbers))
+            .map(|number| format!("\n{number},7,corn,2,5,kg,2024-10-14")),
+    );
+    let report = import_rows(workspace, &rows, "", 0);
+    let directory = DiskFileSystem::open(workspace.get_path(".")).unwrap();
+    let cache = read_atomic_file(&directory, "key.issued", CACHE_VERSION);
+    (report, cache.unwrap().unwrap())
+}
+
+#[tokio::test]
+async fn ignore_cache_of_abandoned_chain() {
+    // A second registry stands in for the blocks that a restart has declared lost.
+    let (_, mut lost_cache) = import_cached_rows(&TestCluster::start().await.workspace, "LOST");
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let directory = DiskFileSystem::open(workspace.get_path(".")).unwrap();
+    let (_, cache) = import_cached_rows(workspace, "NEW");
+    lost_cache.0[..32].copy_from_slice(&cache.0[..32]);
+    // The cache of this chain is used, so a repetition has no reason to extend it.
+    let row = "\nLATER,7,corn,2,5,kg,2024-10-14";
+    import_rows(workspace, row, "", 0);
+    assert!(import_cached_rows(workspace, "NEW").1.0 == cache.0);
+    for (number, expected_count) in [("NEW", 0), ("LOST", 1)] {
+        write_atomic_file(&directory, "key.issued", CACHE_VERSION, &lost_cache).unwrap();
+        let (report, _) = import_cached_rows(workspace, number);
+        assert_eq!(report["issued_count"], expected_count, "{number}");
+    }
+}
