@@ -189,7 +189,7 @@ impl Ceremony {
         self.next_pass_ms = 0;
         match (completion.0, &mut self.attempt) {
             (JobResult::Stored(result), _) => {
-                access_secrets(|| self.shares.store.finish_job(result))?;
+                access_secrets(|| self.shares.store.finish_job(result));
                 self.update_keys();
             }
             (JobResult::ForeignEntry, _) => return Err(CeremonyError::ForeignEntry(self.operator)),

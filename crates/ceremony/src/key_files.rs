@@ -121,7 +121,11 @@ impl KeyFile {
                 tracing::warn!(fault, "rewriting a copy of the epoch secrets");
             }
             match copy {
-                StoredCopy::Valid(file) if file == *self => continue,
+                StoredCopy::Valid(file) if file == *self => {
+                    // A read-only copy is reported before a resharing needs it.
+                    directory.open_writable_file(name)?;
+                    continue;
+                }
                 StoredCopy::Valid(file)
                     if Some(file.generation) == self.generation.checked_sub(1) => {}
                 StoredCopy::Bare(ring) if ring == self.ring => {}

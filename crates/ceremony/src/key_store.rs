@@ -24,7 +24,7 @@ pub(crate) const CHECK_INTERVAL_MS: u64 = 10_000;
 pub struct KeyFileStatus {
     /// Copies that were found damaged or outdated, and rewritten, since the process started.
     pub repaired_copy_count: usize,
-    /// Why the last check could not rewrite a copy. A restart may then lose the share.
+    /// Why the last write to the secrets directory has failed. A restart may then lose the share.
     pub repair_error: Option<String>,
     /// Files of other operators that were found in place of a copy.
     pub foreign_files: Vec<String>,
@@ -122,12 +122,12 @@ impl KeyStore {
             quarantine: Quarantine::Unsearched,
             status: KeyFileStatus::default(),
         };
-        store.apply_report(run_disk_job(
+        store.finish_job(run_disk_job(
             &*store.directory,
             &store.identity_file,
             &store.file,
             None,
-        )?);
+        ));
         Ok(store)
     }
 
@@ -159,7 +159,8 @@ impl KeyStore {
     }
 
     /// Has the quarantined files searched for what `governance`, a current state, requires, and
-    /// erased once the operator `has_share`. Returns false while a search may still find a secret.
+    /// erased once the operator `has_share`. Returns false while a search may still find a secret,
+    /// unless that search waits for a writable directory.
     pub fn plan_salvage(
         &mut self,
         governance: &Governance,
@@ -174,10 +175,11 @@ impl KeyStore {
             Quarantine::Searched if has_share => self.quarantine = Quarantine::ErasureDue,
             _ => {}
         }
-        !matches!(
-            self.quarantine,
-            Quarantine::SearchDue(_) | Quarantine::Searching
-        )
+        self.status.repair_error.is_some()
+            || !matches!(
+                self.quarantine,
+                Quarantine::SearchDue(_) | Quarantine::Searching
+            )
     }
 
     /// Returns whether both copies of everything in the ring survive a power loss.
@@ -216,20 +218,18 @@ impl KeyStore {
         }))
     }
 
-    /// Fails after a failed write of a changed ring. A failed repair is repeated instead, because
-    /// the memory of this process may hold the only intact copy.
-    pub fn finish_job(&mut self, result: StorageResult<DiskReport>) -> StorageResult<()> {
-        let is_repair =
-            self.running_job.take() == Some(JobKind::Check) || self.status.repair_error.is_some();
+    /// The next check repeats a failed job. The process continues, because its memory may hold the
+    /// only intact copy, and `is_durable` withholds whatever needs a stored secret.
+    pub fn finish_job(&mut self, result: StorageResult<DiskReport>) {
+        self.running_job = None;
         match result {
-            Err(error) if is_repair => {
-                tracing::error!(%error, "cannot repair the epoch secrets; keep this process running until secrets_directory is writable");
+            Ok(report) => self.apply_report(report),
+            Err(error) => {
+                tracing::error!(%error, "cannot store the epoch secrets; keep this process running until secrets_directory is writable");
                 self.status.repair_error = Some(error.to_string());
                 self.quarantine = Quarantine::Unsearched;
             }
-            result => self.apply_report(result?),
         }
-        Ok(())
     }
 
     fn apply_report(&mut self, report: DiskReport) {

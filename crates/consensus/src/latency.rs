@@ -16,8 +16,12 @@ pub(crate) struct Durations<const COUNT: usize> {
 
 impl<const COUNT: usize> Durations<COUNT> {
     pub fn record_sample(&mut self, duration_ms: u64) {
-        self.samples_ms.truncate(COUNT - 1);
         self.samples_ms.push_front(duration_ms);
+        self.retain_latest(COUNT);
+    }
+
+    fn retain_latest(&mut self, sample_count: usize) {
+        self.samples_ms.truncate(sample_count);
         self.sorted_ms.clear();
         self.sorted_ms.extend(&self.samples_ms);
         self.sorted_ms.sort_unstable();
@@ -40,7 +44,9 @@ struct Link {
 
 pub(crate) struct Latency {
     links: Vec<Link>,
-    pub writes: Durations<WRITE_SAMPLES>,
+    writes: Durations<WRITE_SAMPLES>,
+    /// When each of `writes` was recorded, the latest first.
+    write_times_ms: VecDeque<u64>,
 }
 
 impl Latency {
@@ -48,7 +54,30 @@ impl Latency {
         Self {
             links: vec![Link::default(); member_count],
             writes: Durations::default(),
+            write_times_ms: VecDeque::new(),
         }
+    }
+
+    /// Records a log write of `duration_ms`, limited to `Timing::max_write_ms`.
+    pub fn record_write(&mut self, context: &Context, now_ms: u64, duration_ms: u64) {
+        (self.writes).record_sample(duration_ms.min(context.timing.max_write_ms));
+        self.write_times_ms.truncate(WRITE_SAMPLES - 1);
+        self.write_times_ms.push_front(now_ms);
+    }
+
+    /// Drops the writes that are older than `Timing::write_lifetime_ms`. An operator that waits
+    /// for a view change writes nothing, so no new sample would replace them.
+    pub fn remove_expired_writes(&mut self, context: &Context, now_ms: u64) {
+        let is_recent = |time_ms: &u64| now_ms < time_ms + context.timing.write_lifetime_ms;
+        let recent_count = self.write_times_ms.partition_point(is_recent);
+        if recent_count < self.write_times_ms.len() {
+            self.write_times_ms.truncate(recent_count);
+            self.writes.retain_latest(recent_count);
+        }
+    }
+
+    pub fn estimate_write_ms(&self) -> u64 {
+        self.writes.find_percentile_ms(90).unwrap_or(0)
     }
 
     /// Returns `Progress::echoes_ms` for a message that is sent at `now_ms`.
@@ -100,7 +129,7 @@ impl Latency {
         let round_trip_ms = self
             .find_quorum_percentile_ms(context, now_ms, 99)
             .unwrap_or(0);
-        let write_ms = self.writes.find_percentile_ms(90).unwrap_or(0);
+        let write_ms = self.estimate_write_ms();
         let (round_ms, timing) = (round_trip_ms + write_ms, &context.timing);
         // What a successor's term does not allow for counts twice: load also delays verification.
         let excess_ms = round_ms.saturating_sub(timing.timeout_ms * 55 / 300);
@@ -145,7 +174,7 @@ impl Latency {
     pub fn compute_round_excess_ms(&self, context: &Context, now_ms: u64) -> u64 {
         let timing = &context.timing;
         let round_trip_ms = self.find_quorum_round_trip_ms(context, now_ms).unwrap_or(0);
-        let write_ms = self.writes.find_percentile_ms(90).unwrap_or(0);
+        let write_ms = self.estimate_write_ms();
         round_trip_ms.clamp(timing.round_trip_ms.start, timing.round_trip_ms.end)
             - timing.round_trip_ms.start
             + write_ms.saturating_sub(timing.write_ms)

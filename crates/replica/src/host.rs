@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
-use vidalia_ceremony::Ceremony;
+use vidalia_ceremony::{Ceremony, CeremonyStatus};
 use vidalia_consensus::LocalOperator;
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
@@ -67,6 +67,15 @@ impl Host {
             .0
             .extend(applied.and_then(|document| document.build_block().find_exclusion()));
         exclusions
+    }
+
+    /// Returns the status of the ceremony, with a failed write of any file beside the key share.
+    pub fn get_ceremony_status(&self) -> CeremonyStatus {
+        let mut status = self.ceremony.get_status();
+        let retries = [&self.signed_block_file.retry, &self.committee_file.retry];
+        let error = retries.into_iter().find_map(|retry| retry.get_error());
+        status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());
+        status
     }
 
     pub fn send_message(&mut self, to: Recipient, message: Message) {
@@ -156,10 +165,13 @@ impl Host {
     }
 
     /// Remembers the peers of the durable `governance`, and `epoch`, beside the secrets.
-    pub fn store_committee(&mut self, governance: &Governance, epoch: &KnownEpoch) {
-        if let Some(job) =
-            (self.committee_file).try_start_write(governance, epoch, &self.peers.former)
-        {
+    pub fn store_committee(&mut self, now: Now, governance: &Governance, epoch: &KnownEpoch) {
+        if let Some(job) = (self.committee_file).try_start_write(
+            now.monotonic_ms,
+            governance,
+            epoch,
+            &self.peers.former,
+        ) {
             self.run_job(job, CompletionKind::CommitteeWritten);
         }
     }

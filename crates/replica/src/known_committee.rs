@@ -14,6 +14,8 @@ use vidalia_types::{
     BlockHash, BlsPublicKey, Committee, Epoch, Height, Job, OperatorIdentity, Queue, RegistryId,
 };
 
+use crate::write_retry::WriteRetry;
+
 const FILE_NAME: &str = "committee.public";
 const FORMAT_VERSION: u32 = 2;
 
@@ -42,6 +44,7 @@ pub(crate) struct CommitteeFile {
     registry_id: RegistryId,
     content: Option<KnownCommittee>,
     is_writing: bool,
+    pub retry: WriteRetry,
 }
 
 fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommittee>> {
@@ -80,6 +83,7 @@ impl CommitteeFile {
             registry_id,
             content: content.filter(|content| content.registry_id == registry_id),
             is_writing: false,
+            retry: WriteRetry::default(),
         })
     }
 
@@ -92,45 +96,61 @@ impl CommitteeFile {
         (self.get_content()?.epoch.as_ref()).filter(|known| known.committee.epoch > epoch)
     }
 
-    /// Returns the job that stores the durable `governance`, if it is of `epoch`, is newer than
-    /// the file and differs from it.
+    /// Returns the job that stores the durable `governance`, or that repeats a failed write.
     pub fn try_start_write(
         &mut self,
+        now_ms: u64,
         governance: &Governance,
         epoch: &KnownEpoch,
         former_peers: &[OperatorIdentity],
     ) -> Option<Job<StorageResult<()>>> {
+        if self.is_writing {
+            return None;
+        }
+        self.is_writing = self.try_update_content(governance, epoch, former_peers)
+            || (self.retry.get_error().is_some() && self.retry.is_write_allowed(now_ms));
+        let content = self.get_content().filter(|_| self.is_writing)?.clone();
+        let directory = self.directory.clone();
+        Some(Job::new(Queue::Transfer, "write_committee", move || {
+            write_atomic_file(&*directory, FILE_NAME, FORMAT_VERSION, &content)
+        }))
+    }
+
+    /// Adopts `governance` if it is of `epoch` and newer than `content`. Returns whether that has
+    /// changed more than the revision.
+    fn try_update_content(
+        &mut self,
+        governance: &Governance,
+        epoch: &KnownEpoch,
+        former_peers: &[OperatorIdentity],
+    ) -> bool {
         let revision = governance.get_revision();
         let is_stored = |content: &KnownCommittee| {
             content.revision > revision || (content.revision == revision && content.epoch.is_some())
         };
-        if self.is_writing
-            || self.get_content().is_some_and(is_stored)
+        if self.get_content().is_some_and(is_stored)
             || self.find_later_epoch(epoch.committee.epoch).is_some()
             || governance.get_committee().epoch != epoch.committee.epoch
         {
-            return None;
+            return false;
         }
+        let Some(group_key) = governance.get_group_key() else {
+            return false;
+        };
         let content = KnownCommittee {
             registry_id: self.registry_id,
             revision,
-            group_key: governance.get_group_key()?,
+            group_key,
             peers: governance.get_peers(),
             former_peers: former_peers.to_vec(),
             epoch: Some(epoch.clone()),
         };
         let previous = self.content.replace(content.clone());
-        self.is_writing = previous.is_none_or(|previous| {
+        previous.is_none_or(|previous| {
             KnownCommittee {
                 revision,
                 ..previous
             } != content
-        });
-        let directory = self.directory.clone();
-        self.is_writing.then(|| {
-            Job::new(Queue::Transfer, "write_committee", move || {
-                write_atomic_file(&*directory, FILE_NAME, FORMAT_VERSION, &content)
-            })
         })
     }
 
@@ -148,8 +168,9 @@ impl CommitteeFile {
         write_atomic_file(&*self.directory, FILE_NAME, FORMAT_VERSION, &content)
     }
 
-    pub fn finish_write(&mut self) {
+    pub fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) {
         self.is_writing = false;
+        self.retry.record_result(now_ms, result);
     }
 }
 

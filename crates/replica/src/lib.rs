@@ -30,6 +30,7 @@ mod serving_state;
 mod signed_block;
 mod status;
 mod versions;
+mod write_retry;
 
 pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vidalia_consensus::VotedBlock;
 use vidalia_governance::Governance;
 use vidalia_storage::{BlockLog, FileSystem, MAX_OWN_BATCHES, Record, Recovered, StorageResult};
 use vidalia_types::{Job, OperatorId, ParsedBatch, Queue, RegistryId, SafetyState, SealedPeriods};
@@ -37,6 +38,8 @@ pub(crate) struct LogWriter {
     pub safety: SafetyState,
     /// The latest appended batches of the own lane, which outlast a rebuild of the state.
     pub own_batches: Vec<Arc<ParsedBatch>>,
+    /// The uncommitted blocks for which a vote was appended. `safety` may be locked on one.
+    pub voted: Vec<VotedBlock>,
 }
 
 impl LogWriter {
@@ -49,6 +52,7 @@ impl LogWriter {
             waiting_effects: Vec::new(),
             running_effects: Vec::new(),
             own_batches: recovered.own_batches.clone(),
+            voted: recovered.voted.clone(),
             safety: recovered.safety.unwrap_or(SafetyState {
                 is_vote_log_incomplete: true,
                 ..SafetyState::default()
@@ -59,6 +63,10 @@ impl LogWriter {
     pub fn append_record(&mut self, record: Record) {
         if let Record::Safety(safety) = &record {
             (self.safety, self.should_sync) = (*safety, true);
+        } else if let Record::Voted { block, batches } = &record {
+            self.voted.push((block.clone(), batches.clone()));
+        } else if let Record::Committed { block, .. } = &record {
+            self.voted.retain(|(voted, _)| voted.height > block.height);
         } else if let Record::Batches {
             batches,
             is_own: true,

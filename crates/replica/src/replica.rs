@@ -20,7 +20,7 @@ use crate::{
     lost_states::remove_lost_states,
     peer_server::{PeerServer, Request},
     protocol_clock::{ProtocolClock, TimeMessage},
-    restart::record::read_restart_record,
+    restart::read_restart_record,
     running::{Rebuild, Running},
     serving_state::ServingConditions,
     signed_block::SignedBlockFile,
@@ -216,7 +216,7 @@ impl Replica {
                 }
             }
             (CompletionKind::CommitteeWritten(result), _) => {
-                result.map(|()| self.host.committee_file.finish_write())?
+                (self.host.committee_file).finish_write(now.monotonic_ms, result)
             }
             (CompletionKind::Ceremony(completion), _) => {
                 self.host.ceremony.handle_completion(now, completion)?
@@ -265,7 +265,7 @@ impl Replica {
         let host = &self.host;
         let ceremony = if now.monotonic_ms >= self.next_ceremony_status_ms {
             self.next_ceremony_status_ms = now.monotonic_ms + CEREMONY_STATUS_INTERVAL_MS;
-            host.ceremony.get_status()
+            host.get_ceremony_status()
         } else {
             host.frontend.get_status().ceremony.clone()
         };
@@ -314,6 +314,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     } = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+    signed_block_file.sync_block()?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
@@ -328,7 +329,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         data,
         bulk,
     };
-    let host = Host {
+    let mut host = Host {
         server: PeerServer::new(
             log.get_reader(),
             SyncServer::new(context.clone()),
@@ -358,6 +359,11 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         signed_block_file,
         restart_record,
     };
+    // Without the signed block, the operator cannot tell whether its log was rolled back.
+    if let Err(error) = host.signed_block_file.check_integrity() {
+        tracing::error!(%error, "abstaining");
+        host.log.safety.is_vote_log_incomplete = true;
+    }
     Ok((host, recovered))
 }
 

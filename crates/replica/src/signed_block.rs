@@ -7,13 +7,15 @@ use std::{cmp::Ordering, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_storage::{
-    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
-    ignore_corruption, replace_file, strip_checksum,
+    CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
+    append_checksum, ignore_corruption, replace_file, strip_checksum,
 };
 use vidalia_types::{
     Block, BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, RestartId, Round, View,
     decode, encode,
 };
+
+use crate::write_retry::WriteRetry;
 
 const FILE_NAME: &str = "signed-block.public";
 const FORMAT: FileFormat = FileFormat {
@@ -68,6 +70,11 @@ pub struct SignedBlockFile {
     /// The block of the last write that has started; of height 0 before the first.
     block: SignedBlock,
     slot_index: usize,
+    /// The block before the running write.
+    replaced_block: Option<SignedBlock>,
+    /// Whether the file exists without a valid slot, so that `block` is unknown.
+    is_corrupt: bool,
+    pub(crate) retry: WriteRetry,
 }
 
 fn encode_slot(registry_id: RegistryId, block: SignedBlock) -> Vec<u8> {
@@ -76,30 +83,41 @@ fn encode_slot(registry_id: RegistryId, block: SignedBlock) -> Vec<u8> {
     bytes
 }
 
-fn read_slot(
-    directory: &dyn FileSystem,
-    offset: u64,
-) -> StorageResult<Option<(RegistryId, SignedBlock)>> {
-    let Some(file) = directory.open_file(FILE_NAME)? else {
-        return Ok(None);
-    };
+fn read_slot(file: &dyn File, offset: u64) -> StorageResult<Option<(RegistryId, SignedBlock)>> {
     let content_bytes = encode(&<(RegistryId, SignedBlock)>::default()).len();
-    let mut bytes = vec![0; HEADER_BYTES + content_bytes + CHECKSUM_BYTES];
-    file.read_at(offset, &mut bytes)?;
+    let bytes = file.read_bytes(offset, HEADER_BYTES + content_bytes + CHECKSUM_BYTES)?;
     FORMAT.check_header(FILE_NAME, &bytes)?;
     Ok(strip_checksum(&bytes[HEADER_BYTES..]).and_then(|content| decode(content).ok()))
 }
 
+/// Syncs `bytes` to the slot at `offset`. With `should_replace`, the file gets no other slot.
+fn write_slot(
+    directory: &dyn FileSystem,
+    offset: u64,
+    bytes: &[u8],
+    should_replace: bool,
+) -> StorageResult<()> {
+    match directory.open_writable_file(FILE_NAME)? {
+        Some(file) if !should_replace => file.write_at(offset, bytes).and_then(|()| file.sync()),
+        _ => replace_file(directory, FILE_NAME, |file| file.write_at(offset, bytes)),
+    }
+}
+
 impl SignedBlockFile {
-    /// Reads the file in `directory`. A slot that is corrupt or of another registry counts as empty.
+    /// Reads the file in `directory`. One invalid slot is a torn write, and a slot of another
+    /// registry counts as empty. The caller must handle the result of `check_integrity`.
     pub fn open(directory: Arc<dyn FileSystem>, registry_id: RegistryId) -> StorageResult<Self> {
         let (mut block, mut slot_index) = (SignedBlock::default(), 0);
+        let file = directory.open_file(FILE_NAME)?;
+        let mut is_corrupt = file.is_some();
         for (index, offset) in SLOT_OFFSETS.into_iter().enumerate() {
-            if let Some((id, stored)) = ignore_corruption(read_slot(&*directory, offset))?.flatten()
-                && id == registry_id
-                && stored.height > block.height
+            if let Some(file) = &file
+                && let Some((id, stored)) = ignore_corruption(read_slot(&**file, offset))?.flatten()
             {
-                (block, slot_index) = (stored, index);
+                is_corrupt = false;
+                if id == registry_id && stored.height > block.height {
+                    (block, slot_index) = (stored, index);
+                }
             }
         }
         Ok(Self {
@@ -107,7 +125,33 @@ impl SignedBlockFile {
             registry_id,
             block,
             slot_index,
+            replaced_block: None,
+            is_corrupt,
+            retry: WriteRetry::default(),
         })
+    }
+
+    /// Fails if the file has no valid slot, which no interrupted write can cause.
+    pub fn check_integrity(&self) -> StorageResult<()> {
+        let reason = "no slot is valid; the operator rewrites it once a quorum of the others has committed a block without its vote";
+        match self.is_corrupt {
+            true => Err(StorageError::from_corruption(FILE_NAME, reason)),
+            false => Ok(()),
+        }
+    }
+
+    /// Writes the slot of `get_block` again, because a killed process may not have synced it.
+    pub(crate) fn sync_block(&self) -> StorageResult<()> {
+        if self.block.height == Height(0) {
+            return Ok(());
+        }
+        let bytes = encode_slot(self.registry_id, self.block);
+        write_slot(
+            &*self.directory,
+            SLOT_OFFSETS[self.slot_index],
+            &bytes,
+            false,
+        )
     }
 
     pub fn get_block(&self) -> SignedBlock {
@@ -124,19 +168,31 @@ impl SignedBlockFile {
         })
     }
 
-    /// Returns the job that stores `block` and returns it. The previous job must have ended.
-    pub fn start_write(&mut self, block: SignedBlock) -> Job<StorageResult<SignedBlock>> {
+    pub(crate) fn can_start_write(&self, now_ms: u64) -> bool {
+        self.replaced_block.is_none() && self.retry.is_write_allowed(now_ms)
+    }
+
+    /// Returns the job that stores `block`. The previous job must have ended.
+    pub fn start_write(&mut self, block: SignedBlock) -> Job<StorageResult<()>> {
         assert!(block.height > self.block.height, "height {}", block.height);
-        (self.block, self.slot_index) = (block, 1 - self.slot_index);
+        self.replaced_block = Some(std::mem::replace(&mut self.block, block));
+        self.slot_index = 1 - self.slot_index;
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
-        let bytes = encode_slot(self.registry_id, block);
+        let (bytes, is_corrupt) = (encode_slot(self.registry_id, block), self.is_corrupt);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
-            match directory.open_writable_file(FILE_NAME)? {
-                Some(file) => file.write_at(offset, &bytes).and_then(|()| file.sync())?,
-                None => replace_file(&*directory, FILE_NAME, |file| file.write_at(offset, &bytes))?,
-            }
-            Ok(block)
+            write_slot(&*directory, offset, &bytes, is_corrupt)
         })
+    }
+
+    /// Takes the `result` of the job, and returns the durable block. After a failure, the next
+    /// write goes to the same slot.
+    pub(crate) fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) -> SignedBlock {
+        let replaced_block = self.replaced_block.take().expect("a write has started");
+        match self.retry.record_result(now_ms, result) {
+            Some(()) => self.is_corrupt = false,
+            None => (self.block, self.slot_index) = (replaced_block, 1 - self.slot_index),
+        }
+        self.block
     }
 }
 

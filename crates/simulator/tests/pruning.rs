@@ -1,8 +1,9 @@
 //! Operators that prune keep the blocks of a signing outage until clients can have them signed.
 
+use vidalia_checkpoint::{Message as SigningMessage, Subject};
 use vidalia_replica::{Input, Message};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, Period};
 
 fn check_signature_after_outage(should_restart: bool) -> Result<(), Violation> {
     let scenario = Scenario {
@@ -124,4 +125,34 @@ fn replace_outdated_state_without_waiting_for_its_paced_snapshot() -> Result<(),
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn keep_blocks_of_a_period_whose_signing_has_timed_out() -> Result<(), Violation> {
+    let scenario = Scenario {
+        should_prune_history: true,
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let get_frontend = |cluster: &Cluster| cluster.get_frontend(OperatorId(0)).unwrap();
+    let mut cluster = Cluster::open(&scenario)?;
+    let period = Period(Period::from_timestamp(cluster.get_unix_ms()).0 + 2);
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Signing(SigningMessage::Shares(shares)) => {
+            let mut shares = shares.clone();
+            shares.retain(|share| share.subject != Subject::Period(period));
+            Delivery::Replace(Box::new(Message::Signing(SigningMessage::Shares(shares))))
+        }
+        _ => Delivery::Deliver,
+    });
+    // The signer keeps the statement in memory for 300 s.
+    cluster.run_for(400_000)?;
+    let height = get_frontend(&cluster).get_status().height;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(150_000, |cluster| {
+        matches!(get_frontend(cluster).get_checkpoint(period), Ok(Some(_)))
+    })?;
+    cluster.run_until(180_000, |cluster| {
+        matches!(get_frontend(cluster).get_log().read_block(height), Ok(None))
+    })
 }

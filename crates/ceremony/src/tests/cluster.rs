@@ -173,7 +173,7 @@ impl Cluster {
             .unwrap()
     }
 
-    /// Lets each running operator act, then finishes a block. An operator whose disk fails stops.
+    /// Lets each running operator act, then finishes a block. An operator stops after an error.
     pub fn run_step(&mut self) {
         let (now, governance) = (self.get_now(), Arc::new(self.chain.governance.clone()));
         let mut requests = Vec::new();

@@ -184,7 +184,8 @@ fn keep_share_through_failure_of_each_disk_operation() {
         let mut has_failed = false;
         for _ in 0..30 {
             cluster.run_step();
-            if cluster.operators[&0].ceremony.is_none() {
+            let status = cluster.get_ceremony(0).get_status();
+            if status.key_files.repair_error.is_some() {
                 has_failed = true;
                 cluster.restart_operator(0);
             }

@@ -223,7 +223,7 @@ fn migrate_single_file_despite_power_loss_at_every_step() {
     for success_count in 0.. {
         let directory = original.copy_files();
         directory.fail_after(Some(success_count));
-        let is_complete = open_store(&directory).is_ok();
+        let is_complete = open_store(&directory).is_ok_and(|store| store.is_durable());
         directory.lose_power(success_count);
         directory.fail_after(None);
         assert!(*open_store(&directory).unwrap().get_ring() == expected);
@@ -296,4 +296,55 @@ fn rewrite_identity_file_from_memory() {
     cluster.restart_operator(0);
     let names = cluster.get_ceremony(0).get_status().key_files.foreign_files;
     assert!(read_file(&directory, &names[0]) == foreign);
+}
+
+#[test]
+fn keep_share_in_memory_after_a_failed_write_in_a_resharing() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let directory = cluster.operators[&0].directory.clone();
+    let find_error = |cluster: &mut Cluster| {
+        let status = cluster.get_ceremony(0).get_status();
+        status.key_files.repair_error
+    };
+    directory.fail_after(Some(0));
+    cluster.chain.approve_change(Change::Refresh).unwrap();
+    cluster.run_until_epoch(2);
+    cluster.run_steps(5);
+    assert!(find_error(&mut cluster).is_some() && cluster.can_sign(&[0, 1, 2]));
+    directory.fail_after(None);
+    cluster.run_steps(CHECK_STEPS);
+    assert_eq!(find_error(&mut cluster), None);
+    let id = cluster
+        .chain
+        .governance
+        .get_completed_ceremony()
+        .unwrap()
+        .id;
+    assert!(read_key_file(&directory).ring.find_share(id).is_some());
+}
+
+#[test]
+fn start_from_one_copy_while_the_other_cannot_be_rewritten() {
+    let cluster = Cluster::create_keyed(0, 4);
+    let directory = cluster.operators[&0].directory.copy_files();
+    directory.remove_file(KEY_FILES[1]).unwrap();
+    directory.set_capacity(Some(0));
+    let store = open_store(&directory).unwrap();
+    assert!(store.get_status().repair_error.is_some() && !store.is_durable());
+    assert!(*store.get_ring() == read_key_file(&directory).ring);
+}
+
+#[test]
+fn report_read_only_copy_and_decrypt_the_next_share() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    for name in [Some(KEY_FILES[1]), None] {
+        cluster.operators[&0].directory.set_read_only_file(name);
+        cluster.run_steps(CHECK_STEPS);
+        let status = cluster.get_ceremony(0).get_status();
+        assert_eq!(status.key_files.repair_error.is_some(), name.is_some());
+        cluster.chain.approve_change(Change::Refresh).unwrap();
+        cluster.run_until_epoch(cluster.get_epoch() + 1);
+        cluster.run_steps(5);
+        assert!(cluster.can_sign(&[0, 1, 2]));
+    }
 }

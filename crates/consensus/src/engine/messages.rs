@@ -275,7 +275,7 @@ impl Consensus {
         } = proposal;
         let now_ms = now.monotonic_ms;
         // While the leader waits for reports, no batch reaches the next block, so the vote gets the link first.
-        let write_ms = self.latency.writes.find_percentile_ms(90).unwrap_or(0);
+        let write_ms = self.latency.estimate_write_ms();
         let vote_ms = u64::from(needs_report) * (write_ms + self.context.timing.tick_ms);
         self.own_lane.schedule_cut(
             (&self.context, &self.lanes),

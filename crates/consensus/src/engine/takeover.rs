@@ -25,7 +25,7 @@ impl Consensus {
         if duration_ms > self.context.timing.round_ms {
             tracing::debug!(duration_ms, "slow log write");
         }
-        self.latency.writes.record_sample(duration_ms);
+        (self.latency).record_write(&self.context, self.last_poll.monotonic_ms, duration_ms);
         self.due_report = self.unsynced_report.take().or(self.due_report);
     }
 

@@ -401,12 +401,16 @@ fn check_restart_with_declared_loss() {
         LOSS_MODEL,
         &mutations.map(|mutation| (mutation, Violation::TwoRoots)),
     );
-    let mutant = Model {
+}
+
+#[test]
+fn check_restart_with_declared_loss_of_four_blocks() {
+    let model = Model {
         block_count: 4,
-        mutation: Some(ExcludeOnlyDeclaredPeriods),
         ..LOSS_MODEL
     };
-    assert_eq!(mutant.search_states(), Err(Violation::TwoRoots));
+    let mutation = Mutation::ExcludeOnlyDeclaredPeriods;
+    check_model(model, &[(mutation, Violation::TwoRoots)]);
 }
 
 #[test]

@@ -377,3 +377,32 @@ fn wait_for_reports_of_an_old_batch_again_in_each_view() {
         }
     }
 }
+
+#[test]
+fn complain_within_seconds_after_a_long_disk_stall() {
+    let mut harness = Harness::start_fresh(3);
+    (0..32).for_each(|_| harness.consensus.record_persist_duration(40_000));
+    for _ in 0..40 {
+        harness.deliver_reports(&[0, 1, 2], [0; 4]);
+        harness.advance_time(100);
+    }
+    assert!(harness.has_complained());
+}
+
+#[test]
+fn extend_deadlines_only_for_recent_slow_writes() {
+    for (is_disk_still_slow, expects_complaint) in [(true, false), (false, true)] {
+        let mut harness = Harness::start_fresh(3);
+        (0..32).for_each(|_| harness.consensus.record_persist_duration(1_000));
+        harness.extend_chain(None, 60, 100);
+        assert!(!harness.has_complained());
+        if is_disk_still_slow {
+            harness.consensus.record_persist_duration(1_000);
+        }
+        for _ in 0..8 {
+            harness.deliver_reports(&[0, 1, 2], [0; 4]);
+            harness.advance_time(100);
+        }
+        assert_eq!(harness.has_complained(), expects_complaint);
+    }
+}

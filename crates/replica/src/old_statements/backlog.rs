@@ -22,6 +22,8 @@ const PAGE_INTERVAL_MS: u64 = 100;
 const PAGE_TIMEOUT_MS: u64 = REQUEST_RETENTION_MS * 2 / 3;
 /// Time after which skipped periods, and those below a gap of the log, are scanned again.
 const RETRY_INTERVAL_MS: u64 = 120_000;
+/// Longest time for which skipped periods stop pruning. No quorum may hold their blocks any more.
+const MAX_SKIPPED_RETENTION_MS: u64 = 3_600_000;
 /// Most snapshot intervals of blocks in a pruned log, unless an outage has delayed a snapshot.
 const PRUNED_LOG_INTERVALS: u64 = 4;
 
@@ -76,6 +78,8 @@ struct Pass {
     /// The periods of the last page that are still unsigned, and when that page was read.
     requested: Vec<Period>,
     page_ms: u64,
+    /// Whether this pass covers all skipped periods, and has skipped none.
+    clears_skipped: bool,
 }
 
 #[derive(Default)]
@@ -86,6 +90,8 @@ pub(crate) struct BacklogScan {
     next_pass_ms: u64,
     /// The first period to scan again, and when.
     retry: Option<(Period, u64)>,
+    /// The first period that was skipped and may still be unsigned, and the end of its retention.
+    skipped: Option<(Period, u64)>,
     scanned_height: Height,
     /// The time before which `scanned_height` does not advance.
     retain_until_ms: u64,
@@ -151,7 +157,8 @@ impl BacklogScan {
         }
         let pass = self.pass.get_or_insert_with(|| {
             if let Some((first, _)) = self.retry.take_if(|(_, due_ms)| now_ms >= *due_ms) {
-                self.next_first = self.next_first.min(first);
+                let first_skipped = self.skipped.map_or(first, |(period, _)| period);
+                self.next_first = self.next_first.min(first).min(first_skipped);
             }
             Pass {
                 remaining: self.next_first..latest_period,
@@ -159,6 +166,9 @@ impl BacklogScan {
                 certified_height,
                 requested: Vec::new(),
                 page_ms: 0,
+                clears_skipped: self
+                    .skipped
+                    .is_some_and(|(first, _)| self.next_first <= first),
             }
         });
         pass.requested
@@ -173,12 +183,18 @@ impl BacklogScan {
         }
         if let Some(period) = std::mem::take(&mut pass.requested).pop() {
             tracing::warn!(%period, "too few operators sign an old period; retrying later");
+            pass.clears_skipped = false;
+            let retention_end_ms = now_ms + MAX_SKIPPED_RETENTION_MS;
+            let (first, _) = self.skipped.get_or_insert((period, retention_end_ms));
+            *first = period.min(*first);
             self.schedule_retry(now_ms, period);
             return None;
         }
         if pass.remaining.is_empty() {
             self.next_first = pass.end;
-            if now_ms >= self.retain_until_ms {
+            self.skipped.take_if(|_| pass.clears_skipped);
+            let skipped_end_ms = self.skipped.map_or(0, |(_, end_ms)| end_ms);
+            if now_ms >= self.retain_until_ms.max(skipped_end_ms) {
                 self.scanned_height = pass.certified_height;
             }
             (self.pass, self.next_pass_ms) = (None, now_ms + PERIOD_MS);

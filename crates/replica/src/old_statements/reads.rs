@@ -61,9 +61,9 @@ pub(super) fn find_last_block(
             (low, last) = (height.0 + 1, Err(error));
             continue;
         }
-        let Some((block, _)) = ignore_corruption(result)?.flatten() else {
-            return Ok(None);
-        };
+        let (block, _) = result?.ok_or_else(|| {
+            StorageError::from_corruption("the log", format_args!("it lacks height {height}"))
+        })?;
         let period = Period::from_timestamp(exclusions.clamp_timestamp(height, block.timestamp_ms));
         if period < periods.end {
             (low, last) = (height.0 + 1, Ok(Some((height, period))));
@@ -78,7 +78,7 @@ pub(super) fn find_last_block(
 mod tests {
     use std::sync::Arc;
 
-    use vidalia_storage::{BlockLog, MemoryArchive, MemoryFileSystem, Record};
+    use vidalia_storage::{BlockLog, FileSystem, MemoryArchive, MemoryFileSystem, Record};
     use vidalia_types::{
         Block, BlockDigest, BlockRecord, ExecutionRecord, OperatorId, ResultDetails,
     };
@@ -153,6 +153,22 @@ mod tests {
             find_block(40),
             Err(StorageError::Unavailable { .. })
         ));
+        Ok(())
+    }
+
+    #[test]
+    fn report_corrupt_block_instead_of_an_empty_range() -> StorageResult<()> {
+        let files = Arc::new(MemoryFileSystem::new());
+        let (mut log, _) = BlockLog::open(files.clone(), files.clone(), Default::default())?;
+        let records = Vec::from_iter((1..=100).map(Height).flat_map(build_records));
+        log.append(&records, true)?;
+        let name = files.list_files()?.remove(0);
+        (0..files.get_used_bytes())
+            .step_by(512)
+            .for_each(|offset| files.make_sector_unreadable(&name, offset));
+        let periods = Period(1)..Period(50);
+        let result = find_last_block(&log.get_reader(), &Exclusions::default(), periods);
+        assert!(result.is_err_and(|error| error.is_corruption()));
         Ok(())
     }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use vidalia_consensus::VotedBlock;
-use vidalia_storage::{LogReader, Recovered, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, Recovered, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{
-    Batch, Block, ByteString, Height, ParsedBatch, Period, QuorumCertificate, RegistryId, decode,
-    encode,
+    Batch, Block, BlockHash, ByteString, Height, ParsedBatch, Period, QuorumCertificate,
+    RegistryId, decode, encode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
 };
 
@@ -55,6 +55,25 @@ impl LocalChain {
         }
         let stored = ignore_corruption(self.log.read_block(height))?.flatten();
         Ok(stored.map(|(block, _)| summarize_block(&block)))
+    }
+
+    /// Returns the hash of the block at `height`, which its child also names. `None` means that a
+    /// state sync has skipped both; damage to the log is an error.
+    pub fn find_block_hash(&self, height: Height) -> StorageResult<Option<BlockHash>> {
+        if height == Height(0) {
+            return Ok(None);
+        }
+        if let Some(block) = self.find_block(height)? {
+            return Ok(Some(block.hash));
+        }
+        match self.log.read_block(height.get_next())? {
+            Some((child, _)) => Ok(Some(child.parent.data.block_hash)),
+            None if self.log.has_damage() => Err(StorageError::from_corruption(
+                "the log",
+                format_args!("it has lost the block at height {height}"),
+            )),
+            None => Ok(None),
+        }
     }
 
     /// Adds those of `blocks` that lead from `committed` to the block of `certificate`, or to the

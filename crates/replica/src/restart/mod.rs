@@ -5,10 +5,11 @@ mod endorsement;
 mod error;
 mod files;
 mod local_chain;
-pub(crate) mod record;
+mod record;
 mod stopped_operator;
 
 pub use draft::draft_restart;
 pub use error::RestartError;
 pub use files::{BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset};
+pub use record::read_restart_record;
 pub use stopped_operator::StoppedOperator;

@@ -1,21 +1,30 @@
 //! The last document that this operator has endorsed or applied, kept beside the key share.
 
 use vidalia_storage::{
-    FileSystem, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, StorageError, StorageResult, read_atomic_file, write_atomic_file,
 };
 use vidalia_types::{RegistryId, RestartDocument};
 
 const FILE_NAME: &str = "restart.public";
 const FORMAT_VERSION: u32 = 1;
 
-/// A file that is corrupt or of another registry counts as absent.
-pub(crate) fn read_restart_record(
+/// A file of another registry counts as absent. A corrupt one is an error, because an operator that
+/// forgets an endorsement can sign the abandoned chain.
+pub fn read_restart_record(
     secrets: &dyn FileSystem,
     registry_id: RegistryId,
 ) -> StorageResult<Option<RestartDocument>> {
-    let document = ignore_corruption(read_atomic_file(secrets, FILE_NAME, FORMAT_VERSION))?;
-    Ok((document.flatten())
-        .filter(|document: &RestartDocument| document.registry_id == registry_id))
+    let add_remedy = |error| match error {
+        StorageError::Corrupt { name, reason } => StorageError::from_corruption(
+            name,
+            format_args!(
+                "{reason}; replace it with the {FILE_NAME} of an operator that has endorsed or applied the latest restart document"
+            ),
+        ),
+        error => error,
+    };
+    let document = read_atomic_file(secrets, FILE_NAME, FORMAT_VERSION).map_err(add_remedy)?;
+    Ok(document.filter(|document: &RestartDocument| document.registry_id == registry_id))
 }
 
 pub(super) fn write_restart_record(

@@ -65,11 +65,13 @@ impl StoppedOperator {
             .ok_or(RestartError::UnknownCommittee)?
             .committee
             .clone();
+        let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+        signed_block_file.check_integrity()?;
         let (log, recovered) = BlockLog::open(data, bulk, registry_id)?;
         Ok(Self {
             secrets: OperatorSecrets::load(&*secrets)?,
             chain: LocalChain::read(registry_id, log.get_reader())?,
-            signed_block_file: SignedBlockFile::open(secrets.clone(), registry_id)?,
+            signed_block_file,
             record: read_restart_record(&*secrets, registry_id)?,
             secrets_directory: secrets,
             registry_id,
@@ -198,8 +200,7 @@ impl StoppedOperator {
             self.chain.get_last_block(),
         );
         let is_kept = signed.height <= base.height
-            && (self.chain.find_block(signed.height)?)
-                .is_none_or(|block| block.hash == signed.hash);
+            && (self.chain.find_block_hash(signed.height)?).is_none_or(|hash| hash == signed.hash);
         let is_lost = document.covers_lost_block(
             self.chain.committed.get_period(),
             signed.height,

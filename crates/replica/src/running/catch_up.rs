@@ -95,7 +95,7 @@ impl Running {
             host.send_message(Recipient::Operator(peer), message);
         }
         if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch) {
-            host.store_committee(governance, epoch);
+            host.store_committee(now, governance, epoch);
         }
         self.poll_download(host, now);
     }

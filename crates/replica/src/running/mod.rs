@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use vidalia_checkpoint::{Subject, ThresholdSigner};
-use vidalia_consensus::{Consensus, VotedBlock};
+use vidalia_consensus::Consensus;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader};
 use vidalia_storage::{Record, Recovered};
@@ -51,8 +51,6 @@ pub(crate) enum Rebuild {
 pub(crate) struct Running {
     /// Absent during the replay.
     consensus: Option<Consensus>,
-    /// Uncommitted blocks from the log, until consensus starts.
-    voted: Vec<VotedBlock>,
     catch_up: CatchUpClient,
     survey: SnapshotSurvey,
     pub download: Option<task_state::Download>,
@@ -113,7 +111,6 @@ impl Running {
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
-            voted: recovered.voted,
             catch_up: components::create_client(host, governance.get_committee()),
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
@@ -169,7 +166,11 @@ impl Running {
         host.run_job(job, move |result| CompletionKind::Running(wrap(result)));
     }
 
+    /// After a conflict the state stays: a new one could be that of the other chain.
     fn start_rebuild(&mut self, host: &Host, reason: Rebuild) {
+        if self.signed_chain.has_conflict {
+            return;
+        }
         tracing::warn!(?reason, height = %self.summary.height, "stopped signing; rebuilding the state from peers");
         host.frontend.withdraw_state();
         (self.rebuild, self.consensus) = (Some(reason), None);
@@ -217,6 +218,10 @@ impl Running {
     ) -> Result<(), FatalError> {
         self.job_count -= 1;
         match completion {
+            RunningCompletion::SignedBlock(result) => {
+                let durable = (host.signed_block_file).finish_write(now.monotonic_ms, result);
+                self.signed_chain.finish_write(durable)
+            }
             _ if self.rebuild.is_some() => {}
             RunningCompletion::Verified(batches) => self
                 .consensus
@@ -237,7 +242,6 @@ impl Running {
             RunningCompletion::Repair(completion) => {
                 self.repair.handle_completion(now, completion)?
             }
-            RunningCompletion::SignedBlock(block) => self.signed_chain.finish_write(block?),
             RunningCompletion::BacklogPage(page) => {
                 self.backlog.handle_page(now, page?, &mut self.signer)
             }
@@ -284,10 +288,10 @@ impl Running {
 
     /// Advances every component, and returns the time at which consensus must be polled again.
     pub fn poll_components(&mut self, host: &mut Host, now: Now) -> Option<u64> {
+        self.halt_on_conflict(host);
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
-        self.halt_on_conflict(host);
         self.update_serving_state(host, now);
         if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;
@@ -384,7 +388,7 @@ impl Running {
             schedule: self.governance.get_leader_schedule().clone(),
             position,
             safety: host.log.safety,
-            voted: std::mem::take(&mut self.voted),
+            voted: host.log.voted.clone(),
             own_batches: host.log.own_batches.clone(),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
             min_parent_round: signed_block

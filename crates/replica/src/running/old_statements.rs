@@ -15,6 +15,12 @@ const MAX_STATEMENTS_PER_JOB: usize = 8;
 const MIN_LOAD_PAUSE_MS: u64 = 100;
 /// A pause lasts this many times as long as the job before it, which bounds the use of a slow disk.
 const LOAD_PAUSE_FACTOR: u64 = 3;
+/// A job that has stalled says nothing about the disk afterwards.
+const MAX_LOAD_PAUSE_MS: u64 = 3_000;
+
+fn compute_load_pause_ms(job_duration_ms: u64) -> u64 {
+    (LOAD_PAUSE_FACTOR * job_duration_ms).clamp(MIN_LOAD_PAUSE_MS, MAX_LOAD_PAUSE_MS)
+}
 
 impl Running {
     pub(super) fn poll_backlog(&mut self, host: &mut Host, now: Now) {
@@ -75,12 +81,20 @@ impl Running {
 
     pub(super) fn finish_statement_load(&mut self, now: Now, loaded: LoadedStatements) {
         let duration_ms = now.monotonic_ms - loaded.start_ms;
-        self.next_load_ms =
-            now.monotonic_ms + MIN_LOAD_PAUSE_MS.max(LOAD_PAUSE_FACTOR * duration_ms);
+        self.next_load_ms = now.monotonic_ms + compute_load_pause_ms(duration_ms);
         for (subject, stored) in loaded.statements {
             let is_excluded = matches!(subject, Subject::Period(period) if self.governance.get_exclusions().contains_period(period));
             self.signer
                 .handle_loaded(now, subject, stored.filter(|_| !is_excluded));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn limit_pause_after_a_stalled_read() {
+        let pauses_ms = [0, 200, 40_000].map(super::compute_load_pause_ms);
+        assert_eq!(pauses_ms, [100, 600, 3_000]);
     }
 }

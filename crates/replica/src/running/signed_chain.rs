@@ -1,13 +1,14 @@
 //! Keeps the operator on the chain that it has signed, also after its data was restored.
 
 use vidalia_checkpoint::SigningLimit;
+use vidalia_types::Now;
 
 use super::{Running, completion::RunningCompletion, signed_chain_state::SignedChain};
 use crate::{Capability, host::Host};
 
 impl Running {
     /// Stores the latest block if a share needs it, and returns what may be signed now.
-    pub(super) fn poll_signed_chain(&mut self, host: &mut Host) -> Option<SigningLimit> {
+    pub(super) fn poll_signed_chain(&mut self, host: &mut Host, now: Now) -> Option<SigningLimit> {
         let SignedChain {
             durable,
             latest,
@@ -27,8 +28,9 @@ impl Running {
         if has_conflict || !(may_sign || has_new_restart) {
             return None;
         }
-        let is_writing = host.signed_block_file.get_block() != durable;
-        if !is_writing && latest.height > durable.height {
+        if host.signed_block_file.can_start_write(now.monotonic_ms)
+            && latest.height > durable.height
+        {
             let job = host.signed_block_file.start_write(latest);
             self.run_job(host, job, RunningCompletion::SignedBlock);
         }

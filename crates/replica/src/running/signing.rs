@@ -41,7 +41,7 @@ impl Running {
     }
 
     pub(super) fn poll_signer(&mut self, host: &mut Host, now: Now) {
-        let limit = self.poll_signed_chain(host);
+        let limit = self.poll_signed_chain(host, now);
         if self.consensus.is_none() {
             return;
         }

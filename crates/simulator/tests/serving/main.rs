@@ -2,7 +2,9 @@
 
 mod backups;
 mod forwarding;
+mod rebuilds;
 mod restarts;
+mod secrets;
 mod signing_outage;
 
 use vidalia_crypto::{derive_test_account_key, sign_request};
@@ -69,4 +71,12 @@ fn start_operators(cluster: &mut Cluster, operators: &OperatorSet) -> Result<(),
     operators
         .iter()
         .try_for_each(|id| cluster.start_operator(*id))
+}
+
+/// Makes a proof read of `operator` find corrupt state, which starts a rebuild.
+fn report_corruption(cluster: &Cluster, operator: OperatorId) {
+    let error = vidalia_storage::StorageError::from_corruption("terms", "checksum mismatch");
+    let frontend = cluster.get_frontend(operator).unwrap();
+    let result = frontend.read_proof::<()>(None, |_, _| Err(error.into()));
+    assert!(matches!(result, Err(vidalia_replica::ReadError::Ledger(_))));
 }

@@ -46,6 +46,7 @@ struct State {
     operation_count: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
+    read_only_name: Option<String>,
 }
 
 impl State {
@@ -122,6 +123,11 @@ impl MemoryFileSystem {
     /// Limits the total length of all files. A write that passes the limit is partial and fails.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes `open_writable_file` fail for `name`. `None` ends the fault.
+    pub fn set_read_only_file(&self, name: Option<&str>) {
+        self.state.lock().read_only_name = name.map(str::to_owned);
     }
 
     /// Returns the number of modifying operations attempted so far.
@@ -211,6 +217,10 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn open_writable_file(&self, name: &str) -> StorageResult<Option<Arc<dyn File>>> {
+        if self.state.lock().read_only_name.as_deref() == Some(name) {
+            let cause = ErrorKind::PermissionDenied.into();
+            return Err(StorageError::from_io("open", name, cause));
+        }
         Ok(self.open_handle(name, true))
     }
 

@@ -32,7 +32,7 @@ use vidalia_node::{
     load_secrets,
     preflight::{check_stored_data, open_archive},
 };
-use vidalia_replica::{Capability, read_known_peers};
+use vidalia_replica::{Capability, SignedBlockFile, read_known_peers, read_restart_record};
 use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse};
 
@@ -335,15 +335,18 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
             path.display()
         );
     }
-    let directory = DiskFileSystem::open(directory)?;
-    let secrets = load_secrets(config, genesis, &directory)?;
-    let mut faults = list_key_file_faults(&directory, &secrets.identity)?;
+    let directory = open_existing_directory(directory)?;
+    let secrets = load_secrets(config, genesis, &*directory)?;
+    let registry_id = genesis.compute_registry_id();
+    SignedBlockFile::open(directory.clone(), registry_id)?.check_integrity()?;
+    read_restart_record(&*directory, registry_id)?;
+    let mut faults = list_key_file_faults(&*directory, &secrets.identity)?;
     ensure!(
         faults.len() < KEY_FILES.len(),
         "{}; delete nothing, and do not stop a running node, which rewrites both copies",
         faults.join("; ")
     );
-    let foreign_files = list_foreign_files(&directory)?;
+    let foreign_files = list_foreign_files(&*directory)?;
     faults.extend(
         foreign_files
             .iter()

@@ -69,8 +69,10 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .collect();
     output.print_result(&diagnostics, lines.join("\n"));
     let status = &diagnostics.status;
-    let is_healthy =
-        status.signing && status.is_history_complete && clock_step.or(duplicate).is_none();
+    let is_healthy = status.signing
+        && status.is_history_complete
+        && status.ceremony.key_files.repair_error.is_none()
+        && clock_step.or(duplicate).is_none();
     Ok(if is_healthy {
         ExitStatus::Success
     } else {

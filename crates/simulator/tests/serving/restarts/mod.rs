@@ -1,5 +1,6 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
+mod corrupt_files;
 mod loss_restarts;
 mod superseded_restarts;
 mod time_reset_restarts;

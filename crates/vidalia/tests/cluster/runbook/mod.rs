@@ -6,6 +6,7 @@
 
 mod mistakes;
 mod restart;
+mod secrets;
 
 use std::{fs, path::Path};
 
