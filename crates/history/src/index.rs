@@ -60,6 +60,10 @@ struct IndexState {
     min_height: Height,
     /// `LogReader::get_diverged_end` when the indexed blocks were last known to be valid.
     diverged_end: Height,
+    /// The runs that could not yet be compared with the log. They are not merged.
+    unverified_runs: Vec<Arc<Run>>,
+    /// Whether lookups wait, because no maintenance has tried to compare `unverified_runs`.
+    is_verification_due: bool,
 }
 
 /// Finds the blocks that name a receipt, an account or a request.
@@ -78,22 +82,13 @@ fn find_lowest_height(log: &LogReader) -> Height {
     pruned.map_or(Height(1), |gap| gap.end)
 }
 
-/// Returns whether `run` was built from the blocks that `log` has. It never reads the archive: an
-/// archived block precedes a signed snapshot, so it is equal in all logs of a registry.
-fn is_run_of_log(run: &Run, log: &LogReader) -> StorageResult<bool> {
-    let read_digest = |height| {
-        ignore_corruption(log.read_execution(height)).map(|execution| Some(execution??.digest))
-    };
-    let last = Height(run.name.end.0 - 1);
-    if !log.is_height_archived(last) {
-        return Ok(
-            read_digest(last)?.is_some_and(|digest| digest.state_root == run.descriptor.state_root)
-        );
-    }
-    let newest = log.get_executed_height();
-    Ok(log.is_height_archived(newest)
-        || read_digest(newest)?
-            .is_none_or(|digest| digest.registry_id == run.descriptor.registry_id))
+/// Returns whether `run` was built from the blocks that `log` has, or `None` while the record of its
+/// last height is corrupt or unavailable. It may wait for the archive.
+fn compare_run(run: &Run, log: &LogReader) -> StorageResult<Option<bool>> {
+    let execution = ignore_corruption(log.read_execution(run.name.get_last_height()))?;
+    Ok(execution.map(|execution| {
+        execution.is_some_and(|execution| execution.digest.state_root == run.descriptor.state_root)
+    }))
 }
 
 fn push_entries(block: &ExecutedBlock, offset: u64, entries: &mut Vec<Entry>) {
@@ -125,6 +120,19 @@ impl IndexState {
         self.runs.iter().map(|run| run.get_byte_count()).sum()
     }
 
+    /// Returns false if `run` is not of `log`. It never reads the archive, and leaves such a run
+    /// to `HistoryIndex::verify_runs`.
+    fn check_run(&mut self, run: &Arc<Run>, log: &LogReader) -> StorageResult<bool> {
+        if !log.is_height_archived(run.name.get_last_height())
+            && let Some(is_equal) = compare_run(run, log)?
+        {
+            return Ok(is_equal);
+        }
+        self.unverified_runs.push(run.clone());
+        self.is_verification_due = true;
+        Ok(true)
+    }
+
     fn restart_pending(&mut self, first: Height) {
         self.pending.clear();
         (self.pending_first, self.end, self.pending_digest) = (first, first, None);
@@ -153,8 +161,8 @@ impl HistoryIndex {
                     .last()
                     .is_none_or(|last| last.name.end <= name.first)
             });
-            match name.map(|name| Run::open(&*directory, name)) {
-                Some(Ok(run)) if is_run_of_log(&run, &log)? => state.runs.push(Arc::new(run)),
+            match name.map(|name| Run::open(&*directory, name).map(Arc::new)) {
+                Some(Ok(run)) if state.check_run(&run, &log)? => state.runs.push(run),
                 Some(Err(error @ StorageError::Io { .. })) => return Err(error),
                 _ => directory.remove_file(&file_name)?,
             }
@@ -188,7 +196,7 @@ impl HistoryIndex {
         first: Height,
     ) -> HistoryResult<(Vec<Height>, Range<Height>)> {
         let mut state = self.state.lock();
-        if !self.add_blocks(&mut state)? {
+        if state.is_verification_due || !self.add_blocks(&mut state)? {
             return Err(HistoryError::Behind(state.end));
         }
         if let Some(heights) = self.find_unindexed_heights(&state) {
@@ -228,6 +236,9 @@ impl HistoryIndex {
     pub fn run_maintenance(&self) -> HistoryResult<bool> {
         let mut state = self.state.lock();
         self.remove_invalid_runs(&mut state)?;
+        drop(state);
+        self.verify_runs()?;
+        let mut state = self.state.lock();
         let is_current = match self.add_blocks(&mut state) {
             Ok(is_current) => is_current,
             Err(error @ HistoryError::Storage(_)) => return Err(error),
@@ -370,8 +381,8 @@ impl HistoryIndex {
         let diverged_end = self.log.get_diverged_end();
         let has_diverged = state.diverged_end != diverged_end;
         for index in (0..state.runs.len()).rev() {
-            let run = &state.runs[index];
-            if run.is_corrupt() || (has_diverged && !is_run_of_log(run, &self.log)?) {
+            let run = state.runs[index].clone();
+            if run.is_corrupt() || (has_diverged && !state.check_run(&run, &self.log)?) {
                 self.directory
                     .remove_file(&state.runs.remove(index).name.to_string())?;
             }
@@ -383,9 +394,35 @@ impl HistoryIndex {
         Ok(())
     }
 
+    /// Compares the unverified runs with the log, and removes those of another chain.
+    fn verify_runs(&self) -> StorageResult<()> {
+        let runs = self.state.lock().unverified_runs.clone();
+        for run in runs.into_iter().rev() {
+            let is_equal = compare_run(&run, &self.log)?;
+            let mut state = self.state.lock();
+            // An abandoned chain differs in its newest run, so lookups need not await the others.
+            state.is_verification_due &= is_equal == Some(false);
+            let Some(is_equal) = is_equal else {
+                continue;
+            };
+            let is_this_run = |other: &Arc<Run>| Arc::ptr_eq(other, &run);
+            state.unverified_runs.retain(|other| !is_this_run(other));
+            if !is_equal && let Some(index) = state.runs.iter().position(is_this_run) {
+                state.runs.remove(index);
+                self.directory.remove_file(&run.name.to_string())?;
+            }
+        }
+        self.state.lock().is_verification_due = false;
+        Ok(())
+    }
+
     /// Removes the runs of pruned blocks, and the oldest ones beyond the size limit.
     fn remove_oldest_runs(&self, state: &mut IndexState) -> StorageResult<()> {
-        let lowest_height = find_lowest_height(&self.log);
+        // Damage from height 1 on looks like pruning until it is repaired.
+        let lowest_height = match self.log.has_damage() {
+            true => Height(1),
+            false => find_lowest_height(&self.log),
+        };
         while let Some(oldest) = state.runs.first()
             && let is_too_large = state.get_byte_count() > self.settings.max_bytes
             && (oldest.name.end <= lowest_height || is_too_large)
@@ -432,7 +469,11 @@ impl HistoryIndex {
         runs: &[Arc<Run>],
         level: u8,
     ) -> StorageResult<Option<Merge>> {
-        let is_idle = |run: &&Arc<Run>| !merges.values().any(|merge| merge.has_source(run));
+        let unverified = self.state.lock().unverified_runs.clone();
+        let is_idle = |run: &&Arc<Run>| {
+            !merges.values().any(|merge| merge.has_source(run))
+                && !unverified.iter().any(|other| Arc::ptr_eq(other, run))
+        };
         let runs = Vec::from_iter(runs.iter().filter(is_idle).cloned());
         let sizes = Vec::from_iter(runs.iter().map(|run| (run.name, run.get_byte_count())));
         let max_bytes = (self.settings.max_bytes / 4).min(self.directory.get_free_bytes()? / 2);

@@ -47,6 +47,10 @@ pub(crate) struct RunName {
 }
 
 impl RunName {
+    pub(crate) fn get_last_height(&self) -> Height {
+        Height(self.end.0 - 1)
+    }
+
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let [first, end, level] = Vec::from_iter(name.strip_prefix(INDEX_PREFIX)?.split('-'))[..]
         else {

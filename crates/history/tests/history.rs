@@ -622,3 +622,39 @@ fn answer_like_model_during_merge_and_after_corruption_of_its_source() {
     assert_eq!(harness.check_index(&index), Height(1));
     assert!(list_names(&harness)[0].ends_with("-2"));
 }
+
+#[test]
+fn rebuild_index_of_another_chain_whose_heights_are_archived() {
+    let mut other = Harness::new(8);
+    other.append_and_index(&other.open_index(SETTINGS), 100);
+    let (mut harness, _store) = build_archived_history(SETTINGS);
+    harness.directory = other.directory;
+    let index = harness.open_index(SETTINGS);
+    let result = index.find_request(&harness.model[0].id);
+    assert!(matches!(result, Err(HistoryError::Behind(_))), "{result:?}");
+    catch_up(&index);
+    assert_eq!(harness.check_index(&index), Height(1));
+}
+
+#[test]
+fn keep_run_whose_last_execution_record_is_corrupt() {
+    let files = Arc::new(MemoryFileSystem::new());
+    let mut harness = Harness {
+        log: TestLog::open(files.clone()),
+        ..Harness::new(14)
+    };
+    let index = harness.open_index(SETTINGS);
+    while harness.directory.list_files().unwrap().is_empty() {
+        harness.append_and_index(&index, 1);
+    }
+    let (names, log_name) = (
+        harness.directory.list_files().unwrap(),
+        "log-00000001.active",
+    );
+    let length = files.open_file(log_name).unwrap().unwrap().get_length();
+    files.flip_bit(log_name, 8 * length.unwrap() - 1);
+    let reader = harness.log.log.get_reader();
+    assert!(reader.read_execution(harness.log.height).is_err());
+    harness.open_index(SETTINGS).run_maintenance().unwrap();
+    assert_eq!(harness.directory.list_files().unwrap(), names);
+}

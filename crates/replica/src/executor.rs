@@ -36,6 +36,8 @@ pub(crate) enum Event {
     MismatchedLastBlock(Height),
     /// The last readable block of the log, at this height, has no certificate that checks its hash.
     UncertifiedLastBlock(Height),
+    /// The block of the log at this height is no child of the last executed one. It is not executed.
+    UnlinkedBlock(Height),
     /// The log holds no further block.
     ReplayEnded,
 }
@@ -181,6 +183,12 @@ fn replay_blocks(
             events.push(Event::ReplayEnded);
             break;
         };
+        if height > Height(1)
+            && block.block.parent.data.block_hash != ledger.get_position().block_hash
+        {
+            events.push(Event::UnlinkedBlock(height));
+            break;
+        }
         if certificate.is_none_or(|certificate| certificate.data.parent_hash != block.hash)
             && read_complete_block(log, registry_id, height.get_next())?.is_none()
         {

@@ -39,6 +39,8 @@ pub enum Capability {
     ReadGovernance,
     /// Answer from the last executed block: records, listings, history and "not found".
     ReadState,
+    /// Answer from the log, for heights that the caller names or that the answer states.
+    ReadHistory,
     /// Name the newest checkpoint. Its period shows its age, so it stays available during a halt.
     ReadLatestCheckpoint,
     /// Choose the checkpoint of a proof whose period the caller did not name.
@@ -106,6 +108,7 @@ impl Restriction {
     fn is_blocking(self, capability: Capability) -> bool {
         use Capability::*;
         match self {
+            _ if capability == ReadHistory => self == Self::ConflictingChain,
             Self::ConflictingChain
             | Self::Syncing
             | Self::Loading

@@ -11,7 +11,7 @@ use vidalia_types::{Committee, Height, Now, OperatorId, Period, Queue};
 use crate::{
     Action, Completion, Item, Message,
     action::Event,
-    backfill::{BackfillEvent, BlockBackfill, CheckpointBackfill, Context},
+    backfill::{BackfillEvent, BlockBackfill, CheckpointBackfill, Context, ExpectedBlock},
     offers::CheckpointVerifier,
     scrub::Scrubber,
     terms::TermsTransfer,
@@ -79,13 +79,18 @@ impl RepairClient {
         is_pruning: bool,
         seed: [u8; 32],
     ) -> Self {
-        let (snapshot_height, snapshot_ms) = (reader.get_recent_digests().last())
-            .map_or((Height(0), 0), |digest| {
-                (digest.record.height, digest.record.timestamp_ms)
-            });
+        let snapshot_digest = reader.get_recent_digests().pop();
+        let (snapshot_height, snapshot_ms) = snapshot_digest.map_or((Height(0), 0), |digest| {
+            (digest.record.height, digest.record.timestamp_ms)
+        });
+        let mut blocks = BlockBackfill::new(log.clone(), is_pruning);
+        blocks.expected_blocks.extend(snapshot_digest.map(|digest| {
+            let expected = ExpectedBlock::Hash(digest.registry_id, digest.record.block_hash);
+            (snapshot_height, expected)
+        }));
         Self {
             scrubber: Scrubber::new(reader.get_terms_reader(), log.clone(), seed),
-            blocks: BlockBackfill::new(log.clone(), is_pruning),
+            blocks,
             checkpoints: CheckpointBackfill::new(log.clone(), Period::from_timestamp(snapshot_ms)),
             snapshot_height,
             log,
@@ -105,6 +110,12 @@ impl RepairClient {
     pub fn set_governance(&mut self, governance: &Governance) {
         let committee = governance.get_committee();
         self.worker.fetcher.set_committee(committee, self.operator);
+        for exclusion in &governance.get_exclusions().0 {
+            if !self.checkpoints.exclusions.0.contains(exclusion) {
+                (self.blocks.expected_blocks.entry(exclusion.height))
+                    .or_insert(ExpectedBlock::Restart);
+            }
+        }
         self.checkpoints.exclusions = governance.get_exclusions().clone();
         let group_key = governance.get_group_key();
         let verifier = group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));

@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::time::{Duration, Instant, sleep_until};
 use vidalia_history::{HistoryError, HistoryResult, read_changes};
 use vidalia_ledger::{LedgerReader, LedgerResult};
+use vidalia_replica::Capability;
 use vidalia_replica::ReadError;
 use vidalia_types::{
     AccountId, Checkpoint, Height, Receipt, ReceiptId, RequestId, SiteId,
@@ -195,6 +196,7 @@ async fn read_change_page(
     }
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
     loop {
+        api.check_capability(Capability::ReadHistory)?;
         let ledger = api
             .core
             .frontend
@@ -263,6 +265,7 @@ async fn get_request_history(
     Path(id): Path<RequestId>,
 ) -> ApiResult<Response> {
     let index = api.history.get_index()?;
+    api.check_capability(Capability::ReadHistory)?;
     // The answer states the searched times, so it is also valid while nothing commits.
     api.core
         .frontend

@@ -58,6 +58,7 @@ async fn read_log<T: Send + 'static>(
     is_archived: bool,
     read: impl FnOnce(&Frontend) -> StorageResult<T> + Clone + Send + 'static,
 ) -> ApiResult<T> {
+    api.check_capability(Capability::ReadHistory)?;
     if is_archived {
         let frontend = api.core.frontend.clone();
         return api.history.run_query(move || Ok(read(&frontend)?)).await;

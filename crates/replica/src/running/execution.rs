@@ -111,6 +111,7 @@ impl Running {
                     tracing::error!(%height, "the log holds another block than its certificate commits");
                     return self.abandon_diverged_state(host, height);
                 }
+                Event::UnlinkedBlock(height) => return self.handle_unlinked_block(host, height),
                 Event::UncertifiedLastBlock(height) => {
                     self.signed_chain.uncertified_height = Some(height)
                 }
@@ -134,6 +135,18 @@ impl Running {
                 self.governance.get_leader_schedule(),
                 self.governance.is_switch_ready(),
             );
+        }
+    }
+
+    /// The group has signed the snapshot, so a log that does not continue it is of another chain.
+    /// At a later `height`, either of the two stored blocks may be wrong.
+    fn handle_unlinked_block(&mut self, host: &mut Host, height: Height) {
+        if height == self.snapshot_height.get_next() {
+            tracing::error!(%height, "the log does not continue the snapshot: {}", crate::Restriction::ConflictingChain);
+            self.signed_chain.has_conflict = true;
+        } else {
+            tracing::error!(%height, "the log holds a block that is no child of the previous one");
+            self.abandon_diverged_state(host, height);
         }
     }
 

@@ -258,6 +258,10 @@ impl Catalog {
         self.active_index.build_name(u64::MAX)
     }
 
+    pub(super) fn is_diverged(&self, height: Height) -> bool {
+        (self.diverged.iter()).any(|heights| heights.contains(&height))
+    }
+
     pub(super) fn mark_lost(&mut self, table: Table, key: u64) {
         if self.lost.insert((table, key)) {
             tracing::warn!(?table, key, "a record of the log is corrupt or missing");

@@ -204,6 +204,11 @@ impl LogReader {
         ends.max().unwrap_or_default()
     }
 
+    /// Returns whether `height` is in a `Record::Diverged` range.
+    pub fn is_height_diverged(&self, height: Height) -> bool {
+        self.shared.catalog.read().is_diverged(height)
+    }
+
     /// Returns the height above the last gap, or 1.
     pub fn get_first_height(&self) -> Height {
         self.find_last_gap().map_or(Height(1), |gap| gap.end)
@@ -228,7 +233,8 @@ impl LogReader {
     }
 
     /// Applies `read` to the entry `key` of `table` in the newest segment in which that succeeds.
-    /// Backfilled execution records are verified, so they precede those of local execution.
+    /// Backfilled execution records are verified, so they precede those of local execution. So do
+    /// the backfilled blocks of diverged heights; other blocks may have lost their certificate.
     fn read_record<E: TryFrom<Entry>, T>(
         &self,
         table: Table,
@@ -236,8 +242,7 @@ impl LogReader {
         read: impl Fn(&dyn File, E) -> StorageResult<T>,
     ) -> StorageResult<Option<T>> {
         let catalog = self.shared.catalog.read();
-        let is_diverged = table == Table::Executions
-            && (catalog.diverged.iter()).any(|heights| heights.contains(&Height(key)));
+        let is_diverged = table != Table::Checkpoints && catalog.is_diverged(Height(key));
         let active = SegmentCopy::from_local(catalog.get_active_name());
         let (active_file, active_span) = (
             catalog.active_file.clone(),
@@ -253,8 +258,9 @@ impl LogReader {
             }
         };
         copies.extend(Some(active).filter(|copy| copy.name.get_range(table).contains(&key)));
-        copies.retain(|copy| !is_diverged || copy.name.is_backfilled());
-        copies.sort_by_key(|copy| table == Table::Executions && copy.name.is_backfilled());
+        let is_execution = table == Table::Executions;
+        copies.retain(|copy| !(is_diverged && is_execution) || copy.name.is_backfilled());
+        copies.sort_by_key(|copy| (is_diverged || is_execution) && copy.name.is_backfilled());
 
         let mut is_lost = false;
         for copy in copies.into_iter().rev() {

@@ -11,12 +11,13 @@ use std::{
 
 use vidalia_peers::Verdict;
 use vidalia_storage::{LogReader, Record, StorageResult};
-use vidalia_types::{Hash, Height, OperatorId};
+use vidalia_types::{Block, Hash, Height, OperatorId};
 
 use super::{
+    ancestry::{ExpectedBlocks, compare_blocks},
     blocks_tree::add_missing_frontiers,
     event::{BackfillEvent, BlockEvent},
-    page::{Anchor, Page, verify_page},
+    page::{Anchor, Page, Selection, verify_page},
     requirement::{Requirement, is_claim},
     source::{MAX_LIST_LENGTH, decode_list},
     survey::{Context, Survey},
@@ -80,9 +81,11 @@ impl Gap {
     }
 }
 
-/// The work on the gap from `start` to before `anchor`.
+/// The work on the gap from `start` to before `anchor`. See `Selection`.
 struct Turn {
     start: Height,
+    lowest: Height,
+    lower_block: Option<Block>,
     anchor: Anchor,
     holders: Survey<Height>,
     started_ms: u64,
@@ -93,7 +96,7 @@ struct Turn {
 impl Turn {
     fn get_next_heights(&self) -> Range<Height> {
         let lowest = Height(self.anchor.height.0.saturating_sub(MAX_LIST_LENGTH as u64));
-        self.start.max(lowest)..self.anchor.height
+        self.lowest.max(lowest)..self.anchor.height
     }
 }
 
@@ -109,6 +112,7 @@ pub(crate) struct BlockBackfill {
     is_complete: bool,
     /// Set by `BlockEvent::Conflict`. That page is not stored, so the next process finds it again.
     pub(crate) has_conflict: bool,
+    pub(crate) expected_blocks: ExpectedBlocks,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
     /// Accepted records that are not yet written, by descending height.
@@ -126,6 +130,7 @@ impl BlockBackfill {
             has_required_history: false,
             is_complete: false,
             has_conflict: false,
+            expected_blocks: ExpectedBlocks::new(),
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
         }
@@ -136,9 +141,10 @@ impl BlockBackfill {
         self.has_required_history
     }
 
-    /// Returns whether every member has denied the next block of each gap.
+    /// Returns whether every member has denied the next block of each gap, and the log has been
+    /// compared with all `expected_blocks`.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete
+        self.is_complete && self.expected_blocks.is_empty()
     }
 
     /// Returns whether `peer` claims to have the next page.
@@ -231,7 +237,11 @@ impl BlockBackfill {
         let turn_times_ms =
             BTreeMap::from_iter(gaps.map(|(start, gap)| (*start, gap.next_turn_ms)));
         let should_add_frontiers = self.should_add_frontiers;
+        let expected_blocks = self.expected_blocks.clone();
         self.run_job(context, "find_history_gap", move || {
+            let Some(compared_heights) = compare_blocks(&log, &expected_blocks)? else {
+                return Ok(BlockEvent::Conflict);
+            };
             if should_add_frontiers && add_missing_frontiers(&log)? {
                 return Ok(BlockEvent::Written);
             }
@@ -241,12 +251,16 @@ impl BlockBackfill {
             let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
             gaps.sort_by_key(|gap| (get_turn_ms(gap), Reverse(gap.start)));
             for gap in gaps.iter().filter(|gap| get_turn_ms(gap) <= now_ms) {
-                selected = Anchor::read(&log, gap.end)?.map(|anchor| (gap.start, anchor));
+                selected = Selection::read(&log, gap)?.map(Box::new);
                 if selected.is_some() {
                     break;
                 }
             }
-            Ok(BlockEvent::GapsListed { gaps, selected })
+            Ok(BlockEvent::GapsListed {
+                gaps,
+                selected,
+                compared_heights,
+            })
         });
     }
 
@@ -292,10 +306,12 @@ impl BlockBackfill {
             .as_ref()
             .expect("pages are fetched only in a turn");
         let (heights, anchor) = (turn.get_next_heights(), turn.anchor.clone());
-        let log = self.log.clone();
+        let (log, lower_block) = (self.log.clone(), turn.lower_block.clone());
         context.worker.run_job("verify_history", move || {
             let event = match verify_page(heights, anchor, &bytes) {
-                Some(page) if page.conflicts_with_log(&log) => BlockEvent::Conflict,
+                Some(page) if page.conflicts_with_log(&log, lower_block.as_ref()) => {
+                    BlockEvent::Conflict
+                }
                 page => BlockEvent::Verified(peer, item, page.map(Box::new)),
             };
             Ok(Event::Backfill(BackfillEvent::Blocks(event)))
@@ -304,7 +320,12 @@ impl BlockBackfill {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: BlockEvent) {
         match event {
-            BlockEvent::GapsListed { gaps, selected } => {
+            BlockEvent::GapsListed {
+                gaps,
+                selected,
+                compared_heights,
+            } => {
+                (self.expected_blocks).retain(|height, _| !compared_heights.contains(height));
                 self.should_add_frontiers = false;
                 self.update_gaps(context, gaps);
                 self.start_turn(context, selected);
@@ -346,14 +367,22 @@ impl BlockBackfill {
         self.gaps = Some(listed.into_iter().map(update_gap).collect());
     }
 
-    fn start_turn(&mut self, context: &Context, selected: Option<(Height, Anchor)>) {
-        let Some((start, anchor)) = selected else {
+    fn start_turn(&mut self, context: &Context, selected: Option<Box<Selection>>) {
+        let Some(Selection {
+            start,
+            lowest,
+            lower_block,
+            anchor,
+        }) = selected.map(|boxed| *boxed)
+        else {
             self.step = Step::Paused(context.now_ms + CHECK_INTERVAL_MS);
             return;
         };
         let end = anchor.height;
         self.turn = Some(Turn {
             start,
+            lowest,
+            lower_block,
             anchor,
             holders: Survey::new(context, Item::HistoryStart(end)),
             started_ms: context.now_ms,
@@ -472,7 +501,7 @@ impl BlockBackfill {
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;
         turn.has_full_page |= page.is_full;
-        if turn.anchor.height == turn.start
+        if turn.anchor.height == turn.lowest
             || turn.byte_count >= TURN_BYTES
             || now_ms >= turn.started_ms + TURN_MS
         {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
-use super::page::{Anchor, Page};
+use super::page::{Page, Selection};
 use crate::Item;
 
 pub(crate) enum BackfillEvent {
@@ -15,12 +15,14 @@ pub(crate) enum BackfillEvent {
 pub(crate) enum BlockEvent {
     GapsListed {
         gaps: Vec<Range<Height>>,
-        /// The lowest height of the gap to fill next, and the anchor above it.
-        selected: Option<(Height, Anchor)>,
+        /// The gap to fill next.
+        selected: Option<Box<Selection>>,
+        /// The heights at which the log has the expected block, or none.
+        compared_heights: Vec<Height>,
     },
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),
-    /// A valid page shows that a restart has abandoned a stored block.
+    /// A valid page or an `ExpectedBlock` shows that a restart has abandoned a stored block.
     Conflict,
     Written,
 }

@@ -1,5 +1,6 @@
 //! Fills the gaps of the local history: blocks with their execution records, and checkpoints.
 
+mod ancestry;
 mod blocks;
 mod blocks_tree;
 mod checkpoint_survey;
@@ -10,6 +11,7 @@ mod requirement;
 mod source;
 mod survey;
 
+pub(crate) use ancestry::ExpectedBlock;
 pub(crate) use blocks::BlockBackfill;
 pub(crate) use checkpoints::CheckpointBackfill;
 pub(crate) use event::BackfillEvent;

@@ -13,6 +13,7 @@ use vidalia_types::{
 };
 
 use super::{
+    ancestry::StoredBlock,
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
@@ -40,7 +41,7 @@ impl Anchor {
     }
 
     /// Returns the anchor at `height`, once `log` has executed up to the next frontier.
-    pub(super) fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
+    fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
         let frontier_height = (height.0 - 1).next_multiple_of(FRONTIER_INTERVAL) + 1;
         if frontier_height > log.get_executed_height().0 {
             return Ok(None);
@@ -70,19 +71,60 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// Returns whether a block follows a restart, while the block below it in `log` does not.
-    /// That restart has then abandoned the stored block.
-    pub(super) fn conflicts_with_log(&self, log: &LogReader) -> bool {
-        self.records.iter().any(|record| {
-            let Record::Committed { block, .. } = record else {
-                return false;
-            };
-            let (id, parent_height) = (block.get_restart_id(), Height(block.height.0 - 1));
-            id.number > 0
-                && !block.round.is_restart()
-                && !log.is_height_archived(parent_height)
-                && matches!(log.read_block(parent_height), Ok(Some((stored, _))) if stored.get_restart_id() != id)
-        })
+    /// Returns whether `log` has another block at a height of this page, or `lower_block` is at the
+    /// height below it and is not its parent. A restart has then abandoned the stored block.
+    pub(super) fn conflicts_with_log(&self, log: &LogReader, lower_block: Option<&Block>) -> bool {
+        let Anchor {
+            height,
+            registry_id,
+            parent,
+            ..
+        } = &self.anchor;
+        let has_other_parent = lower_block.is_some_and(|lower| {
+            lower.height.get_next() == *height
+                && lower.compute_hash(registry_id) != parent.data.block_hash
+        });
+        has_other_parent
+            || self.records.iter().any(|record| {
+                let Record::Committed { block, .. } = record else {
+                    return false;
+                };
+                // A wrong block of a diverged height is replaced, unless it precedes a restart.
+                !log.is_height_archived(block.height)
+                    && matches!(log.read_block(block.height), Ok(Some((stored, _)))
+                        if stored.compute_hash(registry_id) != block.compute_hash(registry_id)
+                            && (!log.is_height_diverged(block.height)
+                                || stored.get_restart_id() != block.get_restart_id()))
+            })
+    }
+}
+
+/// The part of a gap that a turn may fill.
+pub(crate) struct Selection {
+    /// The lowest height of the gap.
+    pub(super) start: Height,
+    /// The lowest height to fetch: above `start` while the block below the gap is unavailable.
+    pub(super) lowest: Height,
+    /// The stored block below the gap, which must be the parent of the one at `start`.
+    pub(super) lower_block: Option<Block>,
+    pub(super) anchor: Anchor,
+}
+
+impl Selection {
+    /// Returns `None` if no block of `gap` can be verified now.
+    pub(super) fn read(log: &LogReader, gap: &Range<Height>) -> StorageResult<Option<Self>> {
+        let (lowest, lower_block) = match StoredBlock::read(log, Height(gap.start.0 - 1))? {
+            StoredBlock::Intact(block) => (gap.start, Some(*block)),
+            StoredBlock::Missing => (gap.start, None),
+            StoredBlock::Unavailable => (gap.start.get_next(), None),
+        };
+        let anchor = Anchor::read(log, gap.end)?.filter(|_| lowest < gap.end);
+        Ok(anchor.map(|anchor| Self {
+            start: gap.start,
+            lowest,
+            lower_block,
+            anchor,
+        }))
     }
 }
 

@@ -3,6 +3,7 @@
 mod account_ids;
 mod completeness;
 mod deadlines;
+mod forks;
 mod history;
 
 use std::sync::Arc;

@@ -55,15 +55,15 @@ impl Disk {
             .0
     }
 
-    /// Moves all records of the log to `archive`, and returns a reader that has none in its cache.
-    pub fn open_archived_log(&self, archive: &Arc<MemoryArchive>) -> LogReader {
+    /// Moves the segments below `end` to `archive`, and returns a reader that has none in its cache.
+    pub fn open_archived_log(&self, archive: &Arc<MemoryArchive>, end: Height) -> LogReader {
         let mut log = self.open_log();
         log.set_segment_bytes(1);
         log.append(&[Record::Safety(SafetyState::default())], true)
             .unwrap();
         let segments = log.get_maintenance();
         segments.set_archive_store(archive.clone());
-        segments.move_below(Height(u64::MAX)).unwrap();
+        segments.move_below(end).unwrap();
         while segments.archive_oldest_segment().unwrap().is_some() {}
         log.get_reader()
     }

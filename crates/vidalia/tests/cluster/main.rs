@@ -1,5 +1,6 @@
 //! Tests of the `vidalia` binary, in which every operator is a process.
 
+mod abandoned_log;
 mod administration;
 mod admission;
 mod archive;

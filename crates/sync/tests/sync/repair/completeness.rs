@@ -80,7 +80,10 @@ fn report_incomplete_history_while_archives_of_members_are_unavailable() {
     let (disk, log) = copy_disk(|height, record| height >= SYNCED_HEIGHT || !is_checkpoint(record));
     let (_, mut client) = start_client(&disk, log.clone());
     let archive = Arc::new(MemoryArchive::default());
-    let served_log = SOURCE.disk.copy_files().open_archived_log(&archive);
+    let served_log = SOURCE
+        .disk
+        .copy_files()
+        .open_archived_log(&archive, Height(u64::MAX));
     let mut network = Network::new(&SOURCE, &[], 0);
     serve_log(&mut network, 9, &served_log);
     archive.lock_state().is_unavailable = true;

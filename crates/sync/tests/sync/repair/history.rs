@@ -29,7 +29,7 @@ pub(super) static SOURCE: LazyLock<Source> = LazyLock::new(|| {
 pub(super) const SYNCED_HEIGHT: u64 = 580;
 
 /// Returns the block, the execution record and the checkpoint that `log` has for `height`.
-fn read_records(log: &LogReader, height: u64) -> Vec<Record> {
+pub(super) fn read_records(log: &LogReader, height: u64) -> Vec<Record> {
     let execution = log.read_execution(Height(height)).unwrap().unwrap();
     let (block, _) = log.read_block(Height(height)).unwrap().unwrap();
     let checkpoint = log.read_checkpoint(Period::from_timestamp(block.timestamp_ms));
