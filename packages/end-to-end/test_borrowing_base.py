@@ -146,7 +146,8 @@ def check_page(devnet: Devnet, page_file: Path) -> None:
         script = PACKAGES_DIRECTORY.with_name("scripts") / "build-page"
         run_command(script, "--registry", devnet.registry_file, "--output", page_file)
         shown = verify_in_browser(page_file, subject="portfolio", owner=BANK)
-        assert shown["Receipts that are collateral"] == "2 (30000 kg of wheat, 10000 kg of corn)"
+        collateral = shown["Collateral pledged to this account"]
+        assert collateral == "2 (30000 kg of wheat, 10000 kg of corn)"
 
 
 def audit_report(

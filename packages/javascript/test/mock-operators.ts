@@ -31,7 +31,12 @@ export async function startServer(context: TestContext, behavior: Behavior): Pro
     const reply = behavior(request.url ?? "");
     if (reply === null) return;
     response.sendDate = false;
-    response.writeHead(reply[0], { "access-control-allow-origin": "*" }).end(reply[1]);
+    response
+      .writeHead(reply[0], {
+        "access-control-allow-origin": "*",
+        "access-control-allow-headers": "content-type",
+      })
+      .end(reply[1]);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());

@@ -6,11 +6,11 @@ import {
   MAX_CHECKPOINT_AGE_MS,
   type ReceiptProof,
   VerifyError,
-  getAgeMs,
   listHoldings,
 } from "vidalia-client";
 
-import type { ProvedReceipt } from "./descriptions.js";
+import type { ProvedReceipt, ProvedSite } from "./descriptions.js";
+import { getCurrentAgeMs, recordLivePeriod } from "./time.js";
 import type { Question } from "./verdict.js";
 import {
   type View,
@@ -28,7 +28,6 @@ export type Query = Question &
     | {
         readonly subject: "receipt";
         readonly expectation: Expectation;
-        readonly needsHistory: boolean;
       }
     | { readonly subject: "portfolio"; readonly owner: number; readonly period: bigint | undefined }
     | { readonly subject: "request"; readonly requestId: string }
@@ -39,7 +38,12 @@ interface Outline {
   readonly checkpoint?: { readonly period?: number };
   readonly current?: Outline;
   readonly receipts?: Outline;
-  readonly pages?: readonly { readonly receipts?: readonly { readonly id: number }[] }[];
+  readonly pages?: readonly ({
+    readonly receipts?: readonly ({ readonly id: number } | null)[];
+  } | null)[];
+  readonly leaf?: { readonly warehouse?: unknown };
+  readonly block?: unknown;
+  readonly root?: unknown;
   readonly anchor?: unknown;
   readonly request?: { readonly result?: { readonly request_id?: string } };
 }
@@ -48,6 +52,8 @@ export interface ProofFile {
   readonly text: string;
   readonly outline: Outline;
   readonly subject: Query["subject"];
+  /** The kind of the file, if it is one that the page does not verify. */
+  readonly unsupportedKind?: string;
 }
 
 /** `import` and `transfer-file` write a list of request proofs. */
@@ -62,6 +68,15 @@ function selectRequestText({ text, outline }: ProofFile, requestId: string): str
   return Array.isArray(outline) ? JSON.stringify(match ?? entries[0]) : text;
 }
 
+function findUnsupportedKind(outline: Outline): string | undefined {
+  const [entry] = listEntries(outline);
+  if (entry?.leaf?.warehouse !== undefined)
+    return Array.isArray(outline) ? "a list of site proofs" : "a site proof";
+  if (entry?.leaf) return "an account proof";
+  if (entry?.block) return "an acknowledgment";
+  return entry?.root ? "a checkpoint" : undefined;
+}
+
 export function parseProofFile(text: string): ProofFile {
   try {
     const outline = JSON.parse(text) as Outline;
@@ -70,6 +85,7 @@ export function parseProofFile(text: string): ProofFile {
       text,
       outline,
       subject: outline.receipts ? "portfolio" : hasRequest ? "request" : "receipt",
+      unsupportedKind: findUnsupportedKind(outline),
     };
   } catch {
     // The verifier reports the syntax error.
@@ -86,13 +102,14 @@ function waitForDetail<T>(detail: Promise<T>): Promise<T | undefined> {
 
 /** Selects the checkpoint of `proof` if that is current, which saves the wait for the next. */
 function selectCurrentPeriod({ checkpoint: { period } }: ReceiptProof): { period?: bigint } {
-  return getAgeMs(period, Date.now()) <= MAX_CHECKPOINT_AGE_MS ? { period } : {};
+  return getCurrentAgeMs(period) <= MAX_CHECKPOINT_AGE_MS ? { period } : {};
 }
 
-async function tryFetchSite(client: Client, proof: ReceiptProof): Promise<ProvedReceipt["site"]> {
-  return (
-    await waitForDetail(client.fetchSiteProof(proof.receipt.site, selectCurrentPeriod(proof)))
-  )?.leaf;
+async function tryFetchSite(client: Client, proof: ReceiptProof): Promise<ProvedSite> {
+  const site = await waitForDetail(
+    client.fetchSiteProof(proof.receipt.site, selectCurrentPeriod(proof)),
+  );
+  return { site: site?.leaf, sitePeriod: site?.checkpoint.period };
 }
 
 /** Returns the period to require: the user's, or that of an old file, whose verdict names its time. */
@@ -101,8 +118,17 @@ function selectPeriod(period: Expectation["period"], file?: ProofFile): Expectat
     ?.period;
   const isOld =
     Number.isSafeInteger(stated) &&
-    getAgeMs(BigInt(stated ?? 0), Date.now()) > MAX_CHECKPOINT_AGE_MS / 2;
+    getCurrentAgeMs(BigInt(stated ?? 0)) > MAX_CHECKPOINT_AGE_MS / 2;
   return period ?? (isOld ? stated : undefined);
+}
+
+/** Only a live read excludes a period that was signed ahead of its time. */
+function recordIfLive(
+  { checkpoint }: Pick<ReceiptProof, "checkpoint">,
+  requiredPeriod: Expectation["period"],
+  file?: ProofFile,
+): void {
+  if (!file && requiredPeriod === undefined) recordLivePeriod(checkpoint.period);
 }
 
 async function checkReceipt(
@@ -117,12 +143,14 @@ async function checkReceipt(
   if (file ? file.outline.current : query.needsHistory) {
     const input = file?.text ?? (await client.fetchTitle(receipt, { period })).proof;
     const title = verifier.verifyTitleProof(input, expectation, query.atMs);
+    recordIfLive(title.proof.current, period, file);
     return buildTitleView(title, await tryFetchSite(client, title.proof.current), query);
   }
   if (query.atMs !== undefined) throw new VerifyError("time_not_covered", "expected a title proof");
   if (file && Array.isArray(file.outline.pages)) {
     const pages: NonNullable<Outline["pages"]> = file.outline.pages;
-    const ids = pages.flatMap((page) => page.receipts ?? []).map(({ id }) => id);
+    // The verifier reports a malformed entry.
+    const ids = pages.flatMap((page) => page?.receipts ?? []).flatMap((entry) => entry?.id ?? []);
     const proof = verifier.verifyBatchProof(file.text, [...ids, receipt], { period });
     const holding = listHoldings(proof).find(
       (holding) => holding.receipt.id === receipt,
@@ -138,15 +166,19 @@ async function checkReceipt(
   const proof = file
     ? verifier.verifyReceiptProof(file.text, expectation)
     : await client.fetchProof(expectation);
+  recordIfLive(proof, period, file);
+  const provedPeriod = { period: proof.checkpoint.period };
   const [site, title] = await Promise.all([
     tryFetchSite(client, proof),
     proof.receipt.status === "split"
-      ? waitForDetail(client.fetchTitle(receipt, selectCurrentPeriod(proof)))
+      ? waitForDetail(client.fetchTitle(receipt, provedPeriod))
       : undefined,
   ]);
-  return title
-    ? buildTitleView(title, site, query)
-    : buildReceiptView(proof, { ...proof, site }, query);
+  if (title) return buildTitleView(title, site, query);
+  return {
+    ...buildReceiptView(proof, { ...proof, ...site }, query),
+    fetchCompleteProof: () => waitForDetail(client.fetchBatchProof([receipt], provedPeriod)),
+  };
 }
 
 export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
@@ -165,5 +197,6 @@ export async function checkProof(client: Client, query: Query, file?: ProofFile)
   const proof = file
     ? client.verifier.verifyPortfolioProof(file.text, query.owner, { period })
     : await client.fetchPortfolio(query.owner, { period });
+  recordIfLive(proof.receipts, period, file);
   return buildPortfolioView(proof, query);
 }

@@ -24,7 +24,13 @@ export interface Verdict {
 export type Row = readonly [label: string, value: string];
 
 /** `site` is absent if no proof of it arrived. */
-export type ProvedReceipt = Omit<Holding, "site"> & Partial<Holding>;
+export type ProvedReceipt = Omit<Holding, "site"> &
+  Partial<Holding> & {
+    /** The period at which `site` is proved, which may differ from the time of the record. */
+    readonly sitePeriod?: bigint;
+  };
+
+export type ProvedSite = Pick<ProvedReceipt, "site" | "sitePeriod">;
 
 /** By commodity, as in `docs/protocol/conventions.md`. */
 const POUNDS_PER_BUSHEL: Partial<Record<number, number>> = {
@@ -62,7 +68,16 @@ export function describeFailure(error: unknown): Verdict {
   const detail = error instanceof Error ? error.message : String(error);
   if (error instanceof VerifyError) {
     const message = FAILURE_MESSAGES[error.code] ?? ALTERED_PROOF;
-    return { tone: "invalid", title: "✗ Not verified", message, detail };
+    const formatUnixTime = (text: string) => formatExactTime(parseInt(text));
+    return {
+      tone: "invalid",
+      title: "✗ Not verified",
+      message,
+      detail:
+        error.code === "time_not_covered"
+          ? detail.replace("Unix times", "times").replace(/-?\d+ ms/g, formatUnixTime)
+          : detail,
+    };
   }
   const message =
     error instanceof UnavailableError
@@ -79,6 +94,20 @@ export function getPeriodEnd(period: bigint): Date {
 
 export function formatTime(time: Date): string {
   return time.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
+}
+
+/** Like `formatTime`, with the milliseconds that order the changes within a second. */
+export function formatExactTime(unixMs: number | bigint): string {
+  return new Date(Number(unixMs)).toLocaleString(undefined, {
+    year: "numeric",
+    month: "short",
+    day: "numeric",
+    hour: "numeric",
+    minute: "2-digit",
+    second: "2-digit",
+    fractionalSecondDigits: 3,
+    timeZoneName: "short",
+  });
 }
 
 export function formatAge(ageMs: number): string {
@@ -110,15 +139,31 @@ export function formatIssuedQuantity(receipt: Receipt, terms: Terms): string {
   return `${isExact ? "" : "about "}${amount} ${unit} (${formatQuantity(receipt)})`;
 }
 
-export function listFacts({ receipt, terms, site }: ProvedReceipt): Row[] {
+/** Returns the quantity at issue, if the terms state more than the record has. */
+export function findOriginalQuantity({ receipt, terms }: ProvedReceipt): string | undefined {
+  const fields = new Map(listTerms(terms));
+  const [quantity, unit = ""] = [fields.get("quantity"), fields.get("unit")];
+  const [defaultUnit, defaultSize] = receipt.unit === "gram" ? ["kg", 1_000] : ["lb", 100];
+  const unitSize = unit === defaultUnit ? defaultSize : findUnitSize(receipt, unit);
+  const isPart = Math.round(Number(quantity) * (unitSize ?? 0)) > Number(receipt.quantity);
+  return isPart ? `${quantity} ${unit}` : undefined;
+}
+
+/** Returns the standing of the warehouse, with its time if `sitePeriod` is present. */
+export function formatStanding({ site, sitePeriod }: ProvedReceipt): string {
+  const date = sitePeriod === undefined ? "" : ` as of ${formatTime(getPeriodEnd(sitePeriod))}`;
+  return `${site?.limits.is_active ? "in good standing" : "suspended"}${date}`;
+}
+
+export function listFacts(record: ProvedReceipt): Row[] {
+  const { receipt, terms, site } = record;
   const fields = new Map(listTerms(terms));
   const [quantity, unit] = [fields.get("quantity"), fields.get("unit")];
-  const standing = site?.limits.is_active ? "in good standing" : "suspended";
   return [
     [
       "Warehouse",
       site
-        ? `${site.name} (site ${receipt.site}), ${standing}`
+        ? `${site.name} (site ${receipt.site}), ${formatStanding(record)}`
         : `Site ${receipt.site}; name and standing not verified`,
     ],
     ["Receipt number", getReceiptNumber(terms) ?? "None"],

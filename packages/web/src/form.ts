@@ -12,6 +12,7 @@ import { describeFailure } from "./descriptions.js";
 import { diagnoseOutage } from "./diagnosis.js";
 import { getElement, getInput, readFile, setText, watchFileInput } from "./dom.js";
 import { hideResult, showVerdict, showView } from "./result.js";
+import { getCurrentTimeMs } from "./time.js";
 
 /** A live read of a receipt ends sooner, unless something is wrong. */
 const DIAGNOSIS_DELAY_MS = 4_500;
@@ -53,10 +54,17 @@ function parseRequestId(text: string): string {
   return text.toLowerCase();
 }
 
+/** Returns the last millisecond of the second in `text`, so that the changes of that second apply. */
+function parseTimeMs(text: string): number {
+  const startMs = Date.parse(text);
+  if (!(startMs <= getCurrentTimeMs())) throw new RangeError("the time is in the future");
+  return startMs - (startMs % 1_000) + 999;
+}
+
 function readTimeMs(): number | undefined {
   if (getInput("time").validity.badInput)
     throw new Error("Complete the date and time, or clear them.");
-  return readField("time", (text) => Date.parse(text));
+  return readField("time", parseTimeMs);
 }
 
 function readForm(): Query {
@@ -87,6 +95,17 @@ function readForm(): Query {
     isPast,
     atMs,
   };
+}
+
+/** Names the conditions that apply in the summary, which stays visible while they are collapsed. */
+function showConditions(): void {
+  const conditions = ["time", "holder", "period"].flatMap((id) => {
+    const input = getInput(id);
+    const value = input.value.trim();
+    const text = id === "time" ? value.replace("T", " ") : value;
+    return text === "" || input.closest("label")?.hidden ? [] : `${id} ${text}`;
+  });
+  setText("conditions", conditions.length === 0 ? "" : `: ${conditions.join(", ")}`);
 }
 
 function selectSubject(subject: string): void {
@@ -157,6 +176,7 @@ export class VerificationForm {
 
   #discardResult(): number {
     hideResult();
+    showConditions();
     return ++this.#revision;
   }
 
@@ -170,6 +190,16 @@ export class VerificationForm {
 
   async #runCheck(): Promise<void> {
     const revision = this.#discardResult();
+    const unsupportedKind = this.#file?.unsupportedKind;
+    if (unsupportedKind) {
+      showVerdict({
+        tone: "neutral",
+        title: `This file looks like ${unsupportedKind}`,
+        message:
+          "Nothing is verified. This page checks proofs of receipts, titles, portfolios and requests; use the command line or a client library for other files.",
+      });
+      return;
+    }
     let query;
     try {
       query = readForm();

@@ -2,8 +2,9 @@
 
 import { type Checkpoint, type Client, PERIOD_MS, fetchJson } from "vidalia-client";
 
-import { getPeriodEnd } from "./descriptions.js";
+import { formatTime, getPeriodEnd } from "./descriptions.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { getCurrentTimeMs, recordLivePeriod } from "./time.js";
 
 const SHOWN_CHECKPOINT_COUNT = 5;
 const HEALTH_TIMEOUT_MS = 5_000;
@@ -32,6 +33,7 @@ function watchCheckpoints(client: Client): void {
   void repeatTask(PERIOD_MS * 0.75, async () => {
     try {
       const latest = await client.fetchCheckpoint();
+      recordLivePeriod(latest.period);
       const earlier = checkpoints.filter(({ period }) => period < latest.period);
       checkpoints = [latest, ...earlier].slice(0, SHOWN_CHECKPOINT_COUNT);
       getElement("checkpoints").replaceChildren(...checkpoints.map(createCheckpointRow));
@@ -65,7 +67,8 @@ async function showOperators(client: Client): Promise<void> {
   });
   getElement("operators").replaceChildren(...rows);
   const signingCount = healths.filter(({ health }) => health === "signing").length;
-  setText("operator-summary", `${signingCount} of ${operators.length} signing.`);
+  const time = formatTime(new Date(getCurrentTimeMs()));
+  setText("operator-summary", `${signingCount} of ${operators.length} signing as of ${time}.`);
 }
 
 export function startMonitor(client: Client): void {

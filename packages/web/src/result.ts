@@ -1,15 +1,17 @@
 /** The result card. */
 
-import { MAX_CHECKPOINT_AGE_MS, formatJson, getAgeMs } from "vidalia-client";
+import { MAX_CHECKPOINT_AGE_MS, formatJson } from "vidalia-client";
 
 import { type Row, type Verdict, formatAge, formatTime, getPeriodEnd } from "./descriptions.js";
 import { createElement, getElement, getInput, setText } from "./dom.js";
+import { getCurrentAgeMs, getCurrentTimeMs } from "./time.js";
 import type { View } from "./views.js";
 
 /** A longer table takes a phone many seconds to lay out. */
 const MAX_TABLE_ROWS = 5_000;
 const AGE_INTERVAL_MS = 500;
 let ageTimer: number | undefined;
+let downloadUrl = "";
 
 function createRows(rows: Row[]): HTMLElement[] {
   return rows.flatMap(([label, value]) => [createElement("dt", label), createElement("dd", value)]);
@@ -40,8 +42,15 @@ export function showVerdict(verdict: Verdict): void {
 }
 
 function renderTable([header = [], ...rows]: string[][]): void {
+  const createCell = (tagName: string, text: string, index: number) => {
+    const cell = createElement(tagName, text);
+    // A narrow table lists the cells of each row under these labels.
+    cell.dataset.label = header[index];
+    cell.classList.toggle("id", /^(ACC-)?[\d-]+$/.test(text) && header[index] !== "Number");
+    return cell;
+  };
   const createRow = (tagName: string, cells: string[]) =>
-    createElement("tr", ...cells.map((cell) => createElement(tagName, cell)));
+    createElement("tr", ...cells.map((text, index) => createCell(tagName, text, index)));
   const shown = rows.slice(0, MAX_TABLE_ROWS);
   getElement("table").replaceChildren(
     createRow("th", header),
@@ -56,12 +65,28 @@ function renderTable([header = [], ...rows]: string[][]): void {
   );
 }
 
+async function saveProof({ proof, fileName, fetchCompleteProof }: View): Promise<void> {
+  const completeProof = fetchCompleteProof ? await fetchCompleteProof() : proof;
+  const link = document.createElement("a");
+  URL.revokeObjectURL(downloadUrl);
+  const content = new Blob([formatJson(completeProof ?? proof)], { type: "application/json" });
+  link.href = downloadUrl = URL.createObjectURL(content);
+  link.download = `${fileName}.json`;
+  link.click();
+  setText(
+    "download-note",
+    completeProof
+      ? ""
+      : `${link.download} does not prove the warehouse’s standing. For that, save a current check without the history.`,
+  );
+}
+
 /** Shows a verified proof, and withdraws the verdict when the proof stops being current. */
 export function showView(view: View, groupKey: string): void {
   const { period } = view;
   const age = createElement("dd");
   const updateAge = () => {
-    const ageMs = period === undefined ? 0 : getAgeMs(period, Date.now());
+    const ageMs = period === undefined ? 0 : getCurrentAgeMs(period);
     age.textContent = formatAge(ageMs);
     renderVerdict(view.describeVerdict(ageMs));
     getElement("check-now").hidden =
@@ -85,16 +110,14 @@ export function showView(view: View, groupKey: string): void {
     ...createRows(view.facts),
     ...periodRows,
     ...createRows([
-      ["Verified at", formatTime(new Date())],
+      ["Verified at", formatTime(new Date(getCurrentTimeMs()))],
       ["Group key", groupKey],
     ]),
   );
   renderTable(view.table ?? []);
   getElement("terms-area").hidden = !view.terms;
   getElement("terms").replaceChildren(...createRows(view.terms ?? []));
-  const link = getElement("download") as HTMLAnchorElement;
-  URL.revokeObjectURL(link.href);
-  link.href = URL.createObjectURL(new Blob([formatJson(view.proof)], { type: "application/json" }));
-  link.download = `${view.fileName}.json`;
+  setText("download-note", "");
+  getElement("download").onclick = () => void saveProof(view);
   revealResult(true);
 }

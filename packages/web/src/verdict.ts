@@ -1,10 +1,14 @@
 /** Compares an authentic proof with what the user asked. Only a match of all of it is valid. */
 
-import { MAX_CHECKPOINT_AGE_MS, type Receipt, formatAccountId } from "vidalia-client";
+import { type Change, MAX_CHECKPOINT_AGE_MS, type Receipt, formatAccountId } from "vidalia-client";
 
 import {
   type ProvedReceipt,
   type Verdict,
+  findOriginalQuantity,
+  formatExactTime,
+  formatIssuedQuantity,
+  formatStanding,
   formatTime,
   getPeriodEnd,
   getReceiptNumber,
@@ -21,15 +25,35 @@ export interface Question {
   readonly isPast?: boolean;
   /** The Unix time of the record, if a title proof shows it at a time of the user. */
   readonly atMs?: number;
+  /** Whether the user asked for the history of the receipt. */
+  readonly needsHistory?: boolean;
 }
 
-/** Ignores letter case, white space and the leading zeros of an integer, as an import does. */
+/** Returns the form in which a number is unique, as `build_number_key` of an import does. */
 function normalizeNumber(text: string): string {
   return text
+    .replace(/^="([^"]*)"$/, "$1")
     .normalize("NFKC")
     .toLowerCase()
-    .replace(/\s/g, "")
-    .replace(/^0+(?=\d+$)/, "");
+    .replace(/[\s\u00ad\u200b-\u200f\u2060]/g, "")
+    .replace(/[\u2010-\u2015\u2212]/g, "-")
+    .replace(/^0*(\d+)([.,]00?)?$/, "$1");
+}
+
+/** Returns the sentences that relate the registry id of `record` to the warehouse's number. */
+function describeIdentity(record: ProvedReceipt, changes: readonly Change[] | undefined): string {
+  const { receipt, terms, site } = record;
+  const [number, originalQuantity] = [getReceiptNumber(terms), findOriginalQuantity(record)];
+  const isPart = changes
+    ? changes.some(({ parts }) => parts?.includes(receipt.id))
+    : originalQuantity !== undefined;
+  const name = number === undefined ? "an unnumbered receipt" : `receipt number ${number}`;
+  const share =
+    isPart && originalQuantity
+      ? `: ${formatIssuedQuantity(receipt, terms)} of ${originalQuantity}`
+      : "";
+  const history = changes ? " Its history is proved and complete." : "";
+  return `Registry id ${receipt.id} is ${isPart ? "a part of " : ""}${name} of ${site?.name ?? `site ${receipt.site}`}${share}.${history}`;
 }
 
 function describePledge(receipt: Receipt, account: number | undefined): string {
@@ -51,28 +75,42 @@ export function describePastProof(
   if (!isPast && atMs === undefined && ageMs <= MAX_CHECKPOINT_AGE_MS) return undefined;
   return {
     tone: "warning",
-    title: `Authentic as of ${formatTime(atMs === undefined ? getPeriodEnd(period) : new Date(atMs))}`,
+    title: `Authentic as of ${atMs === undefined ? formatTime(getPeriodEnd(period)) : formatExactTime(atMs)}`,
     message: `${statement} at that time. No longer current: it may have changed since.`,
   };
 }
 
+/** Returns the sentences on the warehouse that follow the verdict on a past `record`. */
+function describePastStanding(record: ProvedReceipt): string {
+  const { site, sitePeriod } = record;
+  const isProved = site !== undefined && sitePeriod === undefined;
+  return (
+    (site?.limits.is_active === false ? ` The warehouse was ${formatStanding(record)}.` : "") +
+    (isProved ? "" : " The warehouse’s standing at that time is not proved.")
+  );
+}
+
+/** `changes` is the verified history of `record`, if the proof has it. */
 export function describeProof(
-  { site, ...proof }: ProvedReceipt,
+  record: ProvedReceipt,
+  changes: readonly Change[] | undefined,
   period: bigint,
   question: Question,
   ageMs: number,
 ): Verdict {
-  const { id, status, holder, pledgee } = proof.receipt;
+  const { receipt, site } = record;
+  const { status, holder, pledgee } = receipt;
   const { account, receiptNumber } = question;
-  const number = getReceiptNumber(proof.terms);
-  const warehouse = site?.name ?? `site ${proof.receipt.site}`;
-  const identity = `Registry id ${id} is ${number === undefined ? "an unnumbered receipt" : `receipt number ${number}`} of ${warehouse}.`;
+  const number = getReceiptNumber(record.terms);
+  const lacksHistory = question.needsHistory && !changes;
+  const identity =
+    describeIdentity(record, changes) + (lacksHistory ? " This proof has no history." : "");
   const warn = (title: string, advice: string): Verdict => ({
     tone: "warning",
     title,
     message: `${identity} ${advice}`,
   });
-  const pledge = describePledge(proof.receipt, account);
+  const pledge = describePledge(receipt, account);
   if (
     receiptNumber !== undefined &&
     normalizeNumber(receiptNumber) !== normalizeNumber(number ?? "")
@@ -88,17 +126,10 @@ export function describeProof(
       "The proof is authentic, but the receipt is no longer a claim to grain.",
     );
   }
-  const isSuspended = site?.limits.is_active === false;
-  // Only a batch proof has `site` at `period`. For the other proofs it is current.
-  const standing = isSuspended ? " The warehouse’s last verified standing is suspended." : "";
-  const pastVerdict = describePastProof(
-    `${identity}${standing} ${pledge}`,
-    period,
-    question,
-    ageMs,
-  );
-  if (pastVerdict) return pastVerdict;
-  if (isSuspended) {
+  const pastVerdict = describePastProof(`${identity} ${pledge}`, period, question, ageMs);
+  if (pastVerdict)
+    return { ...pastVerdict, message: pastVerdict.message + describePastStanding(record) };
+  if (site?.limits.is_active === false) {
     return warn(`${pledge}, at a suspended warehouse`, "The proof is authentic.");
   }
   if (account === undefined ? pledgee !== null : (pledgee ?? holder) !== account) {
@@ -108,6 +139,9 @@ export function describeProof(
         ? "Enter your account to check that the pledge is yours."
         : "The proof is authentic, but the receipt is not your collateral.",
     );
+  }
+  if (lacksHistory) {
+    return warn(`${pledge}, but its history is not verified`, "Remove the file to fetch it.");
   }
   if (account === undefined && receiptNumber === undefined && !question.hasHolder) {
     return {

@@ -19,9 +19,11 @@ import {
 
 import {
   type ProvedReceipt,
+  type ProvedSite,
   type Row,
   type Verdict,
   formatIssuedQuantity,
+  formatExactTime,
   formatTime,
   getReceiptNumber,
   listFacts,
@@ -40,6 +42,11 @@ export interface View {
   readonly table?: string[][];
   readonly proof: object;
   readonly fileName: string;
+  /**
+   * Present if `proof` lacks the standing of the warehouse. Returns a proof that has all of `proof`
+   * and that standing, if there is one.
+   */
+  readonly fetchCompleteProof?: () => Promise<object | undefined>;
 }
 
 /** Shows one receipt of `proof`. */
@@ -47,12 +54,16 @@ export function buildReceiptView(
   proof: ReceiptProof | BatchProof,
   record: ProvedReceipt,
   question: Question,
+  changes?: readonly Change[],
 ): View {
   const { period } = proof.checkpoint;
+  // A standing needs its own date only if it is of another time than the record.
+  const hasOneTime = record.sitePeriod === period && question.atMs === undefined;
+  const shown = hasOneTime ? { ...record, sitePeriod: undefined } : record;
   return {
-    describeVerdict: (ageMs) => describeProof(record, period, question, ageMs),
+    describeVerdict: (ageMs) => describeProof(shown, changes, period, question, ageMs),
     period,
-    facts: listFacts(record),
+    facts: listFacts(shown),
     terms: listTerms(record.terms),
     proof,
     fileName: `receipt-${record.receipt.id}-period-${period}`,
@@ -65,7 +76,7 @@ function formatAccount(account: number | null | undefined): string {
 
 function buildChangeTable(changes: readonly Change[]): string[][] {
   const rows = changes.map((change) => [
-    formatTime(new Date(Number(change.timestamp_ms))),
+    formatExactTime(change.timestamp_ms),
     change.kind.replace("_", " "),
     String(change.receipt ?? ""),
     formatAccountId(change.signer),
@@ -81,11 +92,11 @@ function buildChangeTable(changes: readonly Change[]): string[][] {
 
 export function buildTitleView(
   { proof, changes, receipt }: Title,
-  site: ProvedReceipt["site"],
+  site: ProvedSite,
   question: Question,
 ): View {
   const { terms, checkpoint } = proof.current;
-  const view = buildReceiptView(proof.current, { receipt, terms, site }, question);
+  const view = buildReceiptView(proof.current, { receipt, terms, ...site }, question, changes);
   const split = receipt.status === "split" ? changes.at(-1) : undefined;
   const parts = (split?.parts ?? []).map((id, index): Row => {
     const quantity = split?.part_quantities?.[index] ?? 0n;
@@ -100,6 +111,7 @@ export function buildTitleView(
     facts: [...view.facts, ...parts],
     table: buildChangeTable(changes),
     proof,
+    fetchCompleteProof: () => Promise.resolve(undefined),
     fileName: `title-${receipt.id}-period-${checkpoint.period}`,
   };
 }
@@ -153,6 +165,7 @@ function formatTotals(holdings: Holding[]): string {
 export function buildPortfolioView(proof: PortfolioProof, question: Question): View {
   const [holdings, { period }] = [listHoldings(proof), proof.receipts.checkpoint];
   const account = formatAccountId(proof.account);
+  const held = holdings.filter(({ receipt }) => receipt.holder === proof.account);
   const suspended = holdings.filter(({ site }) => !site.limits.is_active);
   const rows = holdings.map(({ receipt, terms, site }) => [
     String(receipt.id),
@@ -173,12 +186,15 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
     period,
     facts: [
       ["Account", account],
+      ["Receipts held", formatTotals(held)],
       [
-        "Receipts held",
-        formatTotals(holdings.filter(({ receipt }) => receipt.holder === proof.account)),
+        "Held and pledged to others",
+        formatTotals(
+          held.filter(({ receipt }) => (receipt.pledgee ?? proof.account) !== proof.account),
+        ),
       ],
       [
-        "Receipts that are collateral",
+        "Collateral pledged to this account",
         formatTotals(holdings.filter((holding) => !findCollateralError(holding, proof.account))),
       ],
       ["Receipts at suspended warehouses", formatTotals(suspended)],

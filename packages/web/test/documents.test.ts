@@ -4,7 +4,14 @@ import { test } from "node:test";
 import { respondWith } from "../../javascript/test/mock-operators.js";
 import { HISTORY_VECTORS, getDocument, mergeCase } from "../../javascript/test/vectors.js";
 import { PHONE, fillForm, readResult } from "./browser.js";
-import { NOW_MS, listOperators, openPage, serveDocument, verifyFile } from "./page.js";
+import {
+  NOW_MS,
+  formatInputTime,
+  listOperators,
+  openPage,
+  serveDocument,
+  verifyFile,
+} from "./page.js";
 
 function getEditedText(name: string): string {
   const vector = HISTORY_VECTORS.cases.find((candidate) => candidate.name === name);
@@ -18,7 +25,7 @@ test("total a portfolio without the receipts of a suspended warehouse", async (c
   assert.deepEqual(
     [
       result.tone,
-      result["Receipts that are collateral"],
+      result["Collateral pledged to this account"],
       result["Receipts at suspended warehouses"],
     ],
     ["warning", "3 (2800000 lb of corn)", "1 (1400000 lb of corn)"],
@@ -77,7 +84,7 @@ test("list the parts of a split receipt, and its holder at a past time", async (
     ["warning", "Registry id 5: 15000 bu (840000 lb)"],
   );
   assert.equal(await page.locator("#table tr").count(), 6);
-  const time = new Date(NOW_MS - 5_500_000).toLocaleString("sv").replace(" ", "T");
+  const time = formatInputTime(NOW_MS - 5_500_000);
   const past = await verifyFile(page, text, { time });
   assert.deepEqual([past.tone, past.Holder], ["warning", "ACC-3-89"]);
   const beforeIssue = await verifyFile(page, text, { time: "2020-01-01T00:00:01" });

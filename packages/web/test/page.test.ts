@@ -1,21 +1,31 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { routeByPath } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
 import { PHONE, fillForm, readResult } from "./browser.js";
-import { HONEST_ROUTES, PROOF, listOperators, openPage, selectFile, verifyFile } from "./page.js";
+import {
+  HONEST_ROUTES,
+  PROOF,
+  listOperators,
+  openPage,
+  saveProof,
+  selectFile,
+  verifyFile,
+} from "./page.js";
 
 test("fetch a proof, show its content and withdraw the verdict after 30 s", async (context) => {
+  const startedAtMs = performance.now();
   const { page } = await openPage(context);
   await fillForm(page, { receipt: "2", holder: "acc-42-69", pledgee: "7" });
   await page.locator("#verify").click();
   const { tone, Holder, Pledgee, Grain, Quantity, Age } = await readResult(page);
   assert.deepEqual(
-    [tone, Holder, Pledgee, Grain, Quantity, Age],
-    ["valid", "ACC-42-69", "ACC-7-77", "barley", "25401.2 kg", "0 s"],
+    [tone, Holder, Pledgee, Grain, Quantity],
+    ["valid", "ACC-42-69", "ACC-7-77", "barley", "25401.2 kg"],
   );
+  // The age grows with the elapsed time, although the clock of the page is fixed.
+  assert.ok(Number(Age?.replace(/ s$/, "")) <= (performance.now() - startedAtMs) / 1_000, Age);
   await page.clock.setFixedTime(VECTORS.now_ms + 30_001);
   await page.getByText("No longer current").waitFor();
   await fillForm(page, { receipt: "9" });
@@ -181,9 +191,6 @@ const skip = process.env.FIREFOX && "Playwright reports no download of Firefox";
 test("save the proof file", { skip }, async (context) => {
   const { page } = await openPage(context);
   await verifyFile(page, PROOF, { receipt: "2" });
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    page.locator("#download").click(),
-  ]);
-  assert.deepEqual(JSON.parse(await readFile(await download.path(), "utf8")), JSON.parse(PROOF));
+  assert.deepEqual(await saveProof(page), JSON.parse(PROOF));
+  await page.getByText("does not prove the warehouse’s standing").waitFor();
 });

@@ -1,6 +1,7 @@
 /** Opens the page against mock operators. */
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { type TestContext, after } from "node:test";
 
 import type { Page } from "playwright-core";
@@ -42,11 +43,12 @@ export function listOperators(routes: Record<string, Behavior>, count = 4): Beha
   );
 }
 
-/** Opens the page on a phone at `NOW_MS`. */
+/** Opens the page on a phone whose clock is fixed at `deviceMs`. */
 export async function openPage(
   context: TestContext,
   {
     isPinned = true,
+    deviceMs = NOW_MS,
     behaviors = [...listOperators(HONEST_ROUTES).slice(0, 3), refuseWith("not_ready")],
   } = {},
 ) {
@@ -64,9 +66,14 @@ export async function openPage(
     await page.close();
     assert.deepEqual(errors, []);
   });
-  await page.clock.setFixedTime(NOW_MS);
+  await page.clock.setFixedTime(deviceMs);
   await page.goto(await startServer(context, respondWith(html)));
   return { page, registry };
+}
+
+/** Returns `unixMs` as the value of a `datetime-local` input. */
+export function formatInputTime(unixMs: number): string {
+  return new Date(unixMs).toLocaleString("sv").replace(" ", "T");
 }
 
 export async function selectFile(page: Page, id: string, text: string): Promise<void> {
@@ -81,4 +88,13 @@ export async function verifyFile(page: Page, text: string, fields: Record<string
   );
   await selectFile(page, "proof-file", text);
   return readResult(page);
+}
+
+/** Presses the button that saves the shown proof, and returns the content of the file. */
+export async function saveProof(page: Page): Promise<unknown> {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.locator("#download").click(),
+  ]);
+  return JSON.parse(await readFile(await download.path(), "utf8"));
 }
