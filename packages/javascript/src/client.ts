@@ -46,6 +46,7 @@ import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
+import { MAX_PAGE_BYTES, MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkCollateral } from "./portfolio.js";
 import { type Registry, parseRegistry } from "./registry.js";
@@ -59,7 +60,8 @@ import {
   prepareRequest,
 } from "./requests.js";
 import { Roster } from "./roster.js";
-import { MAX_PAGE_REQUESTS, type PageResult, splitIntoPages, submitPage } from "./submission.js";
+import { Semaphore } from "./semaphore.js";
+import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
@@ -68,6 +70,8 @@ import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./vers
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
+
+type Answer = readonly [SignedRequest, PageResult];
 
 function ignoreFailedRead(error: unknown): undefined {
   if (error instanceof RefusedError || error instanceof UnavailableError) return undefined;
@@ -95,6 +99,7 @@ export class Client {
   readonly #roster: Roster;
   readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
+  readonly #bulkSizer = new PageSizer(MIN_PAGE_BYTES);
   readonly #fetchVersion: (id: bigint) => Promise<number>;
   readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
@@ -112,9 +117,11 @@ export class Client {
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
+    const sizer = new PageSizer(MAX_PAGE_BYTES);
     this.#submissions = new Batcher(
-      (requests) => splitIntoPages(requests.slice(0, MAX_PAGE_REQUESTS))[0] ?? [],
-      (page) => submitPage(this.#pool, this.verifier, page),
+      (requests) => sizer.selectPage(requests),
+      (page, deadlineMs) => submitPage(this.#pool, this.verifier, sizer, page, deadlineMs),
+      this.#pool.timeoutMs,
     );
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
@@ -329,20 +336,20 @@ export class Client {
     // A malformed request must not fail the others of its page.
     defineHex().parseValue(request.encoding, "request.encoding");
     await this.#recordRequest?.(request);
-    const [result] = await this.#buildResults(
-      [request],
-      [await this.#submissions.runItem(request)],
-    );
+    const answer = await this.#submissions.runItem(request).catch((error: unknown) => {
+      if (error instanceof UnavailableError) return error;
+      throw error;
+    });
+    const [result] = await this.#buildResults([[request, answer]]);
     if (result instanceof Error) throw result;
     return result as Acknowledgment;
   }
 
   /** Submits independent `requests`, which may execute in any order, and returns a result for each. */
   submitRequests(requests: readonly SignedRequest[]): Promise<SubmitResult[]> {
-    return mapPages(splitIntoPages(requests), async (page) => {
-      for (const request of page) await this.#recordRequest?.(request);
-      return this.#buildResults(page, await submitPage(this.#pool, this.verifier, page));
-    });
+    const entries = [...requests];
+    const getEntry = (index: number) => entries[index] as SignedRequest;
+    return this.#submitEntries(entries.length, getEntry) as Promise<SubmitResult[]>;
   }
 
   /**
@@ -353,19 +360,12 @@ export class Client {
     key: AccountSigner,
     operationLists: readonly (readonly Operation[])[],
   ): Promise<(SubmitResult | Error)[]> {
-    const signEntry = (operations: readonly Operation[]) =>
-      this.signOperations(key, operations).catch((cause: unknown) =>
+    const entries = [...operationLists];
+    return this.#submitEntries(entries.length, (index) =>
+      this.signOperations(key, entries[index] as Operation[]).catch((cause: unknown) =>
         cause instanceof Error ? cause : new Error("signing failed", { cause }),
-      );
-    return mapPages(splitIntoChunks(operationLists, MAX_PAGE_REQUESTS), async (page) => {
-      const entries = await Promise.all(page.map(signEntry));
-      const results = await this.submitRequests(
-        entries.flatMap((entry) => (entry instanceof Error ? [] : entry)),
-      );
-      return entries.flatMap<SubmitResult | Error>((entry) =>
-        entry instanceof Error ? [entry] : results.splice(0, 1),
-      );
-    });
+      ),
+    );
   }
 
   /**
@@ -430,6 +430,40 @@ export class Client {
     });
   }
 
+  /** Gets each of `count` entries just before it is sent. An error is its own result. */
+  async #submitEntries(
+    count: number,
+    getEntry: (index: number) => SignedRequest | Promise<SignedRequest | Error>,
+  ): Promise<(SubmitResult | Error)[]> {
+    const [sizer, errors, recorder] = [this.#bulkSizer, new Map<number, Error>(), new Semaphore(1)];
+    const prepareEntry = async (index: number) => {
+      const entry = await getEntry(index);
+      if (entry instanceof Error) errors.set(index, entry);
+      else if (this.#recordRequest)
+        await recorder.runTask(async () => this.#recordRequest?.(entry));
+      return entry instanceof Error ? [] : [entry];
+    };
+    const submitRequests = async (requests: SignedRequest[]): Promise<Answer[]> => {
+      if (requests.length === 0) return [];
+      // The sizer only estimates the length of requests that are not signed yet.
+      const page = sizer.selectPage(requests);
+      const [answers, rest] = await Promise.all([
+        submitPage(this.#pool, this.verifier, sizer, page),
+        submitRequests(requests.slice(page.length)),
+      ]);
+      return [...page.map((request, index) => [request, answers[index]] as Answer), ...rest];
+    };
+    const answers = await mapPages(sizer.generatePages(count, prepareEntry), submitRequests);
+    const results = await mapPages(splitIntoChunks(answers, MAX_PAGE_REQUESTS), (chunk) =>
+      this.#buildResults(chunk),
+    );
+    let resultIndex = 0;
+    return Array.from(
+      { length: count },
+      (_, index) => errors.get(index) ?? (results[resultIndex++] as SubmitResult),
+    );
+  }
+
   /** Returns the version after `conflict`, if it is proved to predate `monotonicMs`. */
   async #findUnchangedVersion(
     receipt: bigint,
@@ -448,22 +482,17 @@ export class Client {
     return change === undefined || change.timestamp_ms <= unixMs ? version : undefined;
   }
 
-  async #buildResults(
-    requests: readonly SignedRequest[],
-    answers: readonly PageResult[],
-  ): Promise<SubmitResult[]> {
+  async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {
     // A request that is refused for its expiry may have executed earlier.
-    const expired = requests.filter((_, index) => {
-      const answer = answers[index];
-      return answer instanceof RefusedError && answer.code === "invalid_expiry";
-    });
+    const expired = answers.flatMap(([request, answer]) =>
+      answer instanceof RefusedError && answer.code === "invalid_expiry" ? [request] : [],
+    );
     const offsetMs = expired.length > 0 ? await this.#clock.checkOffset() : 0;
     const found = await this.#finder.findRequests(
       expired.map((item) => [item.id, getExpiryMs(item)]),
     );
     const lookups = new Map(expired.map((request, index) => [request, found[index]]));
-    return requests.map((request, index) => {
-      let answer = answers[index] as PageResult;
+    return answers.map(([request, answer]) => {
       if (answer instanceof UnavailableError) return new UnknownOutcomeError(request, answer);
       if (answer instanceof RefusedError) {
         const lookup = lookups.get(request);

@@ -24,8 +24,24 @@ import { type Title, checkTitle, checkTitlePage } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_PAGE_RECEIPTS = 256;
+const MIRROR_GRACE_MS = 4_000;
+/** With the grace, a third of the 64 s for which operators keep the state of a period. */
+const MIRROR_SCHEDULE_MS = 16_000;
 
 export type ReadOptions = Freshness & ProofOptions;
+
+/** Mirrors serve a download only until it has fallen behind. */
+class MirrorSchedule {
+  readonly #startedAtMs = performance.now();
+  #isBehind = false;
+
+  /** `progress` is the part of the download that is done. */
+  allowsMirrors(progress = 0): boolean {
+    const allowedMs = MIRROR_GRACE_MS + MIRROR_SCHEDULE_MS * progress;
+    this.#isBehind ||= performance.now() - this.#startedAtMs >= allowedMs;
+    return !this.#isBehind;
+  }
+}
 
 function parseListedIds(listing: unknown): readonly bigint[] {
   const ids = defineList(U64).parseValue(getField(listing, "receipts"), "receipts");
@@ -55,6 +71,7 @@ export class DocumentReader {
   }
 
   async fetchTitle(receipt: Integer, options: ReadOptions): Promise<Title> {
+    const schedule = new MirrorSchedule();
     let { page, reached } = await this.#fetchTitlePage(U64.parseValue(receipt, "receipt"), options);
     const [{ current }, pages] = [page, [page.requests]];
     while (reached) {
@@ -66,6 +83,7 @@ export class DocumentReader {
         reached.id,
         { period: current.checkpoint.period },
         end,
+        schedule.allowsMirrors(),
       ));
       pages.push(page.requests);
     }
@@ -142,13 +160,26 @@ export class DocumentReader {
   }
 
   #fetchPages(ids: readonly bigint[], period: bigint): Promise<ProofPage[]> {
-    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), async (chunk) => [
-      ...(await this.#fetchBatchPage(chunk, { period })).pages,
-    ]);
+    const schedule = new MirrorSchedule();
+    let receivedCount = 0;
+    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), async (chunk) => {
+      const allowsMirrors = schedule.allowsMirrors(receivedCount / ids.length);
+      const { pages } = await this.#fetchBatchPage(chunk, { period }, allowsMirrors);
+      receivedCount += chunk.length;
+      return [...pages];
+    });
   }
 
-  #fetchBatchPage(ids: readonly bigint[], options: ReadOptions): Promise<BatchProof> {
-    const route = { path: "/v1/proofs/batch", buildBody: () => ({ receipts: ids.map(Number) }) };
+  #fetchBatchPage(
+    ids: readonly bigint[],
+    options: ReadOptions,
+    allowsMirrors = true,
+  ): Promise<BatchProof> {
+    const route = {
+      path: "/v1/proofs/batch",
+      allowsMirrors,
+      buildBody: () => ({ receipts: ids.map(Number) }),
+    };
     return this.reader.readProof(route, options, (response, selectPeriod) => {
       checkFieldNames(response, ["format_version", "checkpoint", "state", "pages"], "proof");
       const period = selectPeriod(CHECKPOINT.parseValue(response.checkpoint, "checkpoint").period);
@@ -160,9 +191,15 @@ export class DocumentReader {
     receipt: bigint,
     options: ReadOptions,
     end?: { version: number; height: bigint },
+    allowsMirrors = true,
   ) {
     const query = end && `&version=${end.version}&last_height=${end.height}`;
-    const route = { path: `/v1/receipts/${receipt}/title`, query, needsOptionalData: true };
+    const route = {
+      path: `/v1/receipts/${receipt}/title`,
+      query,
+      needsOptionalData: true,
+      allowsMirrors,
+    };
     return this.reader.readProof(route, options, (response, selectPeriod) => {
       const page = TITLE_PROOF.parseValue(response, "proof");
       const period = selectPeriod(page.current.checkpoint.period);

@@ -35,6 +35,7 @@ export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needs
   readonly path: string;
   /** Further parameters, each after `&`. */
   readonly query?: string;
+  readonly allowsMirrors?: boolean;
 }
 
 interface Read<T> extends Pick<
@@ -44,6 +45,7 @@ interface Read<T> extends Pick<
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly isCurrent?: boolean;
+  readonly allowsMirrors?: boolean;
   readonly verifyResponse: VerifyResponse<T>;
 }
 
@@ -125,6 +127,7 @@ export class FreshReader {
     minPeriod,
     isExact,
     isCurrent,
+    allowsMirrors = true,
     verifyResponse,
     ...call
   }: Read<T>): Promise<T> {
@@ -132,7 +135,7 @@ export class FreshReader {
     const exchange = {
       ...call,
       // With a slow clock, a current proof rests on the clock of the server.
-      prefersMirrors: !isCurrent,
+      prefersMirrors: allowsMirrors && !isCurrent,
       period: Number(minPeriod),
       readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
       acceptResponse(response: unknown) {

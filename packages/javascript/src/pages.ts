@@ -10,21 +10,32 @@ export function splitIntoChunks<T>(items: readonly T[], size: number): T[][] {
   return Array.from({ length }, (_, index) => items.slice(index * size, (index + 1) * size));
 }
 
-/** Returns the concatenated results of `runPage`. No further page starts after one has thrown. */
-export async function mapPages<T, U>(pages: T[], runPage: (page: T) => Promise<U[]>): Promise<U[]> {
-  const [running, results] = [new Set<Promise<void>>(), new Array<U[]>(pages.length)];
+/**
+ * Returns the concatenated results of `runPage`. It takes a page from `pages` only when that page
+ * can start, and none after one has thrown.
+ */
+export async function mapPages<T, U>(
+  pages: Iterable<T> | AsyncIterable<T>,
+  runPage: (page: T) => Promise<U[]>,
+): Promise<U[]> {
+  const [running, results] = [new Set<Promise<void>>(), new Array<U[]>()];
   let windowPages = INITIAL_WINDOW_PAGES;
-  for (const [index, page] of pages.entries()) {
-    while (running.size >= windowPages) await Promise.race(running);
-    const startedAtMs = performance.now();
-    const task: Promise<void> = runPage(page).then((result) => {
+  const errors: unknown[] = [];
+  for await (const page of pages) {
+    if (errors.length > 0) break;
+    const [index, startedAtMs] = [results.push([]) - 1, performance.now()];
+    const recordResult = (result: U[]) => {
       const step = performance.now() - startedAtMs < TARGET_PAGE_MS ? 1 : -1;
       windowPages = Math.min(Math.max(windowPages + step, 1), MAX_WINDOW_PAGES);
       results[index] = result;
-      running.delete(task);
-    });
+    };
+    const task: Promise<void> = runPage(page)
+      .then(recordResult, (error: unknown) => void errors.push(error))
+      .finally(() => running.delete(task));
     running.add(task);
+    while (running.size >= windowPages) await Promise.race(running);
   }
-  await Promise.all(running);
+  while (running.size > 0 && errors.length === 0) await Promise.race(running);
+  if (errors.length > 0) throw errors[0];
   return results.flat();
 }

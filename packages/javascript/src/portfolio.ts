@@ -74,6 +74,7 @@ export function findCollateralError(
 }
 
 export function checkCollateral(proof: BatchProof, pledgee: number): void {
+  U32.parseValue(pledgee, "pledgee");
   for (const holding of listHoldings(proof)) {
     const error = findCollateralError(holding, pledgee);
     if (error) throw error;

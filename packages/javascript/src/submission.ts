@@ -7,37 +7,20 @@ import {
   TRANSIENT_CODES,
   Tally,
   UnconfirmedError,
+  getMonotonicMs,
 } from "./failover/driver.js";
 import { WRITE_WAIT_MS } from "./failover/policy.js";
 import type { Acknowledgment } from "./formats.js";
 import { getField, isObject, parseBulkJson } from "./json.js";
+import { type PageSizer, UploadMeter, countBytes } from "./page-sizer.js";
 import type { SignedRequest } from "./requests.js";
 import { OperatorError } from "./transport.js";
 import { type Verifier, verifyInSameBlock } from "./verifier.js";
 
-export const MAX_PAGE_REQUESTS = 400;
-/** Half a second at 2 Mbit/s. */
-const MAX_PAGE_CHARACTERS = 125_000;
 const MAX_REQUEST_BYTES = 196_608;
 const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry", "too_large"];
 
 export type PageResult = Acknowledgment | RefusedError | UnavailableError;
-
-export function splitIntoPages(requests: readonly SignedRequest[]): SignedRequest[][] {
-  const pages: SignedRequest[][] = [];
-  let characterCount = 0;
-  for (const request of requests) {
-    const page = pages.at(-1);
-    characterCount += request.encoding.length;
-    if (page && page.length < MAX_PAGE_REQUESTS && characterCount <= MAX_PAGE_CHARACTERS) {
-      page.push(request);
-    } else {
-      pages.push([request]);
-      characterCount = request.encoding.length;
-    }
-  }
-  return pages;
-}
 
 function createPageVerifier(verifier: Verifier) {
   let last: Acknowledgment | undefined;
@@ -48,27 +31,31 @@ function createPageVerifier(verifier: Verifier) {
         : verifier.verifyAcknowledgment(document, requestId));
 }
 
-/** Returns the verified acknowledgment of each request, or the reason for its absence. */
-export async function submitPage(
+function refuseOversizedRequests(
+  requests: readonly SignedRequest[],
+): Map<SignedRequest, PageResult> {
+  const results = new Map<SignedRequest, PageResult>();
+  for (const request of requests) {
+    const byteCount = countBytes([request]);
+    if (byteCount <= MAX_REQUEST_BYTES) continue;
+    const message = `expected at most ${MAX_REQUEST_BYTES} bytes, got ${byteCount}`;
+    results.set(request, new RefusedError("too_large", message));
+  }
+  return results;
+}
+
+/**
+ * The returned function adds a final status to `results`, or returns why its request stays open. It
+ * throws at a forgery, since each could cost a pairing.
+ */
+function createStatusReader(
   pool: OperatorPool,
   verifier: Verifier,
-  requests: readonly SignedRequest[],
-): Promise<PageResult[]> {
-  const results = new Map<SignedRequest, PageResult>();
+  results: Map<SignedRequest, PageResult>,
+) {
   const refusals = new Map<SignedRequest, Tally>();
-  const sentRequests = new Map<string, SignedRequest[]>();
   const verifyAcknowledgment = createPageVerifier(verifier);
-  const buildBody = (apiUrl: string) => {
-    const open = requests.filter((request) => !results.has(request));
-    sentRequests.set(apiUrl, open);
-    return { requests: open.map(({ encoding }) => encoding) };
-  };
-  /** Returns why `request` stays open. Throws at a forgery, since each could cost a pairing. */
-  const acceptStatus = (
-    request: SignedRequest,
-    status: unknown,
-    apiUrl: string,
-  ): Error | undefined => {
+  return (request: SignedRequest, status: unknown, apiUrl: string): Error | undefined => {
     const [acknowledgment, error] = [getField(status, "acknowledgment"), getField(status, "error")];
     if (isObject(acknowledgment)) {
       results.set(request, verifyAcknowledgment(acknowledgment, request.id));
@@ -87,6 +74,26 @@ export async function submitPage(
     results.set(request, new RefusedError(code, message));
     return undefined;
   };
+}
+
+/** Returns the verified acknowledgment of each request, or the reason for its absence. */
+export async function submitPage(
+  pool: OperatorPool,
+  verifier: Verifier,
+  sizer: PageSizer,
+  requests: readonly SignedRequest[],
+  deadlineMs = getMonotonicMs() + pool.timeoutMs,
+): Promise<PageResult[]> {
+  const results = refuseOversizedRequests(requests);
+  const sentRequests = new Map<string, SignedRequest[]>();
+  const acceptStatus = createStatusReader(pool, verifier, results);
+  const meter = new UploadMeter(sizer);
+  const buildBody = (apiUrl: string) => {
+    const open = requests.filter((request) => !results.has(request));
+    sentRequests.set(apiUrl, open);
+    meter.recordCall(apiUrl, open);
+    return { requests: open.map(({ encoding }) => encoding) };
+  };
   const acceptResponse = (response: unknown, apiUrl: string) => {
     const statuses = getField(response, "results");
     if (!Array.isArray(statuses)) throw new Error("expected a list of results");
@@ -95,13 +102,8 @@ export async function submitPage(
     );
     const reason = reasons.find((error) => error instanceof OperatorError) ?? reasons[0];
     if (reason) throw reason;
+    meter.reportUpload(apiUrl);
   };
-  for (const request of requests) {
-    const byteCount = request.encoding.length / 2;
-    if (byteCount <= MAX_REQUEST_BYTES) continue;
-    const message = `expected at most ${MAX_REQUEST_BYTES} bytes, got ${byteCount}`;
-    results.set(request, new RefusedError("too_large", message));
-  }
   let failure = new UnavailableError("no answer");
   try {
     if (requests.some((request) => !results.has(request)))
@@ -109,12 +111,18 @@ export async function submitPage(
         path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
         traffic: "write",
         parseBody: parseBulkJson,
+        // A hedge during the upload would only share the uplink with it.
+        readyInMs: sizer.estimateExcessUploadMs(countBytes(requests)),
+        bodyBytes: 2 * countBytes(requests),
+        deadlineMs,
         buildBody,
+        recordHead: (apiUrl) => meter.recordHead(apiUrl),
         acceptResponse,
       });
   } catch (error) {
     if (!(error instanceof UnavailableError)) throw error;
     failure = error;
+    meter.reportUpload();
   }
   return requests.map((request) => results.get(request) ?? failure);
 }

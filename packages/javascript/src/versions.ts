@@ -12,10 +12,12 @@ export const MAX_PAGE_RECEIPTS = 1_000;
 export function fetchVersionPage(
   pool: OperatorPool,
   ids: number[],
+  deadlineMs?: number,
 ): Promise<(number | undefined)[]> {
   return pool.runExchange({
     path: "/v1/receipts",
     buildBody: () => ({ receipts: ids }),
+    deadlineMs,
     parseBody: parseBulkJson,
     acceptResponse(response) {
       const records = getField(response, "receipts");
@@ -31,14 +33,19 @@ export function fetchVersionPage(
 /** Concurrent calls of the result share pages. It throws `RefusedError` for an unknown receipt. */
 export function createVersionReader(pool: OperatorPool): (id: bigint) => Promise<number> {
   // Unlike a POST, this costs a browser no preflight.
-  const fetchVersion = (id: number | bigint) =>
+  const fetchVersion = (id: number | bigint, deadlineMs?: number) =>
     pool.runExchange({
       path: `/v1/receipts/${id}`,
+      deadlineMs,
       acceptResponse: (response) => RECEIPT.parseValue(response, "receipt").version,
     });
   const batcher = new Batcher<number, number | undefined>(
     (ids) => ids.slice(0, MAX_PAGE_RECEIPTS),
-    (ids) => (ids.length > 1 ? fetchVersionPage(pool, ids) : Promise.all(ids.map(fetchVersion))),
+    (ids, deadlineMs) =>
+      ids.length > 1
+        ? fetchVersionPage(pool, ids, deadlineMs)
+        : Promise.all(ids.map((id) => fetchVersion(id, deadlineMs))),
+    pool.timeoutMs,
   );
   return async (id) =>
     (id < 2 ** 32 ? await batcher.runItem(Number(id)) : undefined) ?? fetchVersion(id);

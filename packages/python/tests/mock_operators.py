@@ -83,7 +83,7 @@ def start_operator(stack: ExitStack, behavior: Behavior) -> str:
                 self.send_response_only(reply[0])
                 self.send_header("content-encoding", "gzip")
                 self.end_headers()
-                is_batch = "/batch" in self.path and reply[0] < 400
+                is_batch = "/requests/batch" in self.path and reply[0] < 400
                 body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
                 self.wfile.write(gzip.compress(body.encode()))
 

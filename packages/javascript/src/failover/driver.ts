@@ -11,6 +11,8 @@ import { Pool, type Traffic } from "./pool.js";
 export const WAIT_MS = 5_000;
 /** Longest silence of a call. */
 const READ_TIMEOUT_MS = WRITE_WAIT_MS + 2_000;
+/** The silence before a response head may also last for the upload of the body at this rate. */
+const MIN_UPLOAD_BYTES_PER_MS = 8;
 /** Exchanges of one kind of traffic that run together. More would only compete for the CPU. */
 const MAX_EXCHANGES = 64;
 /** Time for which a surplus read may finish. Node.js connects again after it aborts a call. */
@@ -43,6 +45,10 @@ export interface Exchange<T> {
   readonly signal?: AbortSignal;
   /** Makes the call a POST. */
   readonly buildBody?: (apiUrl: string) => object;
+  /** The approximate length of the body. */
+  readonly bodyBytes?: number;
+  /** Gets the API URL of each call whose response head has arrived. */
+  readonly recordHead?: (apiUrl: string) => void;
   /** Replaces `parseJson`. */
   readonly parseBody?: (content: Uint8Array) => unknown;
   /** Returns the result that `response` establishes, or throws. */
@@ -205,15 +211,16 @@ export class OperatorPool {
 
   /** The call's controller is in `controllers` while the call is open. */
   async #sendCall(
-    { path, traffic, buildBody, parseBody }: Exchange<unknown>,
+    { path, traffic, buildBody, bodyBytes = 0, recordHead, parseBody }: Exchange<unknown>,
     attempts: Attempts,
     operator: number,
     apiUrl: string,
     controllers: Set<AbortController>,
   ): Promise<unknown> {
     const controller = new AbortController();
-    const startTimer = () => setTimeout(() => controller.abort(), READ_TIMEOUT_MS);
-    let timer = startTimer();
+    const startTimer = (uploadMs = 0) =>
+      setTimeout(() => controller.abort(), READ_TIMEOUT_MS + uploadMs);
+    let timer = startTimer(bodyBytes / MIN_UPLOAD_BYTES_PER_MS);
     const restartTimer = () => {
       controller.signal.throwIfAborted();
       clearTimeout(timer);
@@ -229,6 +236,7 @@ export class OperatorPool {
           if (!controllers.has(controller)) return;
           restartTimer();
           attempts.recordHead(getMonotonicMs(), operator);
+          recordHead?.(apiUrl);
           if (!isMirror && !Number.isNaN(dateMs)) this.recordDate(dateMs);
         },
         recordTransfer: () => {

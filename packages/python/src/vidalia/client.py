@@ -1,11 +1,11 @@
 """Verified reads and writes through any operator."""
 
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Self
+from typing import Self, cast
 
 from vidalia.batcher import Batcher
 from vidalia.changes import Change, get_first_cursor
@@ -41,6 +41,7 @@ from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
 from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
+from vidalia.page_sizer import MAX_PAGE_BYTES, MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_collateral
 from vidalia.registry import parse_registry
@@ -52,12 +53,7 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.submission import (
-    MAX_PAGE_REQUESTS,
-    PageResult,
-    Submission,
-    split_into_pages,
-)
+from vidalia.submission import PageResult, Submission
 from vidalia.title import Title
 from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
@@ -94,9 +90,13 @@ class Client:
         self._clock = DeviceClock(self._pool, get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
         self._versions = VersionReader(self._pool)
+        self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MAX_PAGE_BYTES)
         self._submissions = Batcher[SignedRequest, PageResult](
-            lambda requests: split_into_pages(requests[:MAX_PAGE_REQUESTS])[0],
-            lambda page: Submission(self._pool, self.verifier, page).submit_page(),
+            lambda requests: shared_sizer.take_page(iter(requests)),
+            lambda page, deadline_ms: Submission(
+                self._pool, self.verifier, shared_sizer, page
+            ).submit_page(deadline_ms),
+            timeout_s,
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
         self._roster = Roster(self._pool)
@@ -319,7 +319,11 @@ class Client:
             raise_malformed("request.encoding", "bytes")
         try:
             self._record_request(request)
-            [result] = self._build_results([request], [self._submissions.run_item(request)])
+            try:
+                answer = self._submissions.run_item(request)
+            except UnavailableError as error:
+                answer = error
+            [result] = self._build_results([(request, answer)])
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(
                 f"the outcome of request {request.id.hex()}, which expires at Unix time "
@@ -332,7 +336,7 @@ class Client:
 
     def submit_requests(self, requests: Sequence[SignedRequest]) -> list[SubmitResult]:
         """Submits independent `requests`, which may execute in any order. Returns their results."""
-        return map_pages(split_into_pages(requests), self._submit_page)
+        return cast(list[SubmitResult], self._submit_entries(requests))
 
     def submit_operations(
         self, key: AccountSigner, operation_lists: Sequence[Sequence[Operation]]
@@ -349,14 +353,8 @@ class Client:
             except Exception as error:  # Raising it would lose the results of earlier entries.
                 return error
 
-        def submit_page(entries: list[SignedRequest | Exception]) -> list[SubmitResult | Exception]:
-            requests = [entry for entry in entries if isinstance(entry, SignedRequest)]
-            results = iter(self.submit_requests(requests))
-            return [entry if isinstance(entry, Exception) else next(results) for entry in entries]
-
         # This thread signs: many threads would contend for the interpreter lock at each signature.
-        chunks = split_into_chunks(operation_lists, MAX_PAGE_REQUESTS)
-        return map_pages((list(map(sign_entry, chunk)) for chunk in chunks), submit_page)
+        return self._submit_entries(map(sign_entry, operation_lists))
 
     def fetch_versions(self, receipts: Sequence[int]) -> list[VersionedReceipt]:
         """Returns the version of each receipt as one operator states it, and 0 if it knows none.
@@ -404,11 +402,32 @@ class Client:
     def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, Release)
 
-    def _submit_page(self, requests: list[SignedRequest]) -> list[SubmitResult]:
-        for request in requests:
-            self._record_request(request)
-        answers = Submission(self._pool, self.verifier, requests).submit_page()
-        return self._build_results(requests, answers)
+    def _submit_entries(
+        self, entries: Iterable[SignedRequest | Exception]
+    ) -> list[SubmitResult | Exception]:
+        """Takes each of `entries` just before it is sent. An exception is its own result."""
+        taken: list[SignedRequest | Exception] = []
+
+        def record_entries() -> Iterator[SignedRequest | Exception]:
+            for entry in entries:
+                taken.append(entry)
+                if isinstance(entry, SignedRequest):
+                    self._record_request(entry)
+                yield entry
+
+        def submit_page(
+            page: list[SignedRequest | Exception],
+        ) -> list[tuple[SignedRequest, PageResult]]:
+            requests = [entry for entry in page if isinstance(entry, SignedRequest)]
+            submission = Submission(self._pool, self.verifier, self._bulk_sizer, requests)
+            return list(zip(requests, submission.submit_page(), strict=True))
+
+        pages = iter(partial(self._bulk_sizer.take_page, record_entries()), [])
+        answers = map_pages(pages, submit_page)
+        results = iter(
+            map_pages(split_into_chunks(answers, MAX_PAGE_REQUESTS), self._build_results)
+        )
+        return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
 
     def _find_unchanged_version(
         self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
@@ -428,12 +447,12 @@ class Client:
         return None
 
     def _build_results(
-        self, requests: Sequence[SignedRequest], answers: Sequence[PageResult]
+        self, answers: Sequence[tuple[SignedRequest, PageResult]]
     ) -> list[SubmitResult]:
         # A request that is refused for its expiry may have executed earlier.
         expired = [
             request
-            for request, answer in zip(requests, answers, strict=True)
+            for request, answer in answers
             if isinstance(answer, RefusedError) and answer.code == "invalid_expiry"
         ]
         offset_ms = self._clock.check_offset() if expired else 0
@@ -456,7 +475,7 @@ class Client:
             self._record_acknowledgment(answer)
             return answer if answer.result.outcome == "committed" else RejectedError(answer)
 
-        return list(map(build_result, requests, answers))
+        return [build_result(request, answer) for request, answer in answers]
 
     def _record_acknowledgment(self, acknowledgment: Acknowledgment) -> None:
         self._reader.record_period(get_period(acknowledgment.block.record.timestamp_ms))

@@ -1,5 +1,6 @@
 """Fetches request, title, batch and portfolio proofs, which can take several responses."""
 
+import time
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -26,6 +27,22 @@ from vidalia.title import Title, check_title, check_title_page
 from vidalia.verifier import Verifier
 
 _MAX_PAGE_RECEIPTS = 256
+_MIRROR_GRACE_S = 4
+_MIRROR_SCHEDULE_S = 16
+"""With the grace, a third of the 64 s for which operators keep the state of a period."""
+
+
+class _MirrorSchedule:
+    """Mirrors serve a download only until it has fallen behind."""
+
+    def __init__(self) -> None:
+        self._started_at, self._is_behind = time.monotonic(), False
+
+    def allows_mirrors(self, progress: float = 0) -> bool:
+        """`progress` is the part of the download that is done."""
+        if time.monotonic() - self._started_at >= _MIRROR_GRACE_S + _MIRROR_SCHEDULE_S * progress:
+            self._is_behind = True
+        return not self._is_behind
 
 
 def _parse_listed_ids(listing: object) -> list[int]:
@@ -57,6 +74,7 @@ class DocumentReader:
         return self._reader.read_proof(route, verify_proof, period)
 
     def fetch_title(self, receipt: int, period: int | None) -> Title:
+        schedule = _MirrorSchedule()
         page, _, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
         current, requests = page.current, list(page.requests)
         while reached:
@@ -65,6 +83,7 @@ class DocumentReader:
                 current.checkpoint.period,
                 reached.version,
                 requests[0].request.block.height,
+                allows_mirrors=schedule.allows_mirrors(),
             )
             requests[:0] = page.requests
         return check_title(replace(page, current=current, requests=tuple(requests)))
@@ -129,19 +148,37 @@ class DocumentReader:
         )
 
     def _fetch_pages(self, ids: Sequence[int], period: int) -> tuple[ProofPage, ...]:
-        chunks = split_into_chunks(ids, _MAX_PAGE_RECEIPTS)
-        return tuple(
-            map_pages(chunks, lambda chunk: [*self._fetch_batch_page(chunk, period).pages])
-        )
+        schedule, received_count = _MirrorSchedule(), 0
 
-    def _fetch_batch_page(self, ids: Sequence[int], period: int | None) -> BatchProof:
-        route = ProofRoute("/v1/proofs/batch", build_body=lambda _: {"receipts": ids})
+        def fetch_chunk(chunk: Sequence[int]) -> list[ProofPage]:
+            nonlocal received_count
+            allows_mirrors = schedule.allows_mirrors(received_count / len(ids))
+            proof = self._fetch_batch_page(chunk, period, allows_mirrors=allows_mirrors)
+            received_count += len(chunk)
+            return list(proof.pages)
+
+        return tuple(map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), fetch_chunk))
+
+    def _fetch_batch_page(
+        self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True
+    ) -> BatchProof:
+        route = ProofRoute(
+            "/v1/proofs/batch",
+            build_body=lambda _: {"receipts": ids},
+            allows_mirrors=allows_mirrors,
+        )
         return self._reader.read_proof(
             route, partial(self._verifier.verify_batch_proof, receipts=ids), period
         )
 
     def _fetch_title_page(
-        self, receipt: int, period: int | None, version: int | None = None, last_height: int = 0
+        self,
+        receipt: int,
+        period: int | None,
+        version: int | None = None,
+        last_height: int = 0,
+        *,
+        allows_mirrors: bool = True,
     ) -> tuple[TitleProof, list[Change], VersionedReceipt | None]:
         def verify_page(
             document: Mapping[str, object], period: int
@@ -157,5 +194,6 @@ class DocumentReader:
             query="" if version is None else f"&version={version}&last_height={last_height}",
             checkpoint_fields=("current", "checkpoint"),
             needs_optional_data=True,
+            allows_mirrors=allows_mirrors,
         )
         return self._reader.read_proof(route, verify_page, period)

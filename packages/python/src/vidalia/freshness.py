@@ -37,6 +37,7 @@ class ProofRoute:
     """The nested fields of the response that hold its checkpoint."""
     needs_optional_data: bool = False
     traffic: Traffic = "proof"
+    allows_mirrors: bool = True
 
 
 _LATEST_CHECKPOINT = ProofRoute(
@@ -120,7 +121,7 @@ class FreshReader:
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=period,
-            prefers_mirrors=True,
+            prefers_mirrors=route.allows_mirrors,
             ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
         )
         value = self._pool.run_exchange(exchange)
@@ -151,7 +152,7 @@ class FreshReader:
             needs_optional_data=route.needs_optional_data,
             period=min_period,
             # With a slow clock, a current proof rests on the clock of the server.
-            prefers_mirrors=not is_current,
+            prefers_mirrors=route.allows_mirrors and not is_current,
             ready_in_s=self._get_remaining_s(min_period),
         )
         value, period = self._run_live_exchange(exchange)

@@ -19,21 +19,27 @@ def split_into_chunks(items: Sequence[T], size: int) -> list[Sequence[T]]:
 
 
 def map_pages(pages: Iterable[T], run_page: Callable[[T], list[U]]) -> list[U]:
-    """Returns the concatenated results of `run_page`. No further page starts after an error."""
+    """Returns the concatenated results of `run_page`. No further page starts after an error.
+
+    It takes a page from `pages` only when that page can start.
+    """
     if isinstance(pages, list) and len(pages) == 1:
         return run_page(pages[0])
-    futures: list[Future[list[U]]] = []
-    start_times_s: dict[Future[list[U]], float] = {}
+
+    def measure_page(page: T) -> tuple[list[U], float]:
+        started_at = time.monotonic()
+        return run_page(page), time.monotonic() - started_at
+
+    futures: list[Future[tuple[list[U], float]]] = []
+    running: set[Future[tuple[list[U], float]]] = set()
     window_pages = _INITIAL_WINDOW_PAGES
     with ThreadPoolExecutor(_MAX_WINDOW_PAGES) as executor:
         for page in pages:
-            while len(start_times_s) >= window_pages:
-                for future in wait(start_times_s, return_when=FIRST_COMPLETED).done:
-                    future.result()
-                    step = (
-                        1 if time.monotonic() - start_times_s.pop(future) < _TARGET_PAGE_S else -1
-                    )
+            futures.append(executor.submit(measure_page, page))
+            running.add(futures[-1])
+            while len(running) >= window_pages:
+                done, running = wait(running, return_when=FIRST_COMPLETED)
+                for future in done:
+                    step = 1 if future.result()[1] < _TARGET_PAGE_S else -1
                     window_pages = min(max(window_pages + step, 1), _MAX_WINDOW_PAGES)
-            futures.append(executor.submit(run_page, page))
-            start_times_s[futures[-1]] = time.monotonic()
-    return [result for future in futures for result in future.result()]
+    return [result for future in futures for result in future.result()[0]]

@@ -74,6 +74,7 @@ def list_collateral(portfolio: PortfolioProof) -> list[Holding]:
 
 
 def check_collateral(proof: BatchProof, pledgee: int) -> None:
+    U32_CODEC.parse_value(pledgee, "pledgee")
     for holding in list_holdings(proof):
         if error := holding.find_collateral_error(pledgee):
             raise error

@@ -1,5 +1,6 @@
 """The submission of the requests of one HTTP body."""
 
+import time
 from collections.abc import Sequence
 from threading import Lock
 from typing import cast
@@ -13,17 +14,16 @@ from vidalia.failover.driver import (
     PendingError,
     Tally,
     UnconfirmedError,
+    get_monotonic_ms,
 )
 from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field, parse_bulk_json
+from vidalia.page_sizer import PageSizer
 from vidalia.signing import SignedRequest
 from vidalia.transport import OperatorError
 from vidalia.verifier import Verifier, verify_in_same_block
 
-MAX_PAGE_REQUESTS = 400
-_MAX_PAGE_BYTES = 62_500
-"""In hex, half a second at 2 Mbit/s."""
 _MAX_REQUEST_BYTES = 196_608
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
 _VERIFICATION_LOCK = Lock()
@@ -32,52 +32,60 @@ _VERIFICATION_LOCK = Lock()
 PageResult = Acknowledgment | RefusedError | UnavailableError
 
 
-def split_into_pages(requests: Sequence[SignedRequest]) -> list[list[SignedRequest]]:
-    pages: list[list[SignedRequest]] = []
-    byte_count = 0
-    for request in requests:
-        byte_count += len(request.encoding)
-        if not pages or len(pages[-1]) == MAX_PAGE_REQUESTS or byte_count > _MAX_PAGE_BYTES:
-            pages.append([])
-            byte_count = len(request.encoding)
-        pages[-1].append(request)
-    return pages
-
-
 class Submission:
     def __init__(
-        self, pool: OperatorPool, verifier: Verifier, requests: Sequence[SignedRequest]
+        self,
+        pool: OperatorPool,
+        verifier: Verifier,
+        sizer: PageSizer,
+        requests: Sequence[SignedRequest],
     ) -> None:
         self._pool, self._verifier, self._requests = pool, verifier, requests
         self._results: dict[SignedRequest, PageResult] = {}
         self._last: Acknowledgment | None = None
         self._refusals: dict[SignedRequest, Tally] = {}
         self._sent_requests: dict[str, list[SignedRequest]] = {}
+        self._sizer = sizer
+        self._call_starts: dict[str, tuple[int, float]] = {}
+        self._uploads: dict[str, tuple[int, float]] = {}
+        """The bytes of the last call to each API URL, and the seconds until its response head."""
 
-    def submit_page(self) -> list[PageResult]:
+    def submit_page(self, deadline_ms: int | None = None) -> list[PageResult]:
         """Returns the verified acknowledgment of each request, or the reason for its absence."""
         for request in self._requests:
             if (byte_count := len(request.encoding)) > _MAX_REQUEST_BYTES:
                 message = f"expected at most {_MAX_REQUEST_BYTES} bytes, got {byte_count}"
                 self._results[request] = RefusedError("too_large", message)
+        byte_count = sum(len(request.encoding) for request in self._requests)
         exchange = Exchange(
             f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}",
             self._accept_body,
             self._build_body,
             traffic="write",
             parse_body=bytes,
+            # A hedge during the upload would only share the uplink with it.
+            ready_in_s=self._sizer.estimate_excess_upload_s(byte_count),
+            deadline_ms=deadline_ms or get_monotonic_ms() + int(1_000 * self._pool.timeout_s),
+            record_head=self._record_head,
         )
         try:
             if any(request not in self._results for request in self._requests):
                 self._pool.run_exchange(exchange)
         except UnavailableError as error:
+            if uploads := list(self._uploads.values()):
+                self._sizer.record_upload(*max(uploads, key=lambda upload: upload[1]))
             return [self._results.get(request, error) for request in self._requests]
         return [self._results[request] for request in self._requests]
 
     def _build_body(self, api_url: str) -> object:
         requests = [request for request in self._requests if request not in self._results]
         self._sent_requests[api_url] = requests
+        self._call_starts[api_url] = sum(len(item.encoding) for item in requests), time.monotonic()
         return {"requests": [request.encoding.hex() for request in requests]}
+
+    def _record_head(self, api_url: str) -> None:
+        byte_count, started_at = self._call_starts[api_url]
+        self._uploads[api_url] = byte_count, time.monotonic() - started_at
 
     def _accept_body(self, body: object, api_url: str) -> None:
         with _VERIFICATION_LOCK:
@@ -86,6 +94,7 @@ class Submission:
             except (ValueError, RecursionError):
                 raise_malformed("response", "JSON")
             self._accept_response(response, api_url)
+            self._sizer.record_upload(*self._uploads[api_url])
 
     def _accept_response(self, response: object, api_url: str) -> None:
         requests, statuses = self._sent_requests[api_url], get_field(response, "results")

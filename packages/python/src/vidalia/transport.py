@@ -1,24 +1,31 @@
 """One HTTP call to one operator."""
 
+import json
 import os
 import ssl
 import zlib
+from base64 import b64encode
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
-from threading import Lock
+from threading import Event, Lock
 from typing import NoReturn
+from urllib.request import getproxies, proxy_bypass
 
+import httpcore
 import httpx
 
 from vidalia.errors import VerifyError, VidaliaError
 from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.json_text import MAX_RESPONSE_BYTES, get_field, parse_json
+from vidalia.sockets import CALL_END, AbandonableBackend
 
 WAIT_MS = 5_000
 """Longest time for which an operator holds a read until it can answer."""
 _SOCKET_TIMEOUT_S = WRITE_WAIT_MS / 1_000 + 2
+_MIN_UPLOAD_BYTES_PER_S = 8_000
+"""The silence before a response may also last for the upload of the body at this rate."""
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 _LARGE_RESPONSE_BYTES = 8 * 1024
 """A response above this size may fill a slow link."""
@@ -38,34 +45,53 @@ def _get_ssl_context(*_environment: str | None) -> ssl.SSLContext:
     return httpx.create_ssl_context()
 
 
+def _find_proxy(url: httpx.URL) -> httpcore.Proxy | None:
+    """Plain HTTP is for local networks, and never uses a proxy."""
+    text = getproxies().get("https") if url.scheme == "https" else None
+    if not text or proxy_bypass(url.netloc.decode()):
+        return None
+    proxy = httpx.Proxy(text if "://" in text else f"http://{text}")
+    return httpcore.Proxy(str(proxy.url), proxy.raw_auth)
+
+
+def _build_headers(url: httpx.URL) -> dict[bytes | str, bytes | str]:
+    headers: dict[bytes | str, bytes | str] = {
+        "host": url.netloc,
+        "accept-encoding": "gzip",
+        "user-agent": "vidalia-client",
+    }
+    if url.userinfo:
+        headers["authorization"] = b"Basic " + b64encode(f"{url.username}:{url.password}".encode())
+    return headers
+
+
 class Transport:
-    """One connection pool for each operator, because `httpx` scans its whole pool at each call."""
+    """One connection pool for each operator, because `httpcore` scans a whole pool at each call.
+
+    Unlike an `httpx` client, such a pool stores no cookie, and it follows no redirect.
+    """
 
     def __init__(self, record_date: Callable[[int], None], mirror_urls: Sequence[str]) -> None:
         self._record_date, self._mirror_urls = record_date, mirror_urls
-        self._clients: dict[str, httpx.Client] = {}
-        self._clients_lock = Lock()
+        self._pools: dict[str, httpcore.ConnectionPool] = {}
+        self._pools_lock = Lock()
 
     def close_connections(self) -> None:
-        with self._clients_lock:
-            for client in self._clients.values():
-                client.close()
+        with self._pools_lock:
+            for pool in self._pools.values():
+                pool.close()
 
-    def _get_client(self, api_url: str) -> httpx.Client:
-        """Returns a client that follows no redirect."""
-        with self._clients_lock:
-            if api_url not in self._clients:
-                self._clients[api_url] = httpx.Client(
-                    headers={"accept-encoding": "gzip"},
-                    verify=_get_ssl_context(
-                        *map(os.environ.get, ["SSL_CERT_FILE", "SSL_CERT_DIR"])
-                    ),
-                    timeout=_SOCKET_TIMEOUT_S,
-                    limits=httpx.Limits(
-                        max_connections=None, max_keepalive_connections=None, keepalive_expiry=10
-                    ),
+    def _get_pool(self, api_url: str) -> httpcore.ConnectionPool:
+        with self._pools_lock:
+            if api_url not in self._pools:
+                self._pools[api_url] = httpcore.ConnectionPool(
+                    _get_ssl_context(*map(os.environ.get, ["SSL_CERT_FILE", "SSL_CERT_DIR"])),
+                    proxy=_find_proxy(httpx.URL(api_url)),
+                    max_connections=None,
+                    keepalive_expiry=10,
+                    network_backend=AbandonableBackend(),
                 )
-            return self._clients[api_url]
+            return self._pools[api_url]
 
     def fetch_json(
         self,
@@ -75,27 +101,46 @@ class Transport:
         parse_body: Callable[[bytes], object],
         record_head: Callable[[], None],
         record_transfer: Callable[[], None],
+        call_end: Event,
     ) -> object:
-        """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`."""
-        method = "GET" if body is None else "POST"
-        with self._get_client(api_url).stream(method, api_url + path, json=body) as response:
+        """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`.
+
+        Once `call_end` is set, it fails at the next byte or socket timeout.
+        """
+        CALL_END.set(call_end)
+        url = httpx.URL(api_url + path)
+        headers, payload = _build_headers(url), None
+        if body is not None:
+            headers["content-type"] = "application/json"
+            payload = json.dumps(body, separators=(",", ":")).encode()
+        timeout_s = _SOCKET_TIMEOUT_S + len(payload or b"") / _MIN_UPLOAD_BYTES_PER_S
+        with self._get_pool(api_url).stream(
+            "GET" if body is None else "POST",
+            httpcore.URL(scheme=url.scheme, host=url.raw_host, port=url.port, target=url.raw_path),
+            headers=headers,
+            content=payload,
+            extensions={"timeout": dict.fromkeys(["connect", "read", "write"], timeout_s)},
+        ) as response:
             record_head()
+            response_headers = httpx.Headers(response.headers)
             with suppress(ValueError, OverflowError):
-                date = parsedate_to_datetime(response.headers.get("date", ""))
+                date = parsedate_to_datetime(response_headers.get("date", ""))
                 if api_url not in self._mirror_urls:
                     self._record_date(int(1_000 * date.timestamp()))
-            content = _read_body(response, record_transfer)
-        if not response.is_success:
-            _raise_error(response, content)
+            is_compressed = response_headers.get("content-encoding") == "gzip"
+            content = _read_body(response, is_compressed, record_transfer)
+        if not httpx.codes.is_success(response.status):
+            _raise_error(response.status, content)
         return parse_body(content)
 
 
-def _read_body(response: httpx.Response, record_transfer: Callable[[], None]) -> bytes:
-    """Decompresses within `MAX_RESPONSE_BYTES`, which `httpx` cannot do."""
-    is_compressed = response.headers.get("content-encoding") == "gzip"
+def _read_body(
+    response: httpcore.Response, is_compressed: bool, record_transfer: Callable[[], None]
+) -> bytes:
+    """Decompresses within `MAX_RESPONSE_BYTES`."""
     content, decoder = bytearray(), zlib.decompressobj(_GZIP_WINDOW_BITS)
     received_count = 0
-    for chunk in response.iter_raw():
+    for chunk in response.iter_stream():
         if received_count >= _LARGE_RESPONSE_BYTES:
             record_transfer()
         received_count += len(chunk)
@@ -105,10 +150,10 @@ def _read_body(response: httpx.Response, record_transfer: Callable[[], None]) ->
     return bytes(content)
 
 
-def _raise_error(response: httpx.Response, content: bytes) -> NoReturn:
+def _raise_error(status: int, content: bytes) -> NoReturn:
     with suppress(VerifyError):  # The error page of a proxy is not JSON.
         value = parse_json(content)
         if isinstance(code := get_field(value, "code"), str):
             # `repr` escapes the control characters of the operator's text.
             raise OperatorError(code, repr(get_field(value, "message")))
-    raise OperatorError(None, f"HTTP status {response.status_code}")
+    raise OperatorError(None, f"HTTP status {status}")

@@ -16,9 +16,12 @@ class VersionReader:
         self._pool = pool
         self._batcher = Batcher[int, int | None](
             lambda ids: ids[:MAX_PAGE_RECEIPTS],
-            lambda ids: (
-                self.fetch_page(ids) if len(ids) > 1 else [self._fetch_receipt(*ids).version]
+            lambda ids, deadline_ms: (
+                self.fetch_page(ids, deadline_ms)
+                if len(ids) > 1
+                else [self._fetch_receipt(ids[0], deadline_ms).version]
             ),
+            pool.timeout_s,
         )
 
     def fetch_version(self, receipt: int) -> int:
@@ -26,7 +29,7 @@ class VersionReader:
         version = self._batcher.run_item(receipt)
         return self._fetch_receipt(receipt).version if version is None else version
 
-    def fetch_page(self, ids: Sequence[int]) -> list[int | None]:
+    def fetch_page(self, ids: Sequence[int], deadline_ms: int | None = None) -> list[int | None]:
         """Returns None for an unknown receipt."""
 
         def accept_response(response: object, _: str) -> list[int | None]:
@@ -46,11 +49,16 @@ class VersionReader:
                 accept_response,
                 lambda _: {"receipts": ids},
                 parse_body=parse_bulk_json,
+                deadline_ms=deadline_ms,
             )
         )
 
-    def _fetch_receipt(self, receipt: int) -> Receipt:
+    def _fetch_receipt(self, receipt: int, deadline_ms: int | None = None) -> Receipt:
         path = f"/v1/receipts/{receipt}"
         return self._pool.run_exchange(
-            Exchange(path, lambda response, _: parse_struct(Receipt, response, "receipt"))
+            Exchange(
+                path,
+                lambda response, _: parse_struct(Receipt, response, "receipt"),
+                deadline_ms=deadline_ms,
+            )
         )

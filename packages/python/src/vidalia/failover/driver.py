@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
-from threading import Lock, Semaphore, Thread
+from threading import Event, Lock, Semaphore, Thread
 from typing import Generic, TypeVar, get_args
 
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
@@ -74,6 +74,8 @@ class Exchange(Generic[T]):
     """Whether the answer needs history or an index that only some operators keep."""
     prefers_mirrors: bool = False
     """Whether the client verifies the answer, so that a mirror may give it."""
+    record_head: Callable[[str], None] | None = None
+    """Gets the API URL of each call whose response head has arrived, on the call's thread."""
 
 
 def get_monotonic_ms() -> int:
@@ -98,18 +100,18 @@ class _Calls:
 
     def __init__(self, attempts: Attempts, lock: Lock, transport: Transport) -> None:
         self._attempts, self._lock, self._transport = attempts, lock, transport
-        self._is_closed = False
+        self._end = Event()
         self.responses: SimpleQueue[tuple[int, object]] = SimpleQueue()
 
     def update_policy(self, method: Callable[..., T], *arguments: object) -> T:
         with self._lock:
-            if self._is_closed:
+            if self._end.is_set():
                 raise OperatorError(None, "the exchange has ended")
             return method(self._attempts, get_monotonic_ms(), *arguments)
 
     def close_calls(self) -> None:
         with self._lock:
-            self._is_closed = True
+            self._end.set()
             self._attempts.close_calls(get_monotonic_ms())
 
     def send_call(
@@ -118,16 +120,22 @@ class _Calls:
         api_url: str,
         path: str,
         body: object,
-        parse_body: Callable[[bytes], object],
+        exchange: Exchange[T],
     ) -> None:
+        def record_head() -> None:
+            self.update_policy(Attempts.record_head, operator)
+            if exchange.record_head:
+                exchange.record_head(api_url)
+
         try:
             response = self._transport.fetch_json(
                 api_url,
                 path,
                 body,
-                parse_body,
-                lambda: self.update_policy(Attempts.record_head, operator),
+                exchange.parse_body,
+                record_head,
                 lambda: self.update_policy(Attempts.record_transfer, operator),
+                self._end,
             )
         except OperatorError as error:
             response = error
@@ -161,15 +169,19 @@ class OperatorPool:
 
     def wait_for_any_response(self, path: str) -> None:
         """Sends a long poll to a random operator, and returns when it ends in any way."""
+        end = Event()
 
         def send_call() -> None:
             with suppress(Exception):
                 api_url = secrets.choice(self.api_urls)
-                self._transport.fetch_json(api_url, path, None, bytes, lambda: None, lambda: None)
+                self._transport.fetch_json(
+                    api_url, path, None, bytes, lambda: None, lambda: None, end
+                )
 
         thread = Thread(target=send_call, daemon=True)
         thread.start()
         thread.join(WAIT_MS / 1_000 + 1)
+        end.set()
 
     def fetch_agreed_value(
         self,
@@ -234,7 +246,7 @@ class OperatorPool:
                 api_url = self._server_urls[operator]
                 path = exchange.path if isinstance(exchange.path, str) else exchange.path()
                 body = exchange.build_body(api_url) if exchange.build_body else None
-                arguments = (operator, api_url, path, body, exchange.parse_body)
+                arguments = (operator, api_url, path, body, exchange)
                 Thread(target=calls.send_call, args=arguments, daemon=True).start()
             try:
                 operator, response = calls.responses.get(

@@ -1,0 +1,18 @@
+# Bulk writes of the packages made no progress on a slow uplink
+
+**Finder.** A model that tested the command line; the packages had the same design.
+
+**Symptom.** Against a mock operator behind 192 kbit/s with a body timeout, requests of `submitRequests` ended as unknown.
+
+**Cause.** Four pages of up to 125 KB started at once and were hedged while they were uploading. A retry had the
+same size.
+
+**Fix.** Pages start at 2 KB of requests. The time to the response head of each sets the size of later ones, so
+that an upload takes about 1 s. A request above that size is not hedged during its expected upload. On real
+operators, both packages then committed 2,000 transfers at each of 96, 192 and 384 kbit/s, in at most 64, 32 and 17 s.
+
+**Cost.** The first bulk call of a client needs two more round trips to reach full pages. Concurrent single
+submissions still start with full pages, which shrink only after a slow upload.
+
+**Test.** `test_submit_through_slow_uplink` in packages/python/tests/test_bulk.py, and its twin in
+packages/javascript/test/bulk.test.ts.

@@ -1,0 +1,104 @@
+/** Bulk work progresses past slow signers, links and mirrors, and ends in time. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { AccountKey, Client, Verifier } from "vidalia-client";
+
+import { DocumentReader } from "../src/document-reader.js";
+import type { ProofRoute } from "../src/freshness.js";
+import { Semaphore } from "../src/semaphore.js";
+import { NOW_MS, REQUEST, createClient, respondNever } from "./mock-client.js";
+import { VECTORS, getDocument } from "./vectors.js";
+
+/** The operator gives each request a final status, unless `receiveBody` returns false. */
+async function createBatchClient(
+  context: TestContext,
+  receiveBody: (body: string) => Promise<boolean>,
+): Promise<Client> {
+  const status = { status: "refused", error: { code: "invalid_signature", message: "" } };
+  const answerCall = async (body: string): Promise<[number, object]> => {
+    if (body === "") return [200, { unix_ms: Date.now() }];
+    if (!(await receiveBody(body))) return [400, { code: "malformed_request", message: "" }];
+    return [200, { results: (JSON.parse(body) as { requests: [] }).requests.map(() => status) }];
+  };
+  const server = createServer((request, response) => {
+    void text(request)
+      .then(answerCall)
+      .then(([code, value]) => response.writeHead(code).end(JSON.stringify(value)));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return new Client({
+    group_public_key: VECTORS.group_key,
+    registry_id: REQUEST.registry_id,
+    operators: [{ api_url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }],
+  });
+}
+
+function listNames(results: object[]): string[] {
+  return [...new Set(results.map((result) => (result as Error).name))];
+}
+
+test("count the wait for a shared call toward the timeout", async (context) => {
+  const [client, startedAtMs] = [
+    await createClient(context, [respondNever], 3_000),
+    performance.now(),
+  ];
+  const submitRequest = () =>
+    assert.rejects(client.submitRequest(REQUEST), { name: "UnknownOutcomeError" });
+  await Promise.all(Array.from({ length: 200 }, submitRequest));
+  assert.ok(performance.now() - startedAtMs < 5_000);
+});
+
+test("send the first requests while a slow signer works", async (context) => {
+  const [key, keyService] = [AccountKey.parseFile(REQUEST.key_file), new Semaphore(1)];
+  let [hasPage, delayedCount] = [false, 0];
+  const signMessage = (message: Uint8Array) =>
+    keyService.runTask(async () => {
+      if (!hasPage) await setTimeout(1_000, delayedCount++);
+      return key.signMessage(message);
+    });
+  const client = await createBatchClient(context, () => Promise.resolve((hasPage = true)));
+  const signer = { account: key.account, publicKey: key.publicKey, signMessage };
+  const results = await client.submitOperations(signer, Array<[]>(10).fill([]));
+  assert.deepEqual([results.length, listNames(results)], [10, ["RefusedError"]]);
+  assert.ok(delayedCount < 10);
+});
+
+test("submit through a slow uplink", async (context) => {
+  const [uplink, bytesPerMs, bodyTimeoutMs] = [new Semaphore(1), 24, 4_000];
+  const client = await createBatchClient(context, async (body) => {
+    const startedAtMs = performance.now();
+    await uplink.runTask(() => setTimeout(body.length / bytesPerMs));
+    return performance.now() - startedAtMs <= bodyTimeoutMs;
+  });
+  const requests = Array.from({ length: 400 }, () => ({ ...REQUEST }));
+  assert.deepEqual(listNames(await client.submitRequests(requests)), ["RefusedError"]);
+});
+
+test("leave a mirror that is behind schedule", async (context) => {
+  let [elapsedMs, mirrorCallCount] = [0, 0];
+  context.mock.method(performance, "now", () => elapsedMs);
+  const readProof = ({ allowsMirrors = true }: ProofRoute) => {
+    if (allowsMirrors) [elapsedMs, mirrorCallCount] = [elapsedMs + 4_500, mirrorCallCount + 1];
+    return Promise.resolve({ checkpoint: { period: 1n }, pages: [] });
+  };
+  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
+  await reader.fetchBatchProof(
+    Array.from({ length: 40 * 256 }, (_, id) => id),
+    {},
+  );
+  assert.ok(2 <= mirrorCallCount && mirrorCallCount <= 12, `${mirrorCallCount} calls`);
+});
+
+test("refuse an invalid pledgee of no receipts", () => {
+  const proof = { ...(JSON.parse(getDocument("collateral").text) as object), pages: [] };
+  const verifier = new Verifier(VECTORS.group_key, { getTimeMs: () => NOW_MS });
+  assert.throws(() => verifier.verifyCollateral(proof, [], null as never), /pledgee/);
+});

@@ -1,0 +1,135 @@
+"""Bulk work progresses past slow signers, links and mirrors, and ends in time."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event, Lock
+from types import SimpleNamespace
+
+import pytest
+
+from mock_operators import (
+    NOW_MS,
+    REQUEST,
+    ClientFactory,
+    Reply,
+    Responder,
+    Routes,
+    build_refusal,
+    report_time,
+    select_script,
+)
+from mock_operators import provide_client_factory as provide_client_factory
+from vectors import HISTORY_VECTORS
+from vidalia import AccountKey, RefusedError, SignedRequest, UnknownOutcomeError, VerifyError
+
+SIGNING_ROUTES: Routes = {
+    "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
+    **report_time(NOW_MS),
+}
+
+
+def refuse_requests(body: bytes) -> Reply:
+    """Gives each request of a batch a final status, which needs no signature."""
+    status = '{"status":"refused","error":{"code":"invalid_signature","message":""}}'
+    return 200, ",".join(status for _ in json.loads(body)["requests"])
+
+
+def test_count_wait_for_shared_call_toward_timeout(create_client: ClientFactory) -> None:
+    client = create_client([None], timeout_s=3)
+
+    def measure_submission(_: int) -> float:
+        started_at = time.monotonic()
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_request(REQUEST)
+        return time.monotonic() - started_at
+
+    with ThreadPoolExecutor(200) as executor:
+        assert max(executor.map(measure_submission, range(200))) < 5
+
+
+def test_send_first_requests_while_slow_signer_works(create_client: ClientFactory) -> None:
+    key, has_page = AccountKey(1, bytes(32)), Event()
+    delayed_messages: list[bytes] = []
+
+    def sign_slowly(message: bytes) -> bytes:
+        if not has_page.wait(1):
+            delayed_messages.append(message)
+        return key.sign_message(message)
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if "/batch" not in url:
+            return select_script(SIGNING_ROUTES, url, body)[0]
+        has_page.set()
+        return refuse_requests(body)
+
+    signer = SimpleNamespace(account=1, public_key=key.public_key, sign_message=sign_slowly)
+    results = create_client(answer_call).submit_operations(signer, [[]] * 10)
+    assert list(map(type, results)) == [RefusedError] * 10
+    assert len(delayed_messages) < 10
+
+
+def test_sign_no_page_before_window_has_room(create_client: ClientFactory) -> None:
+    key, lock = AccountKey(1, bytes(32)), Lock()
+    counts = SimpleNamespace(signed=0, sent=0, unsent=None)
+
+    def sign_message(message: bytes) -> bytes:
+        counts.signed += 1
+        return key.sign_message(message)
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if "/batch" not in url:
+            return select_script(SIGNING_ROUTES, url, body)[0]
+        counts.sent += len(json.loads(body)["requests"])
+        with lock:
+            if counts.unsent is None:
+                time.sleep(3)
+                counts.unsent = counts.signed - counts.sent
+        return refuse_requests(body)
+
+    signer = SimpleNamespace(account=1, public_key=key.public_key, sign_message=sign_message)
+    create_client(answer_call).submit_operations(signer, [[]] * 2_000)
+    assert counts.unsent == 0
+
+
+def test_submit_through_slow_uplink(create_client: ClientFactory) -> None:
+    uplink, bytes_per_s, body_timeout_s = Lock(), 24_000, 4
+
+    def receive_slowly(_: str, body: bytes) -> Reply:
+        started_at = time.monotonic()
+        with uplink:
+            time.sleep(len(body) / bytes_per_s)
+        is_late = time.monotonic() - started_at > body_timeout_s
+        return build_refusal("malformed_request") if is_late else refuse_requests(body)
+
+    requests = [SignedRequest(index.to_bytes(32), REQUEST.encoding) for index in range(400)]
+    results = create_client(receive_slowly).submit_requests(requests)
+    assert set(map(type, results)) == {RefusedError}
+
+
+def test_leave_mirror_that_is_behind_schedule(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    document = HISTORY_VECTORS["documents"]["pledged_part"]
+    elapsed_s, servers = [0.0], []
+
+    def build_server(name: str, duration_s: float) -> Responder:
+        def answer_call(_url: str, _body: bytes) -> Reply:
+            servers.append(name)
+            elapsed_s[0] += duration_s
+            return 200, document["text"]
+
+        return answer_call
+
+    clock = SimpleNamespace(monotonic=lambda: elapsed_s[0])
+    monkeypatch.setattr("vidalia.document_reader.time", clock)
+    client = create_client(build_server("operator", 0), mirrors=(build_server("mirror", 4.5),))
+    monkeypatch.setattr("vidalia.document_reader._MAX_PAGE_RECEIPTS", 1)
+    client._documents._fetch_pages(document["receipts"] * 40, 900_000_000)
+    assert 1 <= servers.count("mirror") <= 12
+
+
+def test_refuse_invalid_pledgee_of_no_receipts(create_client: ClientFactory) -> None:
+    proof = json.loads(HISTORY_VECTORS["documents"]["collateral"]["text"]) | {"pages": []}
+    with pytest.raises(VerifyError, match="pledgee"):
+        create_client([None]).verifier.verify_collateral(proof, [], None)  # type: ignore[arg-type]
