@@ -9,22 +9,24 @@ use std::{
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::oneshot,
     time::{Instant, sleep},
 };
 use vidalia_history::{HistoryError, HistoryIndex, HistoryResult, IndexSettings};
-use vidalia_storage::{FileSystem, LogReader};
+use vidalia_replica::Frontend;
+use vidalia_storage::FileSystem;
 use vidalia_types::api::ErrorCode;
 
 use crate::{
     config::QueriesConfig,
-    http::{ApiError, ApiResult, charge_read},
+    http::{ApiError, ApiResult, FairSemaphore, charge_read},
     jobs::lower_thread_priority,
 };
 
 const QUERY_THREAD_COUNT: usize = 2;
-/// Queries that run or wait; a further one is refused.
+/// Queries that the threads run or have queued, in all and for one client address.
 const MAX_QUERIES: usize = 64;
+const MAX_ADDRESS_QUERIES: usize = 2 * QUERY_THREAD_COUNT;
 /// A typical query costs as much as this many proofs. Low priority limits the rest of a long one.
 const QUERY_COST: usize = 8;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,10 +62,10 @@ pub(crate) fn spawn_indexer(
 
 pub struct HistoryService {
     start_signal: StartSignal,
-    log: LogReader,
+    frontend: Frontend,
     index: Option<Arc<HistoryIndex>>,
     threads: ThreadPool,
-    permits: Arc<Semaphore>,
+    permits: FairSemaphore,
 }
 
 impl From<HistoryError> for ApiError {
@@ -84,7 +86,7 @@ impl From<HistoryError> for ApiError {
 impl HistoryService {
     /// Starts the threads, which run until the process ends. The index is kept in `directory`.
     pub fn start(
-        log: LogReader,
+        frontend: Frontend,
         directory: Arc<dyn FileSystem>,
         config: &QueriesConfig,
     ) -> io::Result<Self> {
@@ -95,7 +97,7 @@ impl HistoryService {
                 .saturating_mul(1 << 20),
         );
         let index = (settings.max_bytes > 0)
-            .then(|| HistoryIndex::open(log.clone(), directory, settings).map(Arc::new));
+            .then(|| HistoryIndex::open(frontend.get_log(), directory, settings).map(Arc::new));
         let index = index.transpose().map_err(io::Error::other)?;
         let maintained = index.clone();
         let start_signal = spawn_indexer("index", config, move || {
@@ -111,10 +113,10 @@ impl HistoryService {
             .map_err(io::Error::other)?;
         Ok(Self {
             start_signal,
-            log,
+            frontend,
             index,
             threads,
-            permits: Arc::new(Semaphore::new(MAX_QUERIES)),
+            permits: FairSemaphore::new(MAX_QUERIES, MAX_ADDRESS_QUERIES),
         })
     }
 
@@ -132,22 +134,16 @@ impl HistoryService {
         &self,
         query: impl FnOnce() -> HistoryResult<T> + Clone + Send + 'static,
     ) -> ApiResult<T> {
-        charge_read(QUERY_COST).await?;
-        let permit = (self.permits.clone().try_acquire_owned()).map_err(|_| {
-            ApiError::new(
-                ErrorCode::Overloaded,
-                "too many history queries are in progress",
-            )
-        })?;
-        let (permit, deadline) = (Arc::new(permit), Instant::now() + CATCH_UP_TIMEOUT);
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
-            let (permit, query, (sender, receiver)) =
-                (permit.clone(), query.clone(), oneshot::channel());
-            let log = self.log.clone();
+            charge_read(QUERY_COST).await?;
+            let permit = self.permits.acquire_permit().await?;
+            let (frontend, query) = (self.frontend.clone(), query.clone());
+            let (sender, receiver) = oneshot::channel();
             self.threads.spawn_fifo(move || {
                 let _permit = permit;
                 if !sender.is_closed() {
-                    sender.send(run_on_log(&log, query)).ok();
+                    sender.send(run_on_log(&frontend, query)).ok();
                 }
             });
             match receiver.await.map_err(ApiError::from_internal)? {
@@ -162,13 +158,19 @@ impl HistoryService {
     }
 }
 
-/// Runs `query`. Queries do not cross a gap of `log`, so damage makes all older history look pruned.
-fn run_on_log<T>(log: &LogReader, query: impl FnOnce() -> HistoryResult<T>) -> HistoryResult<T> {
+/// Runs `query`. Queries do not cross a gap of the log, so damage or an unfinished backfill makes
+/// all older history look pruned.
+fn run_on_log<T>(
+    frontend: &Frontend,
+    query: impl FnOnce() -> HistoryResult<T>,
+) -> HistoryResult<T> {
+    let is_repairing =
+        || frontend.get_log().has_damage() || !frontend.get_status().is_history_complete;
     // The query can find damage, and a repair can end while it runs.
-    let had_damage = log.has_damage();
+    let was_repairing = is_repairing();
     query().map_err(|error| match error {
         HistoryError::Pruned(height) | HistoryError::Ambiguous(height)
-            if had_damage || log.has_damage() =>
+            if was_repairing || is_repairing() =>
         {
             HistoryError::Repairing(height)
         }

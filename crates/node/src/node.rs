@@ -104,7 +104,7 @@ pub fn run_node<C: Core>(
         std::future::pending(),
     ));
     let history = HistoryService::start(
-        handle.frontend.get_log(),
+        handle.frontend.clone(),
         directories.bulk.clone(),
         &config.queries,
     )?;

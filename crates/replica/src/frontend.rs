@@ -252,6 +252,12 @@ impl Frontend {
         }
     }
 
+    /// Returns the height of the last executed block, or 0 without one.
+    pub fn get_executed_height(&self) -> Height {
+        let published = self.published.read();
+        (published.blocks.keys().next_back().copied()).unwrap_or_default()
+    }
+
     pub fn get_status(&self) -> Arc<Status> {
         self.published.read().status.clone()
     }

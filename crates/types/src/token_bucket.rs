@@ -33,6 +33,11 @@ impl TokenBucket {
         self.compute_millitokens(now_ms) == self.max_millitokens
     }
 
+    /// Returns whether the balance at `now_ms` is lower than `try_take` of one token can leave it.
+    pub fn has_debt(&self, now_ms: u64) -> bool {
+        self.compute_millitokens(now_ms) <= -1_000
+    }
+
     /// Takes `tokens` if the balance at `now_ms` is positive.
     pub fn try_take(&mut self, now_ms: u64, tokens: usize) -> bool {
         (self.millitokens, self.updated_ms) = (self.compute_millitokens(now_ms), now_ms);

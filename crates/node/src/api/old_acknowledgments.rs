@@ -4,22 +4,28 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
-use vidalia_history::read_acknowledgment;
+use vidalia_history::{HistoryError, read_acknowledgment};
 use vidalia_replica::Input;
-use vidalia_types::{Height, RequestId, api::RequestStatus};
+use vidalia_types::{Height, RequestId, api::RequestStatus, queries::RequestHistory};
 
 use super::state::Api;
 use crate::http::{ApiError, ApiResult};
 
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns the height of the block with the result of `id`, if the history index covers it.
+/// Returns the height of the block with the result of `id`, or `None` if no indexed block has it
+/// and the index starts at the first block.
 pub async fn find_result_height(api: &Api, id: RequestId) -> ApiResult<Option<Height>> {
-    let Ok(index) = api.history.get_index() else {
-        return Ok(None);
+    let index = (api.history.get_index()).map_err(|_| HistoryError::Pruned(Height(1)))?;
+    let find_height = move || match index.find_request(&id)? {
+        RequestHistory {
+            result: None,
+            first_timestamp_ms: 1..,
+            ..
+        } => Err(HistoryError::Pruned(Height(1))),
+        history => Ok(history.result.map(|result| result.height)),
     };
-    let history = api.history.run_query(move || index.find_request(&id));
-    Ok(history.await?.result.map(|result| result.height))
+    api.history.run_query(find_height).await
 }
 
 /// Returns the acknowledgment of `request_id`, which executed at `height`, or `Pending` if that

@@ -14,8 +14,7 @@ use serde::Serialize;
 use tokio::time::{Duration, Instant, sleep_until};
 use vidalia_history::{HistoryError, HistoryResult, read_changes};
 use vidalia_ledger::{LedgerReader, LedgerResult};
-use vidalia_replica::Capability;
-use vidalia_replica::ReadError;
+use vidalia_replica::{Capability, ReadError};
 use vidalia_types::{
     AccountId, Checkpoint, Height, Receipt, ReceiptId, RequestId, SiteId,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
@@ -189,10 +188,11 @@ async fn read_change_page(
     (Query(mut query), Query(range), Query(digest), Query(wait)): ChangesQuery,
     read: impl FnOnce(PageQuery, Option<Height>) -> HistoryResult<ChangePage> + Clone + Send + 'static,
 ) -> ApiResult<Response> {
-    let mut deadline = Instant::now();
+    let (mut deadline, mut min_timestamp_ms) = (Instant::now(), 0);
     if range.last_height.is_none() {
         deadline += limit_wait(wait.wait_ms);
-        api.wait_for_recent_block(0).await?;
+        min_timestamp_ms = api.compute_min_timestamp_ms(0);
+        api.check_capability(Capability::ReadState)?;
     }
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
     loop {
@@ -203,8 +203,20 @@ async fn read_change_page(
             .get_ledger()
             .ok_or_else(build_unready_error)?;
         let (read, is_last_attempt) = (read.clone(), Instant::now() >= deadline);
+        let is_current = api.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms;
+        let executed_height = api.core.frontend.get_executed_height();
         let read_answer = move || {
             let mut page = read(query, range.last_height)?;
+            // Only a page that reaches the end of the history claims to be current.
+            if range.last_height.is_none() && !page.has_more {
+                if !is_current {
+                    return Ok((None, query.cursor));
+                }
+                // Execution runs ahead of the log.
+                if get_cursor_height(page.next_cursor) <= executed_height {
+                    return Err(HistoryError::Behind(executed_height));
+                }
+            }
             add_receipt_fields(&ledger, &mut page)?;
             if range.last_height.is_some() {
                 // Where an operator's own history starts must not affect the digest.
@@ -213,14 +225,18 @@ async fn read_change_page(
             let is_final = is_last_attempt || page.has_more || !page.changes.is_empty();
             Ok((
                 is_final.then(|| build_answer(&page, digest)),
-                page.next_cursor,
+                Some(page.next_cursor),
             ))
         };
         match api.history.run_query(read_answer).await? {
             (Some(answer), _) => return Ok(answer),
-            (None, next_cursor) => query.cursor = Some(next_cursor),
+            (None, next_cursor) => query.cursor = next_cursor,
         }
-        sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL)).await;
+        if is_current {
+            sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL)).await;
+        } else {
+            api.wait_for_block(min_timestamp_ms).await?;
+        }
     }
 }
 

@@ -26,7 +26,7 @@ use vidalia_types::{
 use super::{
     documents::{list_portfolio, prove_batch, prove_request, prove_title},
     errors::build_unready_error,
-    state::{Api, ApiState, RECORDS_PER_PROOF},
+    state::{Api, ApiState, MAX_RECORD_AGE_MS, RECORDS_PER_PROOF},
 };
 use crate::http::{
     ApiError, ApiResult, Body, CheckpointFeed, Format, NO_STORE, Path, ProofSource, ProofSubject,
@@ -38,9 +38,6 @@ use crate::http::{
 pub const GOVERNANCE_QUERY_COST: usize = 64;
 /// The same for an old block, whose record on the disk holds the outcome of every request.
 const OLD_BLOCK_COST: usize = 4;
-/// Greatest age of the block from which single records are read. A healthy operator always has
-/// such a block, so the read of a version before a write does not wait.
-const MAX_RECORD_AGE_MS: u64 = 1_000;
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {

@@ -22,7 +22,7 @@ use vidalia_types::{
 
 use super::{
     old_acknowledgments::{find_result_height, wait_for_old_acknowledgment},
-    state::Api,
+    state::{Api, MAX_RECORD_AGE_MS},
 };
 use crate::http::{
     AddressBudget, ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query,
@@ -46,19 +46,18 @@ pub async fn submit_request(
     Query(query): Query<WaitQuery>,
     body: Body,
 ) -> ApiResult<Response> {
-    let SubmitRequest { request } = body.parse_json()?;
-    drop(body);
-    let mut statuses = admit_requests(&api, &budget, &[&request.0]);
+    let (mut statuses, expired_id) = admit_single_body(&api, &budget, body).await?;
     // A retry gets the first outcome, also after the request has expired.
-    if matches!(&statuses[0], RequestStatus::Refused { error } if error.code == ErrorCode::InvalidExpiry)
-        && let Ok(request) = RawRequest::parse(&request.0)
-    {
+    if let Some(id) = expired_id {
         let deadline = Instant::now() + get_submit_wait(query);
-        let id = request.compute_id(&api.registry_id);
-        if let Some(height) = find_result_height(&api, id).await? {
-            return build_status_response(
-                wait_for_old_acknowledgment(&api, id, height, deadline).await?,
-            );
+        match find_result_height(&api, id).await {
+            Ok(Some(height)) => {
+                let status = wait_for_old_acknowledgment(&api, id, height, deadline).await?;
+                return build_status_response(status);
+            }
+            // A client with a wrong clock needs `invalid_expiry` from pruning operators too.
+            Err(error) if error.0.code != ErrorCode::PeriodExpired => return Err(error),
+            Ok(None) | Err(_) => {}
         }
     }
     wait_for_acknowledgments(&api, &mut statuses, get_submit_wait(query)).await;
@@ -73,7 +72,7 @@ pub async fn submit_batch(
     body: Body,
 ) -> ApiResult<Response> {
     let format = body.format;
-    let (mut results, reservation) = admit_body(&api, &budget, body)?;
+    let (mut results, reservation) = admit_body(&api, &budget, body).await?;
     let is_transient = |status: &_| matches!(status, RequestStatus::Refused { error } if error.code.is_transient());
     if !results.is_empty() && results.iter().all(is_transient) {
         return build_status_response(results.remove(0));
@@ -119,7 +118,11 @@ pub async fn get_request(
     };
     let [mut status] = statuses;
     if matches!(status, RequestStatus::Pending { .. }) && old_height.is_none() {
-        match api.core.frontend.get_acknowledgment(&request_id) {
+        let look_up = || api.core.frontend.get_acknowledgment(&request_id);
+        if matches!(look_up(), AcknowledgmentLookup::Unknown) {
+            api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
+        }
+        match look_up() {
             AcknowledgmentLookup::Unknown => {
                 api.get_ledger()?;
                 let height = find_result_height(&api, request_id).await?.ok_or_else(|| {
@@ -130,7 +133,9 @@ pub async fn get_request(
             }
             // Without this, a client that polls with a short `wait_ms` would never cause a signature.
             AcknowledgmentLookup::Unsigned(height) => request_signature(&api, height),
-            AcknowledgmentLookup::Ready(_) => {}
+            AcknowledgmentLookup::Ready(acknowledgment) => {
+                status = RequestStatus::Acknowledged { acknowledgment };
+            }
         }
     }
     if let Some(height) = old_height {
@@ -152,8 +157,25 @@ fn build_status_response(status: RequestStatus) -> ApiResult<Response> {
     Ok((code, NO_STORE, Json(status)).into_response())
 }
 
+/// Returns the status of the request of `body`, and its id if that is `invalid_expiry`. The request
+/// itself must not outlive the reservation of `body`.
+async fn admit_single_body(
+    api: &Api,
+    budget: &AddressBudget,
+    body: Body,
+) -> ApiResult<(Vec<RequestStatus>, Option<RequestId>)> {
+    let SubmitRequest { request } = body.parse_json()?;
+    let statuses = admit_requests(api, budget, &[&request.0]).await?;
+    let is_expired = matches!(&statuses[0], RequestStatus::Refused { error } if error.code == ErrorCode::InvalidExpiry);
+    let expired = RawRequest::parse(&request.0).ok().filter(|_| is_expired);
+    Ok((
+        statuses,
+        expired.map(|raw| raw.compute_id(&api.registry_id)),
+    ))
+}
+
 /// Returns the status of each request of `body`, and the reservation of their memory.
-fn admit_body(
+async fn admit_body(
     api: &Api,
     budget: &AddressBudget,
     mut body: Body,
@@ -173,17 +195,28 @@ fn admit_body(
     };
     check_count("requests", requests.len(), MAX_SUBMITTED_REQUESTS)?;
     body.reservation.add_bytes(requests.len() * STATUS_BYTES)?;
-    let statuses = if requests.len() > MAX_INLINE_REQUESTS {
-        tokio::task::block_in_place(|| admit_requests(api, budget, &requests))
-    } else {
-        admit_requests(api, budget, &requests)
-    };
+    let statuses = admit_requests(api, budget, &requests).await?;
     Ok((statuses, body.reservation))
 }
 
 /// Passes the valid ones of `requests` to the core, and returns `Pending` or `Refused` for each.
-/// Admission limits only requests that enter the lane, so the other signatures are charged to `budget`.
-fn admit_requests(api: &Api, budget: &AddressBudget, requests: &[&[u8]]) -> Vec<RequestStatus> {
+async fn admit_requests(
+    api: &Api,
+    budget: &AddressBudget,
+    requests: &[&[u8]],
+) -> ApiResult<Vec<RequestStatus>> {
+    let verify = || {
+        if requests.len() > MAX_INLINE_REQUESTS {
+            tokio::task::block_in_place(|| verify_requests(api, requests))
+        } else {
+            verify_requests(api, requests)
+        }
+    };
+    budget.run_verification(requests.len(), verify).await
+}
+
+/// Admission limits only requests that enter the lane, so this also returns the cost of the others.
+fn verify_requests(api: &Api, requests: &[&[u8]]) -> (Vec<RequestStatus>, usize) {
     let (results, submission) = api
         .core
         .frontend
@@ -196,7 +229,7 @@ fn admit_requests(api: &Api, budget: &AddressBudget, requests: &[&[u8]]) -> Vec<
     let admitted_count = submission
         .as_ref()
         .map_or(0, |submission| submission.count_requests());
-    budget.charge_requests(results.iter().map(get_cost).sum::<usize>() - admitted_count);
+    let cost = results.iter().map(get_cost).sum::<usize>() - admitted_count;
     if let Some(submission) = submission {
         api.core.inputs.send_item(Input::Submit(submission));
     }
@@ -206,7 +239,7 @@ fn admit_requests(api: &Api, budget: &AddressBudget, requests: &[&[u8]]) -> Vec<
             error: ErrorResponse::new(refusal.get_code(), refusal),
         },
     };
-    results.into_iter().map(build_status).collect()
+    (results.into_iter().map(build_status).collect(), cost)
 }
 
 fn request_signature(api: &Api, height: Height) {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
-use vidalia_types::{Genesis, RegistryId, api::ErrorCode};
+use vidalia_types::{Genesis, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS};
 
 use super::{
     errors::build_unready_error, holdings::HoldingsIndexer, read_pool::ReadPool,
@@ -20,8 +20,12 @@ use crate::{
 /// Unproved records that cost about as much as one proof.
 pub(super) const RECORDS_PER_PROOF: usize = 128;
 
+/// Greatest age of the requests that a single record or a "not found" may omit. A healthy operator
+/// has a later block, so the read of a version before a write does not wait.
+pub(super) const MAX_RECORD_AGE_MS: u64 = 1_000;
+
 /// Longest wait of a read for a recent block, and the interval at which it looks for one.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const BLOCK_TIMEOUT: Duration = Duration::from_millis(2_000 + MAX_CLOCK_LEAD_MS);
 
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -48,10 +52,19 @@ impl ApiState {
         Ok(state.check_capability(capability)?)
     }
 
-    /// Waits until the operator has executed a block that was proposed at most `max_age_ms` before
-    /// this call. With 0, the state includes every request that was acknowledged before the call.
+    /// Waits until the state includes every request that was acknowledged `max_age_ms` before now.
     pub(super) async fn wait_for_recent_block(&self, max_age_ms: u64) -> ApiResult<()> {
-        let min_timestamp_ms = self.core.clock.get_now().unix_ms.saturating_sub(max_age_ms);
+        self.wait_for_block(self.compute_min_timestamp_ms(max_age_ms))
+            .await
+    }
+
+    /// Returns the timestamp from which on a block cannot have been certified over `max_age_ms` ago.
+    pub(super) fn compute_min_timestamp_ms(&self, max_age_ms: u64) -> u64 {
+        (self.core.clock.get_now().unix_ms + MAX_CLOCK_LEAD_MS).saturating_sub(max_age_ms)
+    }
+
+    /// Waits until the operator has executed a block with `min_timestamp_ms` or later.
+    pub(super) async fn wait_for_block(&self, min_timestamp_ms: u64) -> ApiResult<()> {
         let deadline = Instant::now() + BLOCK_TIMEOUT;
         loop {
             self.check_capability(Capability::ReadState)?;

@@ -126,7 +126,8 @@ impl<S: Send + Sync> FromRequest<S> for Body {
             tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_chunks(chunks)));
         }
         result.map_err(|_| {
-            ApiError::from_malformed(format!("the body is incomplete after {BODY_TIMEOUT:?}"))
+            let message = format!("the body is incomplete after {BODY_TIMEOUT:?}");
+            ApiError::new(ErrorCode::Overloaded, message)
         })?
     }
 }
@@ -151,4 +152,19 @@ pub fn check_count(name: &str, actual: usize, limit: usize) -> ApiResult<()> {
         ));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Another operator may have received the same requests, so the error must not look final.
+    #[tokio::test(start_paused = true)]
+    async fn answer_a_body_timeout_with_a_transient_code() {
+        let chunks = futures_util::stream::pending::<Result<Bytes, std::io::Error>>();
+        let mut request = Request::new(axum::body::Body::from_stream(chunks));
+        request.extensions_mut().insert(MemoryBudget::default());
+        let ApiError(error) = Body::from_request(request, &()).await.err().unwrap();
+        assert!(error.code.is_transient(), "{error:?}");
+    }
 }

@@ -3,8 +3,14 @@
 use std::{collections::HashMap, net::IpAddr, num::NonZero, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
-use vidalia_types::{TokenBucket, api::ErrorCode};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+use vidalia_types::{
+    TokenBucket,
+    api::{ErrorCode, MAX_SUBMITTED_REQUESTS},
+};
 
 use super::{ApiError, ApiResult, memory::MemoryBudget};
 use crate::listener::get_client_address;
@@ -17,11 +23,18 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// New connections of one address, after a burst of as many as it may hold.
 const CONNECTIONS_PER_SECOND: u64 = 1_000;
 
+tokio::task_local! {
+    /// The client of the call that the current task answers.
+    pub(super) static CLIENT_ADDRESS: ClientAddress;
+}
+
 struct AddressRates {
     origin: Instant,
     requests: Mutex<TokenBucket>,
     refusals: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
+    /// One permit for each signature that may be in verification, and so is not charged yet.
+    verifications: Semaphore,
 }
 
 impl AddressRates {
@@ -35,13 +48,24 @@ impl AddressRates {
                 CONNECTIONS_PER_SECOND,
                 CONNECTIONS_PER_SECOND.max(max_connections as u64),
             ),
+            verifications: Semaphore::new(MAX_SUBMITTED_REQUESTS),
         }
     }
 
     fn try_take_token(&self, bucket: &Mutex<TokenBucket>) -> bool {
-        bucket
-            .lock()
-            .try_take(self.origin.elapsed().as_millis() as u64, 1)
+        bucket.lock().try_take(self.get_elapsed_ms(), 1)
+    }
+
+    fn get_elapsed_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
+    }
+
+    async fn build_refusal(&self) -> ApiError {
+        if !self.try_take_token(&self.refusals) {
+            sleep(REFUSAL_DELAY).await;
+        }
+        let message = "the client address exceeded requests_per_second_per_address";
+        ApiError::new(ErrorCode::RateLimited, message)
     }
 }
 
@@ -68,20 +92,30 @@ impl AddressBudget {
         if let Some(rates) = &self.rates
             && !rates.try_take_token(&rates.requests)
         {
-            if !rates.try_take_token(&rates.refusals) {
-                sleep(REFUSAL_DELAY).await;
-            }
-            let message = "the client address exceeded requests_per_second_per_address";
-            return Err(ApiError::new(ErrorCode::RateLimited, message));
+            return Err(rates.build_refusal().await);
         }
         Ok(())
     }
 
-    /// Counts work that has been done as `request_count` further requests.
-    pub fn charge_requests(&self, request_count: usize) {
-        if let Some(rates) = &self.rates {
-            rates.requests.lock().charge(request_count);
+    /// Runs `verify` for `signature_count` signatures, unless the address is in debt, and charges
+    /// the number of requests that it returns beside its value.
+    pub async fn run_verification<T>(
+        &self,
+        signature_count: usize,
+        verify: impl FnOnce() -> (T, usize),
+    ) -> ApiResult<T> {
+        let Some(rates) = &self.rates else {
+            return Ok(verify().0);
+        };
+        let permit_count = signature_count.min(MAX_SUBMITTED_REQUESTS) as u32;
+        let permits = rates.verifications.acquire_many(permit_count).await;
+        if rates.requests.lock().has_debt(rates.get_elapsed_ms()) {
+            drop(permits);
+            return Err(rates.build_refusal().await);
         }
+        let (value, request_count) = verify();
+        rates.requests.lock().charge(request_count);
+        Ok(value)
     }
 
     /// Counts one new connection, and returns whether it may stay open.

@@ -5,6 +5,7 @@ mod compression;
 mod description;
 mod error;
 mod extract;
+mod fair_semaphore;
 mod feed;
 mod limits;
 mod memory;
@@ -26,6 +27,7 @@ pub use self::{
     description::OPENAPI,
     error::*,
     extract::*,
+    fair_semaphore::FairSemaphore,
     feed::*,
     limits::AddressBudget,
     memory::Reservation,

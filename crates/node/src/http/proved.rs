@@ -47,6 +47,11 @@ pub enum ProofSubject {
 }
 
 impl ProofSubject {
+    /// The other subjects come from the body of a `POST`, which a cache does not compare.
+    fn is_named_by_url(&self) -> bool {
+        !matches!(self, Self::Receipts(_) | Self::Batch(_) | Self::Serials(..))
+    }
+
     pub fn get_proof_count(&self) -> usize {
         match self {
             Self::Receipt(_) | Self::Account(_) | Self::Site(_) => 1,
@@ -208,7 +213,12 @@ async fn serve_proof(
             result => break result?,
         }
     };
-    let cache_header = query.period.map_or(NO_STORE, |_| CACHE_FOREVER);
+    let is_immutable = query.period.is_some() && subject.is_named_by_url();
+    let cache_header = if is_immutable {
+        CACHE_FOREVER
+    } else {
+        NO_STORE
+    };
     Ok((cache_header, format.get_header(), bytes).into_response())
 }
 

@@ -25,7 +25,7 @@ use vidalia_types::api::ErrorCode;
 use self::eviction::{ConnectionActivity, ConnectionState, OpenConnections, RequestGuard};
 use super::{
     ApiError, ApiResult, add_cors_headers,
-    limits::{AddressBudget, AddressLimits},
+    limits::{AddressBudget, AddressLimits, CLIENT_ADDRESS},
 };
 use crate::{
     config::ApiConfig,
@@ -104,7 +104,9 @@ async fn handle_request(
     request.extensions_mut().insert(budget.clone());
     request.extensions_mut().insert(budget.memory.clone());
     request.extensions_mut().insert(budget.address);
-    let Ok(response) = router.oneshot(request).await;
+    let Ok(response) = CLIENT_ADDRESS
+        .scope(budget.address, router.oneshot(request))
+        .await;
     let response = budget.memory.charge_response(response).await?;
     Ok(response.map(|body| attach_guard(body, (guard, budget))))
 }

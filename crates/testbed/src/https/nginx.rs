@@ -114,3 +114,51 @@ impl Drop for Nginx {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, time::Duration};
+
+    use super::*;
+
+    /// Exceeds the socket buffers between the operator and the client.
+    const RESPONSE_BYTES: usize = 128 << 20;
+
+    #[tokio::test]
+    async fn leave_unread_responses_at_the_operator_and_answer_errors_as_json() {
+        if Command::new("nginx").arg("-v").output().is_err() {
+            return eprintln!("skipped: nginx is not installed");
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let issuer = fs::read(create_certificate(directory.path()).unwrap()).unwrap();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let upstream = listener.local_addr().unwrap();
+        let nginx = Nginx::start(directory.path(), directory.path(), upstream).await;
+        let nginx = nginx.unwrap();
+        let operator = std::thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            socket.set_write_timeout(Some(Duration::from_secs(1)))?;
+            write!(socket, "HTTP/1.1 200 OK\r\ncache-control: no-store\r\n\r\n")?;
+            let result = socket.write_all(&vec![0; RESPONSE_BYTES]);
+            result.map(|()| socket)
+        });
+        let issuer = reqwest::Certificate::from_pem(&issuer).unwrap();
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([issuer]);
+        let (http, url) = (http.build().unwrap(), format!("https://{}/", nginx.address));
+        let _unread = http.get(&url).send().await.unwrap();
+        let error = operator
+            .join()
+            .unwrap()
+            .expect_err("nginx has stored the response");
+        assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
+
+        let request = http.post(&url).body(vec![0; (1 << 20) + 1]);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+        let error: serde_json::Value =
+            serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+        assert_eq!(error["code"], "too_large");
+    }
+}

@@ -22,7 +22,7 @@ use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestStat
 use super::{
     documents::files::parse_replaced_file,
     governance::{
-        addresses::{check_public_addresses, derive_listen_address},
+        addresses::{check_public_addresses, check_unique_url, derive_listen_address},
         identities::read_signed_identities,
     },
     node::ConfigArguments,
@@ -132,6 +132,9 @@ pub fn create_operator(arguments: InitArguments, output: Output) -> CommandResul
 
 pub fn write_genesis(arguments: GenesisArguments, output: Output) -> CommandResult {
     let (operators, _) = read_signed_identities(&arguments.identity_files)?;
+    for operator in &operators {
+        check_unique_url(operator.id, &operator.api_url, &operators)?;
+    }
     let sites = arguments
         .sites
         .as_deref()

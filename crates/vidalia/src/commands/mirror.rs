@@ -4,7 +4,6 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{Router, body::Bytes, routing::any};
 use quick_cache::{Weighter, sync::Cache};
-use tokio::sync::Semaphore;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     logging::initialize_logging,
@@ -14,8 +13,8 @@ use vidalia_client::{Client, ProofTarget, ReadError, get_unix_ms};
 use vidalia_node::{
     config::ApiConfig,
     http::{
-        ApiError, ApiResult, CheckpointFeed, Format, ProofSource, ProofSubject, build_proof_routes,
-        encode_json, finish_router, serve_http,
+        ApiError, ApiResult, CheckpointFeed, FairSemaphore, Format, ProofSource, ProofSubject,
+        build_proof_routes, encode_json, finish_router, serve_http,
     },
     listener::bind_listener,
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
@@ -33,9 +32,11 @@ use super::registry::RegistryArguments;
 const CACHED_CHECKPOINT_COUNT: usize = 100_000;
 const CACHED_PROOF_BYTES: u64 = 128 << 20;
 const TYPICAL_PROOF_BYTES: u64 = 5_000;
-/// Reads from the operators in progress; a further cache miss of that kind is refused.
+/// Reads from the operators in progress; a further cache miss of that kind waits.
 const MAX_PROOF_READS: usize = 512;
 const MAX_CHECKPOINT_READS: usize = 16;
+/// One client address gets this fraction of either.
+const ADDRESS_SHARE_DIVISOR: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
@@ -72,8 +73,8 @@ struct Mirror {
     counters: MirrorCounters,
     checkpoints: Arc<Cache<Period, Checkpoint>>,
     proofs: Arc<Cache<ProofKey, Bytes, LengthWeighter>>,
-    proof_reads: Arc<Semaphore>,
-    checkpoint_reads: Arc<Semaphore>,
+    proof_reads: Arc<FairSemaphore>,
+    checkpoint_reads: Arc<FairSemaphore>,
 }
 
 impl Mirror {
@@ -140,13 +141,11 @@ impl Mirror {
 
     async fn read_upstream<T>(
         &self,
-        permits: &Semaphore,
+        permits: &FairSemaphore,
         read: impl Future<Output = Result<T, ReadError>>,
     ) -> ApiResult<T> {
         self.counters.upstream_reads.inc();
-        let permit = permits.try_acquire();
-        let _permit = permit
-            .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many reads are in progress"))?;
+        let _permit = permits.acquire_permit().await?;
         (read
             .await
             .inspect_err(|_| _ = self.counters.upstream_failures.inc()))
@@ -199,6 +198,8 @@ impl ProofSource for Mirror {
 }
 
 pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
+    let create_semaphore =
+        |count: usize| Arc::new(FairSemaphore::new(count, count / ADDRESS_SHARE_DIVISOR));
     let mirror = Mirror {
         client: arguments.registry.create_client()?.without_mirrors(),
         feed: CheckpointFeed::default(),
@@ -209,8 +210,8 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
             CACHED_PROOF_BYTES,
             LengthWeighter,
         )),
-        proof_reads: Arc::new(Semaphore::new(MAX_PROOF_READS)),
-        checkpoint_reads: Arc::new(Semaphore::new(MAX_CHECKPOINT_READS)),
+        proof_reads: create_semaphore(MAX_PROOF_READS),
+        checkpoint_reads: create_semaphore(MAX_CHECKPOINT_READS),
     };
     let config = ApiConfig {
         listen_address: arguments.listen_address,

@@ -1,6 +1,7 @@
 //! Tests of the `vidalia` binary, in which every operator is a process.
 
 mod abandoned_log;
+mod address_limits;
 mod administration;
 mod admission;
 mod archive;
@@ -12,6 +13,7 @@ mod erasure;
 mod faulty_operator;
 mod formats;
 mod founding;
+mod freshness;
 mod harness;
 mod http_api;
 mod import;

@@ -7,7 +7,7 @@ use axum::http::{Request, StatusCode};
 use tower::ServiceExt;
 
 use super::*;
-use crate::http::finish_router;
+use crate::http::{finish_router, memory::MemoryBudget};
 
 const PERIOD: Period = Period(7);
 
@@ -44,6 +44,12 @@ impl ProofSource for BusySource {
 }
 
 async fn fetch_status(path: &str) -> StatusCode {
+    let request = Request::get(path).body(axum::body::Body::empty()).unwrap();
+    send_request(request).await.status()
+}
+
+async fn send_request(mut request: Request<axum::body::Body>) -> Response {
+    request.extensions_mut().insert(MemoryBudget::default());
     let source = BusySource::default();
     source.feed.publish_checkpoint(Checkpoint {
         period: PERIOD,
@@ -51,8 +57,24 @@ async fn fetch_status(path: &str) -> StatusCode {
         signature: Default::default(),
     });
     let router = finish_router(build_proof_routes().with_state(source));
-    let request = Request::get(path).body(axum::body::Body::empty()).unwrap();
-    router.oneshot(request).await.unwrap().status()
+    router.oneshot(request).await.unwrap()
+}
+
+#[tokio::test]
+async fn mark_only_a_get_of_a_named_period_as_immutable() {
+    let body = r#"{"receipts": [1], "first_serial": 0, "count": 1}"#;
+    for (method, path, [(_, expected)]) in [
+        ("GET", "/v1/receipts/1/proof", CACHE_FOREVER),
+        ("POST", "/v1/proofs", NO_STORE),
+        ("POST", "/v1/proofs/batch", NO_STORE),
+        ("POST", "/v1/sites/0/proofs", NO_STORE),
+    ] {
+        let request = Request::builder().method(method);
+        let request = request.uri(format!("{path}?period={PERIOD}&wait_ms=30000"));
+        let response = send_request(request.body(body.into()).unwrap()).await;
+        assert_eq!(response.status(), 200, "{path}");
+        assert_eq!(response.headers()["cache-control"], expected, "{path}");
+    }
 }
 
 #[tokio::test]

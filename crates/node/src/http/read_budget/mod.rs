@@ -45,7 +45,7 @@ use super::{
 /// The packets, system calls and wakeups of one call cost about as much as this many proofs.
 const CALL_COST: usize = 4;
 /// Longest wait of a call whose `wait_ms` is not longer. Clients time out after 5 s or more.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Queued reads start in groups at this interval, and so share wakeups.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
 const DISPATCHES_PER_CLEANUP: usize = 25;

@@ -1,21 +1,25 @@
 //! The public addresses of an operator, as arguments. The ledger checks only their outline.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use url::{Host, Url};
 use vidalia_cli::failure::UsageError;
+use vidalia_types::{OperatorId, OperatorIdentity};
 
 /// Checks that other machines can connect to the host and port of `url`.
 fn check_url(url: &str) -> Result<(), String> {
     let url = Url::parse(url).map_err(|error| error.to_string())?;
-    let is_unspecified = match url.host() {
-        Some(Host::Ipv4(address)) => address.is_unspecified(),
-        Some(Host::Ipv6(address)) => address.is_unspecified(),
+    let is_unreachable_ip = |address: IpAddr| {
+        address.is_unspecified() || address.is_multicast() || address == Ipv4Addr::BROADCAST
+    };
+    let is_unreachable = match url.host() {
+        Some(Host::Ipv4(address)) => is_unreachable_ip(address.into()),
+        Some(Host::Ipv6(address)) => is_unreachable_ip(address.to_canonical()),
         host => host.is_none(),
     };
-    if is_unspecified || url.port() == Some(0) {
+    if is_unreachable || url.port() == Some(0) {
         return Err(
-            "expected a host and port that other machines can reach, got a listen address"
+            "expected a host and port that other machines can reach, got a listen address or a group address"
                 .to_owned(),
         );
     }
@@ -41,6 +45,30 @@ pub fn check_public_addresses(peer_address: &str, api_url: &str) -> Result<(), U
         .map_err(|reason| UsageError(format!("invalid peer address {peer_address:?}: {reason}")))?;
     check_url(api_url)
         .map_err(|reason| UsageError(format!("invalid API URL {api_url:?}: {reason}")))
+}
+
+/// Returns whether `left` and `right` name one API.
+pub fn is_same_url(left: &str, right: &str) -> bool {
+    let parse_url =
+        |text: &str| Url::parse(text.trim_end_matches('/')).map_err(|_| text.to_owned());
+    parse_url(left) == parse_url(right)
+}
+
+/// Checks that none of `operators` but `id` has `api_url`. Clients refuse a repeated URL, because
+/// its answers would count twice.
+pub fn check_unique_url<'a>(
+    id: OperatorId,
+    api_url: &str,
+    operators: impl IntoIterator<Item = &'a OperatorIdentity>,
+) -> Result<(), UsageError> {
+    let mut others = operators.into_iter().filter(|other| other.id != id);
+    match others.find(|other| is_same_url(&other.api_url, api_url)) {
+        Some(other) => Err(UsageError(format!(
+            "operators {id} and {} would have the same API URL {api_url:?}",
+            other.id
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Returns `default` with the port, and the address family, that the plain HTTP `public_url` names.

@@ -7,18 +7,18 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
-use vidalia_client::{Client, get_unix_ms};
+use vidalia_client::get_unix_ms;
 use vidalia_governance::{
     Change, GovernanceError, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS,
     Proposal, ProposalCheck, ProposalStatus, compute_fingerprint, validate_identity,
 };
-use vidalia_types::{Acknowledgment, Hash, Outcome, ProtocolVersion, Signer};
+use vidalia_types::{Acknowledgment, Hash, OperatorId, Outcome, ProtocolVersion, Signer};
 
 use super::{
-    addresses::check_public_addresses,
+    addresses::{check_public_addresses, check_unique_url},
     changes::ChangeArguments,
     identities::{load_member_secrets, read_signed_identities},
-    source::{Source, SourceArguments, build_registry_file},
+    source::{Source, SourceArguments, create_submission_client},
     text::format_proposal,
     versions::{approve_activation, check_version_support, fetch_protocol_status, report_protocol},
 };
@@ -92,6 +92,7 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
     }
     let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
     check_concurrent_removal(&summary, &proposal)?;
+    check_new_urls(&summary, &proposal.change)?;
     check_proposal(&source, &proposal).await?;
     let id = proposal.compute_id();
     submit_approval(
@@ -113,6 +114,7 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
     check_identities(&listed.proposal, &arguments.identity_files)?;
     check_concurrent_removal(&summary, &listed.proposal)?;
     check_version_support(&source, &listed.proposal.change, arguments.force).await?;
+    check_new_urls(&summary, &listed.proposal.change)?;
     check_proposal(&source, &listed.proposal).await?;
     submit_approval(
         &source,
@@ -183,6 +185,26 @@ fn check_concurrent_removal(
     ))))
 }
 
+/// Checks that `change` introduces no API URL that another operator has afterwards.
+fn check_new_urls(summary: &GovernanceSummary, change: &Change) -> Result<(), UsageError> {
+    let operators = summary.members.iter().chain(&summary.incoming);
+    match change {
+        Change::Address {
+            operator, api_url, ..
+        } => check_unique_url(*operator, api_url, operators),
+        Change::Membership { added, removed } => {
+            let is_staying =
+                |id: &OperatorId| !removed.contains(id) && !summary.leaving.contains(id);
+            let roster = operators
+                .filter(|member| is_staying(&member.id))
+                .chain(added);
+            (added.iter())
+                .try_for_each(|new| check_unique_url(new.id, &new.api_url, roster.clone()))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Gives the reason for which the ledger would refuse `proposal`; an outcome names none.
 async fn check_proposal(source: &Source, proposal: &Proposal) -> Result<()> {
     let build_error = |reason| UsageError(format!("invalid proposal: {reason}"));
@@ -243,7 +265,7 @@ async fn submit_operation(
 ) -> Result<Acknowledgment> {
     let config = source.get_config()?;
     let secrets = load_member_secrets(config, summary)?;
-    let client = Client::from_registry(&build_registry_file(summary)?)?;
+    let client = create_submission_client(summary)?;
     let request = client
         .sign_operations(
             &secrets.identity_key,

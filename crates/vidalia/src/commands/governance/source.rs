@@ -8,6 +8,7 @@ use vidalia_cli::{
     failure::{UnavailableError, UsageError},
     probe::Probe,
 };
+use vidalia_client::Client;
 use vidalia_governance::{GovernanceSummary, ProposalSummary};
 use vidalia_node::config::Config;
 use vidalia_types::{
@@ -15,6 +16,7 @@ use vidalia_types::{
     api::{RegistryFile, RegistryOperator, StatusResponse},
 };
 
+use super::addresses::is_same_url;
 use crate::commands::status::build_local_url;
 
 use crate::commands::request_proof_file::RequestProofFile;
@@ -150,4 +152,17 @@ pub fn build_registry_file(summary: &GovernanceSummary) -> Result<RegistryFile, 
         operators: operators.collect(),
         mirrors: Vec::new(),
     })
+}
+
+/// Returns a client that submits requests to the committee of `summary`. It omits a repeated URL,
+/// so that a proposal can still correct one; an acknowledgment needs no agreement.
+pub fn create_submission_client(summary: &GovernanceSummary) -> Result<Client> {
+    let mut registry = build_registry_file(summary)?;
+    for operator in std::mem::take(&mut registry.operators) {
+        let is_repeated = |other: &RegistryOperator| is_same_url(&other.api_url, &operator.api_url);
+        if !registry.operators.iter().any(is_repeated) {
+            registry.operators.push(operator);
+        }
+    }
+    Ok(Client::from_registry(&registry)?)
 }

@@ -66,6 +66,8 @@ fn listen_on_ipv6_for_ipv6_addresses_and_refuse_unreachable_ones() {
         "http://a.invalid:1",
         "0.0.0.0:1",
         "[::]:1",
+        "[::ffff:0.0.0.0]:1",
+        "255.255.255.255:1",
         "::1:1",
         "a.invalid:0",
         "a.invalid",

@@ -1,5 +1,6 @@
 //! Founding and changing a consortium on real processes, without the devnet.
 
+mod addresses;
 mod diagnostics;
 mod identities;
 mod operators;

@@ -41,6 +41,10 @@ impl Consortium {
     }
 
     pub async fn found_with_version(version: ProtocolVersion) -> Self {
+        Self::found_with_genesis(|genesis| genesis.with_protocol_version(version)).await
+    }
+
+    pub async fn found_with_genesis(edit_genesis: impl Fn(Genesis) -> Genesis) -> Self {
         let mut consortium = Self {
             workspace: Workspace::create(),
             nodes: BTreeMap::new(),
@@ -60,7 +64,7 @@ impl Consortium {
             consortium.run_command(&format!("genesis {identities} --name test --sites sites.json --output {id}/genesis.json {PARAMETERS}"));
             let genesis_file = consortium.get_path(&format!("{id}/genesis.json"));
             let genesis: Genesis = read_json(&genesis_file).unwrap();
-            write_json(&genesis_file, &genesis.with_protocol_version(version)).unwrap();
+            write_json(&genesis_file, &edit_genesis(genesis)).unwrap();
             consortium.start_node(id);
         }
         consortium.wait_until_signing(&[0, 1, 2, 3], 0).await;
