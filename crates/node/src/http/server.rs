@@ -37,7 +37,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Longest time for which a client may leave a response unread or unacknowledged.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the header of a request and the read buffer of a connection.
-const MAX_BUFFER_BYTES: usize = 64 * 1024;
+const MAX_BUFFER_BYTES: usize = 16 * 1024;
 /// Time in which open requests may finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time after which a further connection is closed, if the previous one has not ended.

@@ -1,6 +1,6 @@
 //! One client address cannot take a server's memory, time or queues from the others.
 
-use std::{fs, time::Duration};
+use std::{fs, num::NonZero, time::Duration};
 
 use reqwest::Method;
 use rustix::process::Signal;
@@ -13,6 +13,7 @@ use tokio::{
 };
 use vidalia_client::{SignedRequest, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
+use vidalia_node::config::Config;
 use vidalia_types::{
     AccountId, ByteString, Operation, OperatorId, RequestBody, Signer, api::MAX_SUBMITTED_REQUESTS,
     limits::FORMAT_VERSION,
@@ -25,6 +26,16 @@ use crate::{
 
 const TARGET: OperatorId = OperatorId(0);
 const FLOOD_ADDRESS: &str = "192.0.2.1";
+
+async fn start_with_config(edit_config: impl FnOnce(&mut Config)) -> TestCluster {
+    TestCluster::start_with(|processes| {
+        let layout = processes.get_layout();
+        let mut config = layout.load_config(TARGET).unwrap();
+        edit_config(&mut config);
+        config.save_file(&layout.get_config_file(TARGET)).unwrap();
+    })
+    .await
+}
 
 /// Starts a `GET` of each of `urls` as a client of `FLOOD_ADDRESS` behind a local proxy.
 fn start_flood(urls: impl Iterator<Item = String>) -> JoinSet<()> {
@@ -66,7 +77,7 @@ fn read_resident_mib(cluster: &TestCluster) -> u64 {
 
 #[tokio::test]
 async fn release_the_body_of_a_submission_before_its_wait() {
-    let cluster = TestCluster::start().await;
+    let cluster = start_with_config(|config| config.cpu_count = NonZero::new(1)).await;
     let body = RequestBody {
         format_version: FORMAT_VERSION,
         signer: Signer::Account(AccountId(1)),
@@ -78,28 +89,26 @@ async fn release_the_body_of_a_submission_before_its_wait() {
     let request = SignedRequest::sign_body(&cluster.registry.registry_id.unwrap(), &key, &body);
     let body = json!({"request": encode_hex(&request)}).to_string();
     signal_operators(&cluster, 1..4, Signal::STOP);
+    let http = create_http_client();
     let (start_mib, mut sockets) = (read_resident_mib(&cluster), Vec::new());
     for _ in 0..500 {
         let mut socket = send_header(&cluster, "/v1/requests?wait_ms=30000", &body).await;
         socket.write_all(body.as_bytes()).await.unwrap();
         sockets.push(socket);
+        // With one HTTP thread, this keeps bodies in transit from adding up.
+        let status = http.get(cluster.get_url(TARGET, "/v1/status")).send();
+        status.await.unwrap();
     }
-    sleep(Duration::from_secs(1)).await;
     let added_mib = read_resident_mib(&cluster).saturating_sub(start_mib);
     signal_operators(&cluster, 1..4, Signal::CONT);
-    assert!(added_mib < 64 + 500 * 64 / 1_024, "{added_mib} MiB");
+    assert!(added_mib < 64, "{added_mib} MiB");
 }
 
 #[tokio::test]
 async fn limit_signatures_whose_headers_were_sent_ahead() {
-    let mut cluster = TestCluster::start().await;
-    cluster.processes.kill_operators(&[TARGET]).unwrap();
     let rate = 100;
-    cluster.edit_config(TARGET, |config| {
-        config.api.requests_per_second_per_address = rate;
-    });
-    cluster.processes.start_operator(TARGET).unwrap();
-    cluster.wait_until_signing().await;
+    let cluster =
+        start_with_config(|config| config.api.requests_per_second_per_address = rate).await;
     let mut forged = sign_transfer(&cluster, 1, get_unix_ms() + 50_000);
     forged.bytes[40] ^= 1;
     let body = json!({"requests": vec![encode_hex(&forged); MAX_SUBMITTED_REQUESTS]}).to_string();
