@@ -15,6 +15,7 @@ use crate::files::{FileError, read_json, read_text, write_text};
 pub const DEFAULT_API_PORT: u16 = 7000;
 pub const DEFAULT_PEER_PORT: u16 = 7001;
 pub const DEFAULT_ADMIN_PORT: u16 = 7002;
+const DEFAULT_DATA_DIRECTORY: &str = "data";
 const MAX_ADMIN_CONNECTIONS: NonZero<u32> = NonZero::new(64).unwrap();
 /// Longest `coalescing_interval_ms`; a commit takes about ten intervals.
 const MAX_COALESCING_INTERVAL_MS: u64 = 20;
@@ -29,6 +30,9 @@ pub struct Config {
     pub genesis_file: PathBuf,
     /// The log and the snapshots.
     pub data_directory: PathBuf,
+    /// The default of `data_directory`, in which `init` creates the vote log.
+    #[serde(skip)]
+    pub initial_data_directory: Option<PathBuf>,
     pub secrets_directory: PathBuf,
     /// Terms and old history; by default `data_directory`.
     pub bulk_directory: Option<PathBuf>,
@@ -162,7 +166,8 @@ impl Config {
             format_version: FileVersion,
             operator,
             genesis_file: "genesis.json".into(),
-            data_directory: "data".into(),
+            data_directory: DEFAULT_DATA_DIRECTORY.into(),
+            initial_data_directory: None,
             secrets_directory: "secrets".into(),
             bulk_directory: None,
             archive_url: None,
@@ -229,6 +234,7 @@ impl Config {
         {
             *path = base_directory.join(&*path);
         }
+        self.initial_data_directory = Some(base_directory.join(DEFAULT_DATA_DIRECTORY));
         self
     }
 
@@ -275,10 +281,12 @@ mod tests {
         assert_eq!(config.get_bulk_directory(), directory.join("data"));
         assert_eq!(config.genesis_file, Path::new("/etc/genesis.json"));
         assert!(config.admin.listen_address.ip().is_loopback());
-        assert_eq!(
-            load_text(&toml::to_string(&config).unwrap()).1.unwrap(),
-            config
-        );
+        let (directory, copy) = load_text(&toml::to_string(&config).unwrap());
+        let expected = Config {
+            initial_data_directory: Some(directory.join("data")),
+            ..config
+        };
+        assert_eq!(copy.unwrap(), expected);
     }
 
     #[test]

@@ -8,7 +8,12 @@ use vidalia_storage::{
     LogMaintenance, MANIFEST_PREFIX, StorageResult, TERMS_PREFIX, move_file, replace_file,
 };
 
-use crate::{archive::ObjectArchive, config::Config, disk_usage::MIN_FREE_BYTES};
+use crate::{
+    archive::ObjectArchive,
+    bulk_directory::{is_bulk_separate, write_markers},
+    config::Config,
+    disk_usage::MIN_FREE_BYTES,
+};
 
 /// Archiving frees space only after it has written a manifest file. On a full disk, removing this
 /// file makes room for that.
@@ -28,6 +33,7 @@ pub(crate) fn prepare_directories(
     if get_free_bytes(context)? < MIN_FREE_BYTES {
         free_disk_space(config, context, archive)?;
     }
+    write_markers(context)?;
     if context.bulk.open_file(RESERVE_FILE)?.is_none() {
         // Random bytes take their space on a file system that compresses, too.
         let content = Vec::from_iter(rand::random_iter().take(RESERVE_BYTES));
@@ -47,7 +53,7 @@ fn get_free_bytes(context: &LedgerContext) -> StorageResult<u64> {
 /// directory has already is at least as new.
 fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<()> {
     let (data, bulk) = (&*context.data, &*context.bulk);
-    if data.get_location() == bulk.get_location() {
+    if !is_bulk_separate(context) {
         return Ok(());
     }
     for prefix in [TERMS_PREFIX, MANIFEST_PREFIX, INDEX_PREFIX] {

@@ -15,6 +15,7 @@
 pub mod admin;
 mod api;
 pub mod archive;
+mod bulk_directory;
 mod clock;
 pub mod config;
 pub mod core_dumps;
@@ -27,6 +28,7 @@ mod error;
 pub mod files;
 mod history_service;
 pub mod http;
+pub mod initial_log;
 mod jobs;
 pub mod listener;
 mod metered_scheme;

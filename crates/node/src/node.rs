@@ -34,6 +34,7 @@ use crate::{
     files::{FileError, read_json},
     history_service::HistoryService,
     http::serve_http,
+    initial_log::move_initial_log,
     listener::{bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
@@ -138,6 +139,7 @@ pub fn prepare_storage(
     };
     check_stored_data(config, &context, &*directories.secrets)?;
     let archive = open_archive(config, &context)?;
+    move_initial_log(config, directories)?;
     prepare_directories(config, &context, archive.clone())?;
     Ok(archive)
 }

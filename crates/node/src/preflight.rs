@@ -1,13 +1,20 @@
 //! The checks of an operator's files that both `node` and `doctor` run. They change nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use vidalia_ledger::{LedgerContext, LedgerError, read_served_manifests};
 use vidalia_replica::read_known_peers;
-use vidalia_storage::{FileSystem, LogInspection, MANIFEST_PREFIX, StorageError, inspect_log};
+use vidalia_storage::{
+    FileSystem, LogInspection, MANIFEST_PREFIX, StorageError, inspect_log, sample_registry_ids,
+};
+use vidalia_types::RegistryId;
 
 use crate::{
     archive::{ArchiveSetupError, ObjectArchive},
+    bulk_directory::{
+        BULK_PATH_FILE, find_ambiguous_terms, find_missing_bulk_path, is_bulk_separate,
+        read_registry_marker,
+    },
     config::Config,
     files::FileError,
 };
@@ -24,6 +31,14 @@ pub enum PreflightError {
     /// The files are intact, but contradict the configuration.
     #[error(transparent)]
     Mismatch(#[from] FileError),
+    /// A later start succeeds if the directory has been mounted.
+    #[error(
+        "the terms and the old history were in {path}, and the configured directory has none: \
+         mount it, or set bulk_directory to their location; if they are lost, remove {} to fetch \
+         them from the peers",
+        marker_file.display()
+    )]
+    MissingBulk { path: String, marker_file: PathBuf },
 }
 
 impl PreflightError {
@@ -33,8 +48,20 @@ impl PreflightError {
     }
 }
 
-/// Checks that the log, the snapshots and the remembered committee are readable and belong to the
-/// registry of `context`. Recovery would take those of another registry for corrupt ones.
+/// Returns the registries of the history in `directory`, which has no marker that names one.
+fn sample_history(
+    config: &Config,
+    directory: &Arc<dyn FileSystem>,
+) -> Result<BTreeSet<RegistryId>, PreflightError> {
+    // `open_archive` reports a URL that cannot be used.
+    let archive = (config.archive_url.as_ref()).and_then(|url| ObjectArchive::open(url, true).ok());
+    let archive = archive.map(|store| Arc::new(store) as _);
+    Ok(sample_registry_ids(directory.clone(), archive)?)
+}
+
+/// Checks that the log, the snapshots, the bulk directory and the remembered committee are readable
+/// and belong to the registry of `context`. Recovery would take those of another registry for
+/// corrupt ones, or serve them.
 pub fn check_stored_data(
     config: &Config,
     context: &LedgerContext,
@@ -42,14 +69,27 @@ pub fn check_stored_data(
 ) -> Result<LogInspection, PreflightError> {
     let log = inspect_log(&*context.data)?;
     let snapshots = read_served_manifests(context)?.into_iter();
-    let data_ids = snapshots
-        .map(|manifest| manifest.summary.registry_id)
-        .chain(log.registry_id);
-    let secrets_id = read_known_peers(secrets)?.map(|(id, _)| (&config.secrets_directory, id));
+    let mut data_ids = BTreeSet::from_iter(
+        (snapshots.map(|manifest| manifest.summary.registry_id)).chain(log.registry_id),
+    );
+    if data_ids.is_empty() {
+        data_ids = sample_history(config, &context.data)?;
+    }
+    let mut bulk_ids = BTreeSet::from_iter(read_registry_marker(&*context.bulk)?);
+    let is_bulk_unmarked = bulk_ids.is_empty() && is_bulk_separate(context);
+    if is_bulk_unmarked {
+        bulk_ids = sample_history(config, &context.bulk)?;
+        bulk_ids.extend(inspect_log(&*context.bulk)?.registry_id);
+    }
+    let secrets_ids = BTreeSet::from_iter(read_known_peers(secrets)?.map(|(id, _)| id));
     let expected = context.genesis.compute_registry_id();
-    let mut ids = data_ids
-        .map(|id| (&config.data_directory, id))
-        .chain(secrets_id);
+    let directories = [
+        (config.data_directory.as_path(), data_ids),
+        (config.get_bulk_directory(), bulk_ids),
+        (&config.secrets_directory, secrets_ids),
+    ];
+    let mut ids = (directories.into_iter())
+        .flat_map(|(directory, ids)| ids.into_iter().map(move |id| (directory, id)));
     if let Some((directory, actual)) = ids.find(|(_, actual)| *actual != expected) {
         let message = format!(
             "it belongs to registry {actual}, but {} is the genesis of registry {expected}; \
@@ -57,6 +97,18 @@ pub fn check_stored_data(
             config.genesis_file.display()
         );
         return Err(FileError::new(directory, message).into());
+    }
+    if is_bulk_unmarked && let Some(name) = find_ambiguous_terms(context)? {
+        let message = format!(
+            "its file {name} differs from the one in {}, so it may be of another registry; \
+             correct bulk_directory, or move the files terms-* of one directory away",
+            config.data_directory.display()
+        );
+        return Err(FileError::new(config.get_bulk_directory(), message).into());
+    }
+    if let Some(path) = find_missing_bulk_path(context)? {
+        let marker_file = config.data_directory.join(BULK_PATH_FILE);
+        return Err(PreflightError::MissingBulk { path, marker_file });
     }
     Ok(log)
 }

@@ -158,8 +158,8 @@ pub(crate) fn salvage_bytes(file: &dyn File, range: Range<u64>) -> StorageResult
     Ok((bytes, unreadable_end))
 }
 
-/// Like `salvage_bytes`, for the whole content of `file`.
-pub(crate) fn salvage_file(file: &dyn File) -> StorageResult<Vec<u8>> {
+/// Returns the whole content of `file`, with zeros for each unreadable sector.
+pub fn salvage_file(file: &dyn File) -> StorageResult<Vec<u8>> {
     Ok(salvage_bytes(file, 0..file.get_length()?)?.0)
 }
 

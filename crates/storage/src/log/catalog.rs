@@ -254,6 +254,17 @@ impl Catalog {
         Height(keys.max().unwrap_or(0))
     }
 
+    /// Returns the lowest and the highest height of an execution record in a sealed segment.
+    pub(super) fn list_extreme_executions(&self) -> BTreeSet<u64> {
+        let lists = (self.iterate_groups().map(|group| &group.listed))
+            .flat_map(|keys| [&keys.appended_executions, &keys.backfilled_executions]);
+        let heights = merge_ranges(lists.flatten().cloned());
+        let ends = heights.first().zip(heights.last());
+        (ends.iter())
+            .flat_map(|(first, last)| [first.start, last.end - 1])
+            .collect()
+    }
+
     pub(super) fn get_active_name(&self) -> SealedName {
         self.active_index.build_name(u64::MAX)
     }

@@ -8,7 +8,7 @@ use vidalia_types::Height;
 use crate::parse_file_number;
 
 /// The start of every file name of the log.
-pub(super) const PREFIX: &str = "log-";
+pub const PREFIX: &str = "log-";
 /// The number of every backfilled segment. It is lower than that of any appended segment.
 pub(super) const BACKFILL_NUMBER: u64 = 0;
 const ACTIVE_SUFFIX: &str = ".active";

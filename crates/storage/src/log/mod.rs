@@ -9,6 +9,7 @@ mod catalog;
 mod coverage;
 mod frame;
 mod index;
+mod inspection;
 mod maintenance;
 mod manifest;
 mod reader;
@@ -20,6 +21,8 @@ mod segment;
 mod shards;
 
 pub use block_log::*;
+pub use index::PREFIX as LOG_PREFIX;
+pub use inspection::sample_registry_ids;
 pub use maintenance::LogMaintenance;
 pub use manifest::MANIFEST_PREFIX;
 pub use reader::LogReader;

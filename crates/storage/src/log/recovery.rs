@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vidalia_types::{Batch, ParsedBatch, RegistryId};
+use vidalia_types::{Batch, Height, ParsedBatch, RegistryId, SafetyState};
 
 use super::{
     frame::{BlockEntry, Entry, read_entry},
@@ -25,18 +25,23 @@ pub struct LogInspection {
     pub registry_id: Option<RegistryId>,
     /// Whether synced bytes are invalid. An append during the inspection can look like that.
     pub is_damaged: bool,
+    /// Whether the only file of the log is a first segment whose only content is a default safety
+    /// state, which shows that its operator has never voted.
+    pub is_unused: bool,
 }
 
 /// Reads the active segments in `data` as `BlockLog::open` does, but changes nothing.
 pub fn inspect_log(data: &dyn FileSystem) -> StorageResult<LogInspection> {
     let mut inspection = LogInspection::default();
-    for name in data.list_files_with_prefix(PREFIX)? {
-        if let Some(number) = parse_active_name(&name)
-            && let Some(file) = data.open_file(&name)?
+    let names = data.list_files_with_prefix(PREFIX)?;
+    for name in &names {
+        if let Some(number) = parse_active_name(name)
+            && let Some(file) = data.open_file(name)?
         {
             let segment = ScannedSegment::from_file(file, number)?;
             inspection.registry_id = segment.registry_id.or(inspection.registry_id);
             inspection.is_damaged |= segment.is_damaged;
+            inspection.is_unused = names.len() == 1 && segment.is_unused();
         }
     }
     Ok(inspection)
@@ -104,6 +109,14 @@ impl ScannedSegment {
             segment.apply_entry(entry, span);
         }
         Ok(segment)
+    }
+
+    fn is_unused(&self) -> bool {
+        (self.number, self.summary.last_height) == (1, Height(0))
+            && self.summary.safety == Some(SafetyState::default())
+            && self.uncommitted_blocks.is_empty()
+            && self.own_spans.is_empty()
+            && !self.is_damaged
     }
 
     fn apply_entry(&mut self, entry: Entry, span: Span) {

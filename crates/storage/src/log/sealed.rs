@@ -100,27 +100,39 @@ pub(super) fn unpack_shard(
     Ok(names)
 }
 
+fn remove_temporary_files(directory: &dyn FileSystem) -> StorageResult<()> {
+    (directory.list_files_with_prefix(PREFIX)?.iter())
+        .filter(|name| name.ends_with(TEMPORARY_SUFFIX))
+        .try_for_each(|name| directory.remove_file(name))
+}
+
 impl Shared {
-    /// Lists the segments and removes the log's temporary files. Also returns the numbers of the
-    /// active segments.
+    /// Like `list_segments`, after removing the log's temporary files and misplaced shards.
     pub(super) fn open(
+        data: Arc<dyn FileSystem>,
+        bulk: Arc<dyn FileSystem>,
+    ) -> StorageResult<(Self, BTreeSet<u64>)> {
+        if data.get_location() != bulk.get_location() {
+            unpack_shards(&*data, &*bulk)?;
+            remove_temporary_files(&*bulk)?;
+        }
+        remove_temporary_files(&*data)?;
+        Self::list_segments(data, bulk)
+    }
+
+    /// Lists the segments, and changes nothing. Also returns the numbers of the active segments.
+    pub(super) fn list_segments(
         data: Arc<dyn FileSystem>,
         bulk: Arc<dyn FileSystem>,
     ) -> StorageResult<(Self, BTreeSet<u64>)> {
         let (mut sealed_names, mut active_numbers, mut manifest_ids) =
             (Vec::new(), BTreeSet::new(), Vec::new());
         let is_separate = data.get_location() != bulk.get_location();
-        if is_separate {
-            unpack_shards(&*data, &*bulk)?;
-        }
         let directories = [(&data, true, !is_separate), (&bulk, false, true)];
         for (directory, is_data, is_bulk) in
             directories.into_iter().take(1 + usize::from(is_separate))
         {
             for name in directory.list_files_with_prefix(PREFIX)? {
-                if name.ends_with(TEMPORARY_SUFFIX) {
-                    directory.remove_file(&name)?;
-                }
                 sealed_names.extend(SealedName::parse(&name));
                 active_numbers.extend(parse_active_name(&name).filter(|_| is_data));
                 manifest_ids.extend(ManifestId::parse(&name).filter(|_| is_bulk));

@@ -29,6 +29,7 @@ use vidalia_node::{
     config::Config,
     disk_usage::{DiskUsage, MIN_FREE_BYTES},
     files::read_json,
+    initial_log::is_initial_log_missing,
     load_secrets,
     preflight::{check_stored_data, open_archive},
 };
@@ -191,7 +192,13 @@ fn open_context(config: &Config, genesis: &Genesis) -> Result<LedgerContext> {
 
 fn check_data(config: &Config, genesis: &Genesis, is_running: bool) -> Result<Finding> {
     let secrets = open_existing_directory(&config.secrets_directory)?;
-    let log = check_stored_data(config, &open_context(config, genesis)?, &*secrets)?;
+    let context = open_context(config, genesis)?;
+    let log = check_stored_data(config, &context, &*secrets)?;
+    if is_initial_log_missing(config, &*context.data, &*secrets)? {
+        let description = "the vote log that `init` wrote is not in data_directory; the operator \
+                           abstains until a quorum of others runs, so a founder must move it there";
+        return warn_if(true, description.to_owned());
+    }
     if log.is_damaged && !is_running {
         return warn_if(
             true,

@@ -12,10 +12,12 @@ use vidalia_devnet::generate_genesis_state;
 use vidalia_governance::{IdentityDocument, compute_fingerprint};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
+    NodeError,
     config::Config,
     core_dumps::disable_core_dumps,
     directories::Directories,
     files::{read_json, write_checked_json},
+    preflight::check_stored_data,
 };
 use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestState};
 
@@ -166,6 +168,7 @@ pub fn write_state(arguments: &ConfigArguments, output: Output) -> CommandResult
         data: directories.data.clone(),
         bulk: directories.bulk.clone(),
     };
+    check_stored_data(&config, &context, &*directories.secrets).map_err(NodeError::from)?;
     generate_genesis_state(&context, &Progress::start())?;
     report_registry_id(&context.genesis, output)
 }

@@ -9,6 +9,7 @@ mod bad_input;
 mod consortium;
 mod device;
 mod devnet;
+mod directories;
 mod erasure;
 mod faulty_operator;
 mod formats;
