@@ -1,10 +1,12 @@
 //! Exit statuses, and the errors that cause them.
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
 use serde_json::json;
+use vidalia_ceremony::CeremonyError;
 use vidalia_client::{ConfigurationError, ReadError, SubmitError};
 use vidalia_node::{NodeError, files::FileError};
+use vidalia_storage::StorageError;
 
 use crate::output::{Output, print_diagnostic};
 
@@ -79,6 +81,9 @@ pub fn report_failure(error: &anyhow::Error, output: Output) -> ExitStatus {
 }
 
 fn classify_error(error: &anyhow::Error) -> ExitStatus {
+    if let Some(error) = error.downcast_ref() {
+        return classify_file_error(error);
+    }
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(SubmitError::Refused(_)), _) | (_, Some(ReadError::Refused(_))) => {
             ExitStatus::Rejected
@@ -86,19 +91,35 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
         (Some(_), _) | (_, Some(_)) => ExitStatus::Unavailable,
         _ if error.is::<RejectedError>() => ExitStatus::Rejected,
         _ if error.is::<UnavailableError>() => ExitStatus::Unavailable,
-        _ if error.is::<UsageError>()
-            || error.is::<FileError>()
-            || error.is::<ConfigurationError>() =>
-        {
-            ExitStatus::Usage
-        }
+        _ if error.is::<UsageError>() || error.is::<ConfigurationError>() => ExitStatus::Usage,
         _ => match error.downcast_ref() {
-            Some(NodeError::File(_)) => ExitStatus::Usage,
+            Some(NodeError::File(error)) => classify_file_error(error),
             Some(NodeError::Preflight(error)) if error.is_configuration_error() => {
                 ExitStatus::Usage
             }
             _ => ExitStatus::Failed,
         },
+    }
+}
+
+/// Separates a wrong path or content from a failure of the disk, which a repetition may not have.
+/// A service manager does not restart a node after `ExitStatus::Usage`.
+fn classify_file_error(error: &FileError) -> ExitStatus {
+    use io::ErrorKind::*;
+
+    let io_error = match error.get_cause().downcast_ref() {
+        Some(CeremonyError::Storage(StorageError::Io { cause, .. })) => Some(cause),
+        // An unreadable sector is reported as corruption.
+        Some(CeremonyError::Storage(StorageError::Corrupt { .. })) => return ExitStatus::Failed,
+        _ => error.get_cause().downcast_ref(),
+    };
+    match io_error.map(io::Error::kind) {
+        None
+        | Some(
+            NotFound | PermissionDenied | AlreadyExists | IsADirectory | NotADirectory
+            | InvalidFilename | InvalidInput | InvalidData | Other,
+        ) => ExitStatus::Usage,
+        Some(_) => ExitStatus::Failed,
     }
 }
 

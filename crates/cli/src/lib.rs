@@ -1,5 +1,6 @@
 //! What both binaries share: exit statuses, output, logging, probes and the founding steps.
 
+pub mod arguments;
 pub mod failure;
 pub mod founding;
 pub mod logging;

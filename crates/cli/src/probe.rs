@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::{Serialize, de::DeserializeOwned};
+use vidalia_client::add_https_proxy;
 
 use crate::failure::UnavailableError;
 
@@ -23,8 +24,8 @@ impl Probe {
                 .redirect(reqwest::redirect::Policy::none())
                 .timeout(PROBE_TIMEOUT)
         };
-        // Plain HTTP must work on a machine without root certificates.
-        (create_builder().build())
+        // Plain HTTP must work on a machine without root certificates, or with an invalid proxy URL.
+        (add_https_proxy(create_builder()).and_then(reqwest::ClientBuilder::build))
             .or_else(|_| create_builder().tls_certs_only([]).build())
             .map(Self)
     }

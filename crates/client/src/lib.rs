@@ -56,3 +56,4 @@ pub use records::ProvedRecord;
 pub use request::{SignedRequest, UnsignedRequest};
 pub use request_status::RequestLookup;
 pub use submission::SubmitResult;
+pub use transport::add_https_proxy;

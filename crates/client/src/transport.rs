@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use reqwest::{NoProxy, Proxy, Url, header, redirect};
+use reqwest::{ClientBuilder, NoProxy, Proxy, Url, header, redirect};
 use rustls::crypto::aws_lc_rs;
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
@@ -18,8 +18,10 @@ use crate::{ConfigurationError, failover::WRITE_WAIT_MS};
 
 /// The `wait_ms` of a read.
 pub(crate) const WAIT_MS: u64 = 5_000;
-/// Longest silence of a call.
+/// Longest silence of a call after its upload.
 const READ_TIMEOUT: Duration = Duration::from_millis(WRITE_WAIT_MS + 2_000);
+/// The timeout of a response head allows for an upload at 64 kbit/s.
+const SLOWEST_UPLOAD_BYTES_PER_MS: u64 = 8;
 /// Holds the largest valid response: `MAX_PROOF_RECEIPTS` proofs with the longest terms.
 const MAX_RESPONSE_BYTES: usize = 8 * 1024 * 1024;
 /// A response above this size may fill a slow link.
@@ -75,6 +77,8 @@ pub(crate) struct Transport {
     /// Those of the operators, followed by those of the mirrors.
     api_urls: RwLock<Vec<String>>,
     operator_count: usize,
+    /// Not that of reqwest, which runs from the start of the upload until the response head.
+    read_timeout: Duration,
     /// Each server's share of `MAX_CONNECTIONS`. The failover policy stays within it, so only calls
     /// outside the policy cause a wait.
     connection_permits: Vec<Semaphore>,
@@ -101,16 +105,13 @@ impl Transport {
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(permit_count)
-            .read_timeout(READ_TIMEOUT);
+            .pool_max_idle_per_host(permit_count);
         if api_urls.iter().all(|url| url.starts_with("http:")) {
             // Plain HTTP must work on a machine without root certificates.
             builder = builder.tls_certs_only([]);
         } else {
             builder = builder.tls_backend_preconfigured(build_tls_config()?);
-            if let Some(url) = find_https_proxy() {
-                builder = builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_env()));
-            }
+            builder = add_https_proxy(builder)?;
         }
         Ok(Self {
             http: builder.build()?,
@@ -119,6 +120,7 @@ impl Transport {
             ),
             api_urls: RwLock::new(api_urls),
             operator_count,
+            read_timeout: READ_TIMEOUT,
         })
     }
 
@@ -158,6 +160,8 @@ impl Transport {
     ) -> Result<Reply, String> {
         let _permit = self.connection_permits[operator].acquire().await;
         let url = self.get_url(operator) + &call.path;
+        let body_bytes = call.body.as_ref().map_or(0, Bytes::len) as u64;
+        let upload_duration = Duration::from_millis(body_bytes / SLOWEST_UPLOAD_BYTES_PER_MS);
         let request = match call.body {
             Some(body) => {
                 let request = self.http.post(url).body(body);
@@ -165,7 +169,8 @@ impl Transport {
             }
             None => self.http.get(url),
         };
-        let mut response = request.send().await.map_err(describe_error)?;
+        let mut response =
+            wait_for_data(upload_duration + self.read_timeout, request.send()).await?;
         record_progress(Progress::Head);
         let retry_after = (response.headers().get(header::RETRY_AFTER))
             .and_then(|value| value.to_str().ok()?.parse().ok())
@@ -174,7 +179,7 @@ impl Transport {
             .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok())
             .and_then(|date| Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
         let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
+        while let Some(chunk) = wait_for_data(self.read_timeout, response.chunk()).await? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
                 return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"));
             }
@@ -208,10 +213,15 @@ fn build_tls_config() -> Result<rustls::ClientConfig, rustls::Error> {
         .with_no_client_auth())
 }
 
-/// Plain HTTP is for local networks, and never uses a proxy.
-fn find_https_proxy() -> Option<String> {
-    (["HTTPS_PROXY", "https_proxy"].iter())
-        .find_map(|name| std::env::var(name).ok().filter(|url| !url.is_empty()))
+/// Makes `builder` follow `HTTPS_PROXY` and `NO_PROXY`. Plain HTTP is for local networks, and never
+/// uses a proxy.
+pub fn add_https_proxy(builder: ClientBuilder) -> reqwest::Result<ClientBuilder> {
+    let url = (["HTTPS_PROXY", "https_proxy"].iter())
+        .find_map(|name| std::env::var(name).ok().filter(|url| !url.is_empty()));
+    Ok(match url {
+        Some(url) => builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_env())),
+        None => builder,
+    })
 }
 
 /// Returns `url` without a trailing slash, if it is valid and not one of `other_urls`.
@@ -225,6 +235,14 @@ fn check_url(url: &str, other_urls: &[String]) -> Result<String, ConfigurationEr
         return Err(ConfigurationError::DuplicateUrl(url));
     }
     Ok(url)
+}
+
+async fn wait_for_data<T>(
+    timeout: Duration,
+    data: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, String> {
+    let result = tokio::time::timeout(timeout, data).await;
+    (result.map_err(|_| format!("no data within {timeout:?}"))?).map_err(describe_error)
 }
 
 /// Returns the root cause of `error`, such as a refused connection.
@@ -258,6 +276,32 @@ mod tests {
         ];
         let first = groups.iter().find(|group| curves.contains(group));
         assert_eq!(first, Some(&NamedGroup::X25519));
+    }
+
+    #[tokio::test]
+    async fn exclude_upload_from_read_timeout() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let read_slowly = async |request: axum::extract::Request| {
+            if request.method() == "GET" {
+                std::future::pending::<()>().await;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            axum::body::to_bytes(request.into_body(), usize::MAX)
+                .await
+                .unwrap();
+        };
+        tokio::spawn(
+            axum::serve(listener, axum::Router::new().fallback(read_slowly)).into_future(),
+        );
+        let mut transport = Transport::new([url], &[]).unwrap();
+        transport.read_timeout = Duration::from_millis(100);
+        let upload = Call::build_post("/".to_owned(), vec![0; 500_000]);
+        assert_eq!(transport.send_call(0, upload).await.err(), None);
+        let silent_call = transport
+            .send_call(0, Call::build_get("/".to_owned()))
+            .await;
+        assert_eq!(silent_call.err().unwrap(), "no data within 100ms");
     }
 
     #[tokio::test]

@@ -35,6 +35,10 @@ impl FileError {
             cause: cause.into(),
         }
     }
+
+    pub fn get_cause(&self) -> &(dyn Error + 'static) {
+        &*self.cause
+    }
 }
 
 /// Returns the content of `path`, which is UTF-8 of at most `MAX_TEXT_BYTES`, without a

@@ -23,9 +23,9 @@ mod workload;
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, bail};
-use clap::Parser;
 use serde_json::json;
 use vidalia_cli::{
+    arguments::parse_arguments,
     failure::{ExitStatus, report_failure},
     output::Output,
 };
@@ -37,7 +37,7 @@ use crate::{
 };
 
 fn main() -> ExitCode {
-    let Arguments { command, json } = Arguments::parse();
+    let Arguments { command, json } = parse_arguments();
     let output = if json { Output::Json } else { Output::Text };
     let status = match run_command(command, output) {
         Ok(true) => ExitStatus::Success,

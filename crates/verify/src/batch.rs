@@ -160,6 +160,15 @@ impl BatchProof {
         })
     }
 
+    /// Checks that the receipts are distinct and, with their terms and sites, in `state`.
+    pub(crate) fn check_pages(&self) -> Result<(), VerifyError> {
+        if !(self.iterate_receipts()).is_sorted_by(|left, right| left.id < right.id) {
+            let message = "expected receipts by strictly ascending id";
+            return Err(VerifyError::Malformed(message.to_owned()));
+        }
+        (self.pages.iter()).try_for_each(|page| page.check_inclusion(&self.state))
+    }
+
     pub(crate) fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.pages.iter().flat_map(|page| &page.receipts)
     }
@@ -173,13 +182,14 @@ impl Verifier {
         ids: &[ReceiptId],
         freshness: Freshness,
     ) -> Result<(), VerifyError> {
-        self.check_batch(proof)?;
+        proof.check_pages()?;
+        self.check_batch_state(proof, freshness)?;
         let expected = BTreeSet::from_iter(ids);
         let actual = BTreeSet::from_iter(proof.iterate_receipts().map(|receipt| &receipt.id));
         if let Some(&&receipt) = expected.symmetric_difference(&actual).next() {
             return Err(VerifyError::WrongReceiptSet(receipt));
         }
-        freshness.check_period(proof.checkpoint.period)
+        Ok(())
     }
 
     /// Like [`Verifier::verify_batch_proof`], and applies [`Holding::check_collateral`] to each.
@@ -194,14 +204,14 @@ impl Verifier {
         (proof.iterate_holdings()).try_for_each(|holding| holding.check_collateral(pledgee))
     }
 
-    /// Checks that the receipts of `proof` are authentic and distinct.
-    pub(crate) fn check_batch(&self, proof: &BatchProof) -> Result<(), VerifyError> {
+    /// Checks that `proof.state` is signed for a period of `freshness`.
+    pub(crate) fn check_batch_state(
+        &self,
+        proof: &BatchProof,
+        freshness: Freshness,
+    ) -> Result<(), VerifyError> {
         check_state(proof.format_version, &proof.checkpoint, &proof.state)?;
         self.verify_checkpoint(&proof.checkpoint)?;
-        if !(proof.iterate_receipts()).is_sorted_by(|left, right| left.id < right.id) {
-            let message = "expected receipts by strictly ascending id";
-            return Err(VerifyError::Malformed(message.to_owned()));
-        }
-        (proof.pages.iter()).try_for_each(|page| page.check_inclusion(&proof.state))
+        freshness.check_period(proof.checkpoint.period)
     }
 }

@@ -59,7 +59,7 @@ impl Verifier {
             return Err(VerifyError::WrongAccount { expected, actual });
         }
         let checkpoint = proof.receipts.checkpoint;
-        self.check_batch(&proof.receipts)?;
+        proof.receipts.check_pages()?;
         let counts = self.verify_counts_proof(&proof.counts, account, checkpoint.root)?;
         let (mut held_count, mut pledged_count) = (0, 0);
         for receipt in proof.receipts.iterate_receipts() {
@@ -76,7 +76,7 @@ impl Verifier {
                 counts.held, counts.pledged
             )));
         }
-        freshness.check_period(checkpoint.period)
+        self.check_batch_state(&proof.receipts, freshness)
     }
 
     /// Returns the counts of `account` in the state with the root `expected`.
@@ -92,14 +92,14 @@ impl Verifier {
             leaf,
             ..
         } = proof;
-        check_state(proof.format_version, &proof.checkpoint, state)?;
         self.verify_checkpoint(&proof.checkpoint)?;
-        let (index, path) = (COUNTS_COMMITMENT_INDEX, &proof.commitment_path);
-        check_path("system", &state.system, index, &encode(commitment), path)?;
         let actual = commitment.state_root;
         if actual != expected {
             return Err(VerifyError::StateRoot { expected, actual });
         }
+        check_state(proof.format_version, &proof.checkpoint, state)?;
+        let (index, path) = (COUNTS_COMMITMENT_INDEX, &proof.commitment_path);
+        check_path("system", &state.system, index, &encode(commitment), path)?;
         let index = account.0 as usize / ACCOUNTS_PER_COUNTS_LEAF;
         check_path(
             "counts",

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
 use vidalia::commands::Arguments;
+use vidalia_cli::arguments::parse_arguments;
 
 fn main() -> ExitCode {
-    Arguments::parse().run_command()
+    parse_arguments::<Arguments>().run_command()
 }

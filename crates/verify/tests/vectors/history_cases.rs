@@ -251,6 +251,19 @@ pub fn add_portfolio_forgeries(suite: &mut Suite, history: &History, later: &His
         &proof,
         "state_root",
     );
+    // Each of these breaks two rules, so the result depends on the order of the checks.
+    let mut proofs = [(); 3].map(|()| original.clone());
+    proofs[0].receipts.state.terms.root.0 = [0; 32];
+    proofs[1].counts.checkpoint.root.0 = [0; 32];
+    proofs[2].counts.commitment.state_root.0 = [0; 32];
+    let cases = [
+        ("altered terms root", "invalid_path"),
+        ("altered root of the counts", "invalid_signature"),
+        ("altered counted state", "state_root"),
+    ];
+    for (proof, (name, result)) in proofs.iter().zip(cases) {
+        replace_document(suite, (document, name), proof, result);
+    }
     let mut proof = original;
     proof.counts = history.prove_portfolio(AccountId(1), &[]).counts;
     replace_document(

@@ -29,10 +29,14 @@ pub async fn run_interruptible_write(
     }
     let request = (last_request.take())
         .ok_or_else(|| UnavailableError("interrupted before a request was sent".to_owned()))?;
-    Err(SubmitError::Unknown {
+    Err(build_interruption_error(&request).into())
+}
+
+/// Returns the result of `request`, which was open when a signal arrived.
+pub fn build_interruption_error(request: &SignedRequest) -> SubmitError {
+    SubmitError::Unknown {
         request_id: request.id,
         expires_at_ms: request.expires_at_ms,
         last_error: "interrupted".to_owned(),
     }
-    .into())
 }

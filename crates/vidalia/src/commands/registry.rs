@@ -9,7 +9,10 @@ use vidalia_crypto::SigningKey;
 use vidalia_node::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
-use super::{interruption::run_interruptible_write, request_proof_file::RequestProofFile};
+use super::{
+    batches::BatchSubmitter, interruption::run_interruptible_write,
+    request_proof_file::RequestProofFile,
+};
 use crate::key_file::KeyFile;
 
 #[derive(Debug, clap::Args)]
@@ -53,6 +56,7 @@ impl SignerArguments {
             account,
             key,
             proof_file: self.proof_file.clone(),
+            batches: BatchSubmitter::default(),
         })
     }
 }
@@ -63,6 +67,7 @@ pub struct Session {
     pub account: AccountId,
     pub proof_file: RequestProofFile,
     pub key: SigningKey,
+    pub batches: BatchSubmitter,
 }
 
 impl Session {
@@ -83,14 +88,14 @@ impl Session {
     }
 
     /// Submits `requests`, and records the proof of each one that gets an outcome.
-    pub async fn submit_batch(&self, requests: &[SignedRequest]) -> Vec<SubmitResult> {
-        let results = self.client.submit_batch(requests).await;
+    pub async fn submit_batch(&self, requests: &[SignedRequest]) -> Result<Vec<SubmitResult>> {
+        let results = self.batches.submit_batch(&self.client, requests).await?;
         for (request, result) in requests.iter().zip(&results) {
             if let Ok(acknowledgment) = result {
                 self.proof_file.record_proof(request, acknowledgment);
             }
         }
-        results
+        Ok(results)
     }
 
     /// Returns a proof that `key` is the key of `account`.

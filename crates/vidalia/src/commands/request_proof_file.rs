@@ -11,7 +11,11 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use vidalia_cli::output::get_variant_name;
+use serde_json::Value;
+use vidalia_cli::{
+    failure::ExitStatus,
+    output::{get_variant_name, print_diagnostic},
+};
 use vidalia_client::SignedRequest;
 use vidalia_node::{
     files::{FileError, write_checked_json},
@@ -29,6 +33,8 @@ pub struct RequestProofFile {
     proof_path: Option<PathBuf>,
     #[arg(skip)]
     unsaved_proofs: Rc<RefCell<Vec<RequestProof>>>,
+    #[arg(skip)]
+    save_error: Rc<RefCell<Option<String>>>,
 }
 
 /// Refuses a path that cannot be written or holds another kind of file, before a request is sent.
@@ -70,16 +76,8 @@ impl RequestProofFile {
         request: &SignedRequest,
         acknowledgment: &Acknowledgment,
     ) -> Result<()> {
-        let Some(path) = &self.proof_path else {
-            return Ok(());
-        };
-        save_request_proof(path, build_proof(request, acknowledgment)).map_err(|error| {
-            let outcome = get_variant_name(&acknowledgment.result.outcome);
-            anyhow::anyhow!(
-                "request {} has the outcome {outcome}, but its proof was not saved: {error}",
-                request.id
-            )
-        })
+        self.record_proof(request, acknowledgment);
+        self.write_last_proof()
     }
 
     /// Keeps the proof of one of several requests for `append_proofs_of`.
@@ -89,29 +87,48 @@ impl RequestProofFile {
     }
 
     /// Runs `submission`, and adds the proofs that it records to the list in the file, even if it
-    /// fails. The list keeps those of earlier runs.
+    /// fails. The list keeps those of earlier runs. A failed save does not replace the result; see
+    /// `report_save_error`.
     pub async fn append_proofs_of<T>(
         &self,
         submission: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let result = submission.await;
-        self.append_proofs().and(result)
+        let proofs = self.unsaved_proofs.take();
+        let proof_count = proofs.len();
+        if let Some(path) = &self.proof_path
+            && let Err(error) = save_request_proofs(path, proofs, true)
+        {
+            let message = format!(
+                "{proof_count} requests have an outcome, but their proofs were not saved: {error}"
+            );
+            print_diagnostic(format_args!("error: {message}"));
+            self.save_error.replace(Some(message));
+        }
+        result
     }
 
-    fn append_proofs(&self) -> Result<()> {
-        let Some(path) = &self.proof_path else {
-            return Ok(());
-        };
-        save_request_proofs(path, self.unsaved_proofs.take(), true)
+    /// Returns `status`, unless `append_proofs_of` could not save. Then it adds that error to `json`.
+    pub fn report_save_error(&self, status: ExitStatus, json: &mut Value) -> ExitStatus {
+        self.save_error.take().map_or(status, |message| {
+            json["error"] = message.into();
+            ExitStatus::Failed
+        })
     }
 
     /// Adds the last recorded proof to the file, if there is one.
     pub fn write_last_proof(&self) -> Result<()> {
-        let last = self
-            .proof_path
-            .as_ref()
-            .zip(self.unsaved_proofs.take().pop());
-        last.map_or(Ok(()), |(path, proof)| save_request_proof(path, proof))
+        let (Some(path), Some(proof)) = (&self.proof_path, self.unsaved_proofs.take().pop()) else {
+            return Ok(());
+        };
+        let result = proof.request.result;
+        save_request_proof(path, proof).map_err(|error| {
+            anyhow::anyhow!(
+                "request {} has the outcome {}, but its proof was not saved: {error}",
+                result.request_id,
+                get_variant_name(&result.outcome)
+            )
+        })
     }
 }
 

@@ -98,6 +98,7 @@ async fn write_receipt(
         account,
         key,
         proof_file,
+        ..
     } = arguments.signer.open_session()?;
     let acknowledgment = run_interruptible_write(&proof_file, async |record_request| {
         client

@@ -59,6 +59,7 @@ async fn refuse_altered_proof_files_and_wrong_expectations() {
     let mut files = vec![
         altered.to_string().into(),
         extended.to_string().into(),
+        [original.clone(), vec![b' '; 300_000]].concat(),
         Vec::new(),
         vec![b'['; 100_000],
         vec![b' '; 1 << 20],

@@ -73,8 +73,8 @@ async fn write_with_fast_clock_and_name_its_offset_in_reads() {
     assert!((-48_000..=-45_000).contains(&offset.0), "{offset}");
 }
 
-#[test]
-fn reach_https_operator_through_proxy_of_environment() {
+/// Runs the command that `build_arguments` returns for the URL of an operator, with `HTTPS_PROXY`.
+fn check_proxy_use(build_arguments: impl FnOnce(&str) -> String) {
     let workspace = Workspace::create();
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let [proxy, operator] = listeners
@@ -85,7 +85,7 @@ fn reach_https_operator_through_proxy_of_environment() {
         "operators": [{"api_url": format!("https://{operator}")}],
     });
     write_json(&workspace.get_path("registry.json"), &registry).unwrap();
-    let arguments = "prove --registry registry.json --receipt 1 --period 1 --output proof.json --timeout-seconds 1";
+    let arguments = build_arguments(&format!("https://{operator}"));
     let certificate = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/tests/fixtures/root-certificate.pem"
@@ -103,6 +103,18 @@ fn reach_https_operator_through_proxy_of_environment() {
     let (socket, _) = listeners[0].accept().expect("the proxy has a connection");
     let request_line = BufReader::new(socket).lines().next().unwrap().unwrap();
     assert_eq!(request_line, format!("CONNECT {operator} HTTP/1.1"));
+}
+
+#[test]
+fn reach_https_operator_through_proxy_of_environment() {
+    check_proxy_use(|_| {
+        "prove --registry registry.json --receipt 1 --period 1 --output proof.json --timeout-seconds 1".to_owned()
+    });
+}
+
+#[test]
+fn read_governance_through_proxy_of_environment() {
+    check_proxy_use(|url| format!("governance list --url {url}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -23,6 +23,7 @@ use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, BatchResponse, RegistryFile, RequestStatus},
     decode, encode, hash_parts,
     queries::SerialRange,
+    split_payload,
 };
 
 use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client, wait_until};
@@ -269,13 +270,13 @@ async fn find_issued_receipt_although_one_operator_proves_its_part() {
     assert_eq!(proofs.await.unwrap()[0].receipt.id, ReceiptId(issued));
 }
 
-/// The second request of a killed import has rows 254 to 507 and the serials that follow the first.
-/// It arrives after another import has issued those rows under the first request's serials.
+/// The second request of a chain of a killed import has the rows and the serials that follow the 254 of
+/// the first. It arrives after another import has issued its rows under the first request's serials.
 #[tokio::test(flavor = "multi_thread")]
 async fn reject_delayed_request_of_killed_import() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
-    let write_book = |indexes: Range<u32>| {
+    let write_book = |indexes: Range<u64>| {
         let rows: String = indexes
             .map(|index| format!("N-{index},1,rye,2,1,t,2026-10-14\n"))
             .collect();
@@ -287,7 +288,7 @@ async fn reject_delayed_request_of_killed_import() {
     };
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     let withhold_requests = move |path: &str, body: &mut Vec<u8>| {
-        if path == SUBMISSION_PATH {
+        if path == SUBMISSION_PATH && split_payload(body).count() > 1 {
             sender.send(std::mem::take(body)).ok();
         }
     };
@@ -295,7 +296,7 @@ async fn reject_delayed_request_of_killed_import() {
     registry.operators.truncate(1);
     write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
     workspace.check_command("devnet-key --directory net --account 0 --output key", 0);
-    write_book(0..508);
+    write_book(0..5_000);
     let mut process = workspace
         .spawn_command("import book.csv --registry proxy.json --key key --timeout-seconds 55");
     let withheld = tokio::time::timeout(TIMEOUT, receiver.recv())
@@ -304,7 +305,13 @@ async fn reject_delayed_request_of_killed_import() {
         .unwrap();
     process.stop_process(Signal::KILL);
 
-    write_book(254..508);
+    // The first batches were too small for two requests, and have committed.
+    let site = cluster
+        .create_client()
+        .fetch_site_proof(SiteId(0), ProofTarget::Current)
+        .await;
+    let start = site.unwrap().leaf.next_serial - RECEIPT_COUNT;
+    write_book(start + 254..start + 508);
     assert_eq!(
         workspace.check_write(0, "import book.csv", 0)["issued_count"],
         254
@@ -316,15 +323,15 @@ async fn reject_delayed_request_of_killed_import() {
         RequestStatus::Acknowledged { acknowledgment } => acknowledgment.result.outcome,
         other => panic!("expected an acknowledgment, got {other:?}"),
     });
-    assert_eq!(
-        Vec::from_iter(outcomes),
-        [Outcome::WrongSerial, Outcome::VersionConflict]
-    );
-    write_book(0..508);
+    let outcomes = Vec::from_iter(outcomes);
+    let mut expected = vec![Outcome::VersionConflict; outcomes.len().max(2)];
+    expected[0] = Outcome::WrongSerial;
+    assert_eq!(outcomes, expected);
+    write_book(0..start + 508);
     let report = workspace.check_write(0, "import book.csv", 0);
     assert_eq!(
         json!([report["existing_count"], report["issued_count"]]),
-        json!([254, 254])
+        json!([start + 254, 254])
     );
 }
 

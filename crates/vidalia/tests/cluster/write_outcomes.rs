@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::Value;
 use vidalia_client::Client;
 use vidalia_crypto::derive_test_account_key;
-use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
+use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId};
 
 use crate::{faulty_operator::start_proxy, harness::TestCluster};
 
@@ -56,4 +56,25 @@ async fn sign_again_for_version_that_was_acknowledged_just_before_the_call() {
         // Less than a period, so that some writes need the title.
         tokio::time::sleep(Duration::from_millis(900)).await;
     }
+}
+
+#[tokio::test]
+async fn report_outcome_of_request_whose_proof_no_operator_keeps() {
+    let cluster = TestCluster::start_with(|cluster| {
+        for operator in (0..4).map(OperatorId) {
+            let layout = cluster.get_layout();
+            let mut config = layout.load_config(operator).unwrap();
+            config.queries.history_index_mib = Some(0);
+            config.save_file(&layout.get_config_file(operator)).unwrap();
+        }
+    })
+    .await;
+    let workspace = &cluster.workspace;
+    let written = workspace.check_write(1, "transfer --receipt 1 --to 2", 0);
+    let lookup = "request --registry net/registry.json --output request.json --id";
+    let id = written["request_id"].as_str().unwrap();
+    let found = workspace.check_command(&format!("{lookup} {id}"), 3);
+    assert_eq!(found["outcome"], "committed");
+    let found = workspace.check_command(&format!("{lookup} {}", "0".repeat(64)), 3);
+    assert_eq!(found["outcome"], "unknown");
 }

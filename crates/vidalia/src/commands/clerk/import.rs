@@ -108,10 +108,10 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
     );
     let (new_count, existing_count) = (plan.new_rows.len(), plan.existing_rows.len());
     let cancelled_lines = issuer.find_cancelled_lines(&plan).await?;
+    let proof_file = &arguments.signer.proof_file;
     let problems = if arguments.dry_run {
         plan.problems
     } else {
-        let proof_file = &arguments.signer.proof_file;
         (proof_file.append_proofs_of(issuer.issue_rows(&book.rows, plan))).await?
     };
     let issued_count = issuer.issued_count;
@@ -134,7 +134,7 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
         "cancelled_lines": cancelled_lines,
         "ignored_columns": book.ignored_columns,
     });
-    let status = problems.report_all(&mut json);
+    let status = proof_file.report_save_error(problems.report_all(&mut json), &mut json);
     let text = format_args!(
         "{} rows ({pledged_count} pledged): {existing_count} issued before, {new_count} new, {issued_count} issued now{}{}{}\ntotals of the well-formed rows:{totals}{}",
         book.row_count,

@@ -28,6 +28,8 @@ use crate::commands::{
 
 /// Bounds the encoding of an issue operation without its terms.
 const OPERATION_BYTES: usize = 48;
+/// Bounds the encoding of a request without its issue operations.
+const REQUEST_BYTES: usize = 160;
 /// Leaves room for one more operation and the rest of the request.
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES - 8 * 1024;
 /// A chain ends at this size, so that it fits one HTTP body and thus keeps its order in one lane.
@@ -309,14 +311,14 @@ impl Issuer {
     ) -> Result<Option<(Acknowledgment, &'a Row<Entry>)>> {
         while !rows.is_empty() {
             let (requests, issuances) = self.sign_chain(rows).await?;
-            let results = self.session.submit_batch(&requests).await;
+            let results = self.session.submit_batch(&requests).await?;
             for (index, (result, issuances)) in results.into_iter().zip(issuances).enumerate() {
                 let acknowledgment = match result {
                     Ok(acknowledgment) if acknowledgment.result.outcome == Outcome::Committed => {
                         acknowledgment
                     }
                     // It may only have been overtaken. It becomes the first request of the next chain.
-                    _ if index > 0 => break,
+                    Ok(_) if index > 0 => break,
                     result => {
                         let rejection = result?;
                         let row = rows[usize::from(rejection.result.operation_index)];
@@ -351,21 +353,18 @@ impl Issuer {
     ) -> Result<(Vec<SignedRequest>, Vec<Vec<Issuance>>)> {
         let (mut requests, mut chain_issuances) = (Vec::<SignedRequest>::new(), Vec::new());
         let mut rows = rows.iter().zip(self.numbers.next_serial..).peekable();
-        while rows.peek().is_some()
-            && requests
-                .iter()
-                .map(|request| request.bytes.len())
-                .sum::<usize>()
-                < FULL_CHAIN_BYTES
-        {
+        let mut free_bytes = self.session.batches.get_max_bytes().min(FULL_CHAIN_BYTES);
+        while rows.peek().is_some() && free_bytes > 0 {
             let (mut issuances, mut byte_count) = (Vec::new(), 0);
             while let Some((row, serial)) = rows.next_if(|_| {
-                issuances.len() < MAX_OPERATIONS - 1 && byte_count < FULL_REQUEST_BYTES
+                issuances.len() < MAX_OPERATIONS - 1
+                    && byte_count < FULL_REQUEST_BYTES.min(free_bytes)
             }) {
                 let issuance = self.build_issuance(&row.value, serial)?;
                 byte_count += OPERATION_BYTES + issuance.terms.0.len();
                 issuances.push(issuance);
             }
+            free_bytes = free_bytes.saturating_sub(byte_count + REQUEST_BYTES);
             let dependency = requests
                 .last()
                 .map(|previous| Operation::After(previous.id));

@@ -129,9 +129,9 @@ fn build_malformed_error(cause: impl ToString) -> VerifyError {
     VerifyError::Malformed(cause.to_string())
 }
 
-fn detect_kind(document: &RawValue) -> Result<&'static Kind, VerifyError> {
+fn detect_kind(document: &[u8]) -> Result<&'static Kind, VerifyError> {
     let fields: BTreeMap<String, &RawValue> =
-        serde_json::from_str(document.get()).map_err(build_malformed_error)?;
+        serde_json::from_slice(document).map_err(build_malformed_error)?;
     let leaf_fields: BTreeMap<String, IgnoredAny> = (fields.get("leaf"))
         .and_then(|leaf| serde_json::from_str(leaf.get()).ok())
         .unwrap_or_default();
@@ -308,7 +308,7 @@ fn check_account(
 fn check_document(
     arguments: &VerifyArguments,
     verifier: &Verifier,
-    document: &RawValue,
+    document: &[u8],
     is_in_list: bool,
 ) -> anyhow::Result<Report> {
     let kind = detect_kind(document)?;
@@ -316,7 +316,7 @@ fn check_document(
         return Err(build_malformed_error("expected a list of request or site proofs").into());
     }
     arguments.check_options(kind, is_in_list)?;
-    let mut report = (kind.check)(arguments, verifier, document.get().as_bytes())?;
+    let mut report = (kind.check)(arguments, verifier, document)?;
     report.json["kind"] = kind.name.into();
     if arguments.pledgee.is_some() {
         let has_site = kind.name == "batch";
@@ -358,17 +358,17 @@ fn check_file(arguments: &VerifyArguments, verifier: &Verifier) -> anyhow::Resul
     let bytes = read_document(&arguments.file)?;
     let document: &RawValue = serde_json::from_slice(&bytes).map_err(build_malformed_error)?;
     let Ok(list) = serde_json::from_str::<Vec<&RawValue>>(document.get()) else {
-        return check_document(arguments, verifier, document, false);
+        return check_document(arguments, verifier, &bytes, false);
     };
     let results = list
         .iter()
-        .map(|document| check_document(arguments, verifier, document, true));
+        .map(|document| check_document(arguments, verifier, document.get().as_bytes(), true));
     if arguments.request.is_some() || arguments.site.is_some() || list.is_empty() {
         let empty = build_malformed_error("expected at least one proof");
         return results.fold(Err(empty.into()), Result::or);
     }
     let reports = results.collect::<anyhow::Result<Vec<_>>>()?;
-    match detect_kind(list[0])?.name {
+    match detect_kind(list[0].get().as_bytes())?.name {
         "site" => check_site_list(parse_large_document(&bytes)?)?,
         _ => check_request_list(parse_large_document(&bytes)?)?,
     }

@@ -5,8 +5,8 @@ use std::{path::PathBuf, time::Duration};
 use serde_json::json;
 use tokio::time::timeout;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus, UnavailableError},
-    output::{Output, get_variant_name},
+    failure::{CommandResult, ExitStatus},
+    output::{Output, get_variant_name, print_diagnostic},
 };
 use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
 use vidalia_types::{
@@ -192,33 +192,47 @@ fn get_exit_status(outcome: Outcome) -> ExitStatus {
 
 pub async fn show_request(arguments: RequestArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
-    if let Some(path) = &arguments.output {
-        match client
-            .fetch_request_proof(&arguments.id, ProofTarget::Current)
-            .await
-        {
-            // The lookup below tells an expired request from an unknown one.
-            Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => {}
-            result => {
-                let proof = result?;
-                save_request_proof(path, proof.clone())?;
-                build_request_report(&proof.request).print_after_write(Some(path), output);
-                return Ok(get_exit_status(proof.request.result.outcome));
-            }
-        }
-    }
-    let (mut json, text, status) = match client
-        .find_request(&arguments.id, arguments.expires_at_ms)
-        .await?
+    let find_request = client.find_request(&arguments.id, arguments.expires_at_ms);
+    let Some(path) = &arguments.output else {
+        return Ok(report_lookup(arguments.id, find_request.await?, output));
+    };
+    let refusal = match client
+        .fetch_request_proof(&arguments.id, ProofTarget::Current)
+        .await
     {
-        RequestLookup::Acknowledged(_) | RequestLookup::Executed(_)
-            if arguments.output.is_some() =>
-        {
-            let message = "the request executed after the checkpoint; run the command again";
-            return Err(UnavailableError(message.to_owned()).into());
+        Err(ReadError::Refused(refusal)) => refusal,
+        result => {
+            let proof = result?;
+            save_request_proof(path, proof.clone())?;
+            build_request_report(&proof.request).print_after_write(Some(path), output);
+            return Ok(get_exit_status(proof.request.result.outcome));
         }
+    };
+    // The refusal of a proof says nothing about the outcome.
+    let lookup = find_request.await?;
+    let has_executed = matches!(
+        lookup,
+        RequestLookup::Acknowledged(_) | RequestLookup::Executed(_)
+    );
+    let status = report_lookup(arguments.id, lookup, output);
+    if !has_executed {
+        return Ok(status);
+    }
+    print_diagnostic(format_args!(
+        "error: the request executed, but its proof was not saved: {refusal}{}",
+        match refusal.code {
+            ErrorCode::NotFound => "; run the command again",
+            _ => "",
+        }
+    ));
+    Ok(ExitStatus::Unavailable)
+}
+
+/// Prints `lookup` of request `id`, and returns the exit status for it.
+fn report_lookup(id: RequestId, lookup: RequestLookup, output: Output) -> ExitStatus {
+    let (mut json, text, status) = match lookup {
         RequestLookup::Acknowledged(acknowledgment) => {
-            return Ok(report_acknowledgment(&acknowledgment, output));
+            return report_acknowledgment(&acknowledgment, output);
         }
         RequestLookup::Executed(result) => {
             let mut text = format!(
@@ -253,10 +267,10 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
             )
         }
     };
-    json["request_id"] = json!(arguments.id);
+    json["request_id"] = json!(id);
     output.print_result(
         &json,
         format_args!("{text}\nnot proved, but stated by more operators than can be faulty"),
     );
-    Ok(status)
+    status
 }

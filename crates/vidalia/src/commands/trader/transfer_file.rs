@@ -18,6 +18,9 @@ use crate::commands::{
     registry::SignerArguments,
 };
 
+/// The size of a signed request with one transfer.
+const TRANSFER_REQUEST_BYTES: usize = 135;
+
 #[derive(Debug, clap::Args)]
 pub struct TransferFileArguments {
     /// CSV file with the columns to and either receipt_id (the registry's id) or receipt_number (the
@@ -54,7 +57,7 @@ async fn submit_chunk(
         let operations = vec![Operation::Transfer { receipt, to }];
         requests.push(planner.session.sign_operations(operations).await?);
     }
-    let results = planner.session.submit_batch(&requests).await;
+    let results = planner.session.submit_batch(&requests).await?;
     let (mut rejected, mut outcomes, mut last_period) = (Vec::new(), BTreeMap::new(), Period(0));
     for (&(resolved, _), result) in transfers.iter().zip(results) {
         let row = resolved.row;
@@ -90,6 +93,8 @@ async fn submit_chunk(
             }
             Ok(())
         }
+        // The report must list the unknown requests. The next run checks the rejected rows again.
+        Err(_) if !submissions.unknown.is_empty() => Ok(()),
         Err(error) => Err(error.context(format!(
             "stopped after {} transfers; run the same command again to continue",
             submissions.committed_count
@@ -103,12 +108,16 @@ async fn submit_transfers(
     transfers: &[(ResolvedRow<'_>, u32)],
     submissions: &mut Submissions,
 ) -> Result<()> {
-    for (index, chunk) in transfers.chunks(CHUNK_ROWS).enumerate() {
+    let mut remaining = transfers;
+    while !remaining.is_empty() {
         planner.progress.report_step(
             "transfers submitted",
-            (index * CHUNK_ROWS) as u64,
+            (transfers.len() - remaining.len()) as u64,
             transfers.len() as u64,
         );
+        let row_count = planner.session.batches.get_max_bytes() / TRANSFER_REQUEST_BYTES;
+        let chunk;
+        (chunk, remaining) = remaining.split_at(row_count.min(CHUNK_ROWS).min(remaining.len()));
         submit_chunk(planner, chunk, submissions).await?;
         if !submissions.unknown.is_empty() {
             planner.problems.file.push(format!(
@@ -168,6 +177,7 @@ pub async fn transfer_receipts(arguments: TransferFileArguments, output: Output)
         "ignored_columns": file.ignored_columns,
     });
     let status = problems.report_all(&mut json);
+    let status = session.proof_file.report_save_error(status, &mut json);
     let text = format_args!(
         "{} rows: {existing_count} transferred before, {} new, {committed_count} transferred now{}",
         file.row_count,

@@ -1,0 +1,118 @@
+//! The batches of a bulk command: their size, and their interruption by SIGINT or SIGTERM.
+
+use std::{
+    cell::{Cell, OnceCell},
+    io,
+    time::{Duration, Instant},
+};
+
+use futures_util::{
+    FutureExt,
+    future::{LocalBoxFuture, Shared},
+};
+use vidalia_client::{Client, SignedRequest, SubmitResult};
+use vidalia_node::shutdown::listen_for_shutdown;
+
+use super::interruption::build_interruption_error;
+
+/// The size of the first batch. It takes 1 s at 64 kbit/s, and hedged copies share that link.
+const MIN_BATCH_BYTES: usize = 8 * 1024;
+const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+
+/// Submits the consecutive batches of one command.
+pub struct BatchSubmitter {
+    max_bytes: Cell<usize>,
+    /// Installed for the first batch. It also keeps a signal that arrives between two batches.
+    interruption: OnceCell<Shared<LocalBoxFuture<'static, ()>>>,
+}
+
+impl Default for BatchSubmitter {
+    fn default() -> Self {
+        Self {
+            max_bytes: Cell::new(MIN_BATCH_BYTES),
+            interruption: OnceCell::new(),
+        }
+    }
+}
+
+/// Returns the size of the batch after one of `byte_count` that took `duration`. An operator waits
+/// 10 s for a body, so the size stops growing well before that.
+fn compute_next_bytes(byte_count: usize, duration: Duration) -> usize {
+    let next_bytes = match duration.as_millis() {
+        ..500 => byte_count * 4,
+        500..2_500 => byte_count * 2,
+        2_500..6_000 => byte_count,
+        _ => byte_count / 2,
+    };
+    next_bytes.clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
+}
+
+impl BatchSubmitter {
+    /// Returns the size at which the caller must end the next batch.
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_bytes.get()
+    }
+
+    /// Returns one result for each of `requests`. After a signal, each open request is unknown.
+    pub async fn submit_batch(
+        &self,
+        client: &Client,
+        requests: &[SignedRequest],
+    ) -> io::Result<Vec<SubmitResult>> {
+        let interruption = match self.interruption.get() {
+            Some(interruption) => interruption,
+            None => {
+                let signal = listen_for_shutdown()?.boxed_local().shared();
+                self.interruption.get_or_init(|| signal)
+            }
+        };
+        let (started_at, mut results) = (Instant::now(), vec![None; requests.len()]);
+        tokio::select! {
+            biased;
+            () = interruption.clone() => {}
+            () = client.stream_batch(requests, |index, result| results[index] = Some(result)) => {}
+        }
+        let byte_count = requests.iter().map(|request| request.bytes.len()).sum();
+        (self.max_bytes).set(compute_next_bytes(byte_count, started_at.elapsed()));
+        let complete_result = |(result, request): (Option<SubmitResult>, _)| {
+            result.unwrap_or_else(|| Err(build_interruption_error(request)))
+        };
+        Ok(results
+            .into_iter()
+            .zip(requests)
+            .map(complete_result)
+            .collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the size and the duration of 20 batches on a link with `latency_ms`. After a second,
+    /// hedges halve its rate.
+    fn simulate_batches(bytes_per_ms: usize, latency_ms: usize) -> Vec<(usize, usize)> {
+        let mut byte_count = MIN_BATCH_BYTES;
+        Vec::from_iter((0..20).map(|_| {
+            let upload_ms = byte_count / bytes_per_ms;
+            let duration_ms = latency_ms + upload_ms + upload_ms.saturating_sub(1_000);
+            let batch = (byte_count, duration_ms);
+            byte_count = compute_next_bytes(byte_count, Duration::from_millis(duration_ms as u64));
+            batch
+        }))
+    }
+
+    #[test]
+    fn end_each_batch_within_the_body_timeout() {
+        for bytes_per_ms in 4..2_000 {
+            let batches = simulate_batches(bytes_per_ms, 100);
+            assert!(batches.iter().all(|batch| batch.1 < 10_000), "{batches:?}");
+        }
+    }
+
+    #[test]
+    fn reach_largest_batch_despite_latency() {
+        assert_eq!(simulate_batches(12_500, 100)[5].0, MAX_BATCH_BYTES);
+        assert_eq!(simulate_batches(12_500, 2_000)[9].0, MAX_BATCH_BYTES);
+    }
+}

@@ -1,0 +1,165 @@
+//! `issue`, `import` and `transfer-file` with a signal, a failed `--output` and a slow uplink.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    process::{Child, Stdio},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use vidalia_node::files::{read_json, write_json};
+
+use crate::{
+    faulty_operator::{SUBMISSION_PATH, start_proxy},
+    harness::{TestCluster, Workspace, wait_until},
+};
+
+const ISSUE_COMMAND: &str =
+    "issue --receipt-number A --holder 1 --commodity rye --grade 2 --quantity 1t";
+
+/// Writes `proxy.json`, whose one operator passes each submission to `edit_submission`, and the
+/// keys of the accounts 0 and 1.
+async fn start_submission_proxy(
+    cluster: &TestCluster,
+    edit_submission: impl Fn(&mut Vec<u8>) + Clone + Send + Sync + 'static,
+) {
+    let edit_request = move |path: &str, body: &mut Vec<u8>| {
+        if path == SUBMISSION_PATH {
+            tokio::task::block_in_place(|| edit_submission(body));
+        }
+    };
+    let mut registry = start_proxy(cluster, edit_request, |_| {}).await;
+    registry.operators.truncate(1);
+    write_json(&cluster.workspace.get_path("proxy.json"), &registry).unwrap();
+    for id in [0, 1] {
+        let command = format!("devnet-key --directory net --account {id} --output {id}.key");
+        cluster.workspace.check_command(&command, 0);
+    }
+}
+
+fn write_book(workspace: &Workspace, row_count: usize) {
+    let header = "receipt_number,holder,commodity,grade,quantity,unit,issue_date\n";
+    let rows = (0..row_count).map(|index| format!("N-{index},1,rye,2,1,t,2026-10-14\n"));
+    let text = header.to_owned() + &String::from_iter(rows);
+    fs::write(workspace.get_path("book.csv"), text).unwrap();
+}
+
+/// Writes `sales.csv`, which transfers `row_count` imported receipts.
+fn write_sales(workspace: &Workspace, row_count: usize) {
+    let rows = (0..row_count).map(|index| format!("N-{index},0,2\n"));
+    let text = "receipt_number,site,to\n".to_owned() + &String::from_iter(rows);
+    fs::write(workspace.get_path("sales.csv"), text).unwrap();
+}
+
+fn spawn_write(workspace: &Workspace, arguments: &str) -> Child {
+    let mut command = workspace.build_command(&format!("{arguments} --registry proxy.json --json"));
+    command.stdout(Stdio::piped()).spawn().unwrap()
+}
+
+#[track_caller]
+fn wait_for_report(child: Child, expected_status: i32) -> Value {
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn print_open_requests_and_save_proofs_after_a_signal() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    // The number of submissions to forward, and whether a later one was withheld.
+    let state = Arc::new(Mutex::new((0, false)));
+    let proxy_state = state.clone();
+    let seen_bodies = Arc::<Mutex<BTreeSet<Vec<u8>>>>::default();
+    start_submission_proxy(&cluster, move |body| {
+        let is_new = seen_bodies.lock().unwrap().insert(body.clone());
+        match &mut *proxy_state.lock().unwrap() {
+            _ if !is_new => body.clear(),
+            (0, is_withheld) => (*body, *is_withheld) = (Vec::new(), true),
+            (forward_count, _) => *forward_count -= 1,
+        }
+    })
+    .await;
+    let interrupt_write = async |arguments: &str, forward_count: usize| {
+        *state.lock().unwrap() = (forward_count, false);
+        let child = spawn_write(workspace, &format!("{arguments} --timeout-seconds 55"));
+        let is_withheld = async || state.lock().unwrap().1.then_some(());
+        wait_until("a submission is withheld", is_withheld).await;
+        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+        wait_for_report(child, 3)
+    };
+    let count_proofs = |name| {
+        read_json::<Vec<Value>>(&workspace.get_path(name))
+            .unwrap()
+            .len()
+    };
+
+    let report = interrupt_write(&format!("{ISSUE_COMMAND} --key 0.key"), 0).await;
+    assert!(report["request_id"].is_string() && report["expires_at_ms"].is_u64());
+
+    write_book(workspace, 300);
+    let report = interrupt_write("import book.csv --key 0.key --output issues.json", 1).await;
+    assert!(report["request_id"].is_string() && report["expires_at_ms"].is_u64());
+    assert_eq!(count_proofs("issues.json"), 1);
+
+    workspace.check_write(0, "import book.csv", 0);
+    write_sales(workspace, 300);
+    let report =
+        interrupt_write("transfer-file sales.csv --key 1.key --output sales.json", 1).await;
+    assert!(report["unknown"][0]["request_id"].is_string(), "{report}");
+    assert!((1..300).contains(&count_proofs("sales.json")));
+    assert_eq!(report["committed_count"], count_proofs("sales.json"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn print_result_and_exit_with_4_if_proofs_cannot_be_saved() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let directory = workspace.get_path("proofs");
+    let removed_directory = directory.clone();
+    start_submission_proxy(&cluster, move |_| {
+        drop(fs::remove_dir_all(&removed_directory))
+    })
+    .await;
+    let run_write = |arguments: &str| {
+        fs::create_dir(&directory).unwrap();
+        let child = spawn_write(workspace, &format!("{arguments} --output proofs/list.json"));
+        let report = wait_for_report(child, 4);
+        assert!(
+            report["error"].as_str().unwrap().contains("not saved"),
+            "{report}"
+        );
+        report
+    };
+    write_book(workspace, 2);
+    write_sales(workspace, 2);
+    let report = run_write(&format!("{ISSUE_COMMAND} --key 0.key"));
+    assert!(
+        report["error"]
+            .as_str()
+            .unwrap()
+            .contains("outcome committed")
+    );
+    assert_eq!(run_write("import book.csv --key 0.key")["issued_count"], 2);
+    let report = run_write("transfer-file sales.csv --key 1.key");
+    assert_eq!(report["committed_count"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_book_that_takes_longer_than_one_upload_may() {
+    let cluster = TestCluster::start().await;
+    // At 192 kbit/s, the 2,000 rows take over 12 s. An operator waits 10 s for a body.
+    start_submission_proxy(&cluster, |body| {
+        match Duration::from_millis(body.len() as u64 / 24) {
+            duration if duration > Duration::from_secs(10) => body.truncate(1),
+            duration => std::thread::sleep(duration),
+        }
+    })
+    .await;
+    write_book(&cluster.workspace, 2_000);
+    let child = spawn_write(&cluster.workspace, "import book.csv --key 0.key");
+    assert_eq!(wait_for_report(child, 0)["issued_count"], 2_000);
+}

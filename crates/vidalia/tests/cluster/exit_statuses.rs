@@ -1,0 +1,24 @@
+//! The exit status and the JSON of a command that fails before it reaches a registry.
+
+use crate::harness::Workspace;
+
+#[test]
+fn print_json_for_an_invalid_argument() {
+    let workspace = Workspace::create();
+    workspace.check_failure("transfer --to ACC-42-68", 2, "ACC-42-68");
+    workspace.check_failure("split --parts 10ton", 2, "ambiguous unit");
+    workspace.check_failure("absent-command", 2, "absent-command");
+    assert!(workspace.run_command("absent-command").stdout.is_empty());
+    assert!(workspace.run_command("--json --help").status.success());
+}
+
+#[test]
+fn distinguish_io_failure_from_invalid_file() {
+    let workspace = Workspace::create();
+    // A read at offset 0 of this file fails with EIO.
+    workspace.check_failure("node --config /proc/self/mem", 4, "Input/output error");
+    workspace.check_failure("node --config absent.toml", 2, "absent.toml");
+    workspace.check_failure("node --config .", 2, "directory");
+    std::fs::write(workspace.get_path("binary.toml"), [0xff]).unwrap();
+    workspace.check_failure("node --config binary.toml", 2, "UTF-8");
+}

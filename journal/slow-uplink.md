@@ -1,0 +1,38 @@
+# Bulk commands made no progress on a slow uplink
+
+Found by two models, which tested the clients and the clerk's commands. A model that read reqwest found
+the second cause.
+
+## Symptom
+
+At 768 kbit/s, every run of `import` of 10,000 rows issued nothing. At 384 kbit/s or less,
+`transfer-file` failed for most of 2,000 rows.
+
+## Cause
+
+The commands sent 850 KB or 8 pages at once, and hedged copies shared the link, so no body arrived within
+an operator's 10 s. Also, the `read_timeout` of reqwest runs from the start of the upload until the
+response head, so the client ended any upload after 12 s.
+
+## Fix
+
+The first batch has 8 KiB, and each further size follows the duration of the previous batch. A batch is
+signed just before it is sent. The client applies its own timeouts, and that of a response head allows
+for an upload at 64 kbit/s.
+
+Starting large and shrinking after a failure was rejected: it cannot tell a slow link from a halted
+registry, so the command would outlast its timeout several times.
+
+## Test
+
+`bulk_writes::import_book_that_takes_longer_than_one_upload_may` in `crates/vidalia/tests/cluster`. The
+signal test there shows the small first batch of `transfer-file`. Unit tests cover the sizes and the
+timeout.
+
+`reject_delayed_request_of_killed_import` needs a chain of two requests, which the first batch no longer
+is. It now withholds the first such chain of a longer book, and makes the same checks.
+
+## Cost
+
+On a fast link, a large file takes about four more round trips. While a commit takes over 2.5 s, batches
+do not grow. `Client::submit_batch` does not adapt: its caller chooses the size.
