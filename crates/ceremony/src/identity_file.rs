@@ -11,7 +11,7 @@ use crate::{
     key_ring::Secret,
 };
 
-pub(crate) const IDENTITY_FILE: &str = "identity.secret";
+pub const IDENTITY_FILE: &str = "identity.secret";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -31,6 +31,7 @@ mod tests;
 
 pub use ceremony::{Action, Ceremony, CeremonyStatus};
 pub use error::CeremonyError;
+pub use identity_file::IDENTITY_FILE;
 pub use jobs::{Completion, build_dealing_context};
 pub use key_files::{KEY_FILES, list_foreign_files, list_key_file_faults};
 pub use key_store::KeyFileStatus;

@@ -4,13 +4,18 @@
 //! seen. A vote beyond the log, or a missing log, marks the log incomplete: the operator abstains until
 //! a block beyond every round in which it can have voted is committed.
 //!
+//! Operators that were restored together hold no evidence against each other, so a `RollbackRisk`
+//! makes them wait for others.
+//!
 //! A newcomer without a log does the same before it is a member. That commit shows that the epoch
 //! had not ended when the process started, so the newcomer has voted in no later one.
 
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use vidalia_types::{BlsSignature, QuorumCertificate, Round, SafetyState, VoteData};
+use vidalia_types::{
+    BlsSignature, ChainPosition, Height, Now, QuorumCertificate, Round, SafetyState, VoteData,
+};
 
 use crate::{Body, ProbeReply, Statement, chain::Chain, context::Context, safety};
 
@@ -53,9 +58,36 @@ impl VoteEvidence {
     }
 }
 
+/// What suggests that a whole operator, and not only its log, has been rolled back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RollbackRisk {
+    /// A machine snapshot looks like a power loss. It can lack the blocks of this much time.
+    OldBlock {
+        age_ms: u64,
+    },
+    SecretsCopy,
+}
+
+impl RollbackRisk {
+    /// Assesses a start at `position`. Administrators have endorsed a restart block.
+    pub fn assess_start(now: Now, position: &ChainPosition, is_secrets_copy: bool) -> Self {
+        if is_secrets_copy {
+            Self::SecretsCopy
+        } else if position.height == Height(0) || position.round.is_restart() {
+            Self::OldBlock { age_ms: 0 }
+        } else {
+            let age_ms = now.unix_ms.saturating_sub(position.timestamp_ms);
+            Self::OldBlock { age_ms }
+        }
+    }
+}
+
 pub(crate) struct Probe {
+    pub risk: RollbackRisk,
     nonce: u128,
     timeout_ms: u64,
+    /// When this operator and the repliers became a quorum.
+    quorum_ms: Option<u64>,
     resend_ms: u64,
     /// Members that replied in this epoch, and those among them that remember their own votes.
     repliers: BTreeSet<usize>,
@@ -64,8 +96,10 @@ pub(crate) struct Probe {
 }
 
 impl Probe {
-    pub fn new(context: &mut Context, now_ms: u64) -> Self {
+    pub fn new(context: &mut Context, now_ms: u64, risk: RollbackRisk) -> Self {
         Self {
+            risk,
+            quorum_ms: None,
             nonce: context.rng.random(),
             timeout_ms: now_ms + context.timing.probe_timeout_ms,
             resend_ms: now_ms,
@@ -91,10 +125,14 @@ impl Probe {
         if reply.is_authoritative {
             self.authoritative_repliers.insert(member);
         }
-        let is_first_reply = self.repliers.insert(member);
+        // Each member costs at most two checks, because no reply is awaited after an authoritative one.
+        let is_new = self.repliers.insert(member) || reply.is_authoritative;
+        if self.repliers.len() + 1 >= context.committee.get_quorum() {
+            self.quorum_ms.get_or_insert(now_ms);
+        }
         let Some(own) = context
             .own_member
-            .filter(|_| is_first_reply && !safety.is_vote_log_incomplete)
+            .filter(|_| is_new && !safety.is_vote_log_incomplete)
         else {
             return;
         };
@@ -122,6 +160,26 @@ impl Probe {
         }
     }
 
+    /// Returns whether replies that show no later vote confirm the log.
+    fn has_enough_replies(&self, context: &Context, now_ms: u64) -> bool {
+        let have_all_replied = self.repliers.len() + 1 == context.get_member_count();
+        let has_timed_out =
+            now_ms >= self.timeout_ms && context.count_members(&self.repliers).has_honest_member();
+        match self.risk {
+            // Every quorum that has signed a later block includes one of these members.
+            RollbackRisk::SecretsCopy => {
+                let intact = context.count_members(&self.authoritative_repliers);
+                intact.has_honest_member() && (have_all_replied || has_timed_out)
+            }
+            RollbackRisk::OldBlock { age_ms } => {
+                let wait_ms = age_ms.min(context.timing.max_joint_probe_ms);
+                let has_waited = self.quorum_ms.is_some_and(|ms| now_ms >= ms + wait_ms);
+                have_all_replied
+                    || (has_timed_out && (has_waited || !self.authoritative_repliers.is_empty()))
+            }
+        }
+    }
+
     /// Repeats the question, and returns true once this operator may vote.
     pub fn try_finish(
         &mut self,
@@ -132,9 +190,7 @@ impl Probe {
     ) -> bool {
         let other_count = context.get_member_count() - 1;
         if !safety.is_vote_log_incomplete {
-            let has_honest_reply = context.count_members(&self.repliers).has_honest_member();
-            if self.repliers.len() == other_count || (has_honest_reply && now_ms >= self.timeout_ms)
-            {
+            if self.has_enough_replies(context, now_ms) {
                 return true;
             }
         } else if let Some(fence) = self.fence {
@@ -155,12 +211,7 @@ impl Probe {
         }
         if now_ms >= self.resend_ms {
             self.resend_ms = now_ms + context.timing.probe_resend_ms;
-            let answered = if safety.is_vote_log_incomplete {
-                &self.authoritative_repliers
-            } else {
-                &self.repliers
-            };
-            let own = context.own_member;
+            let (answered, own) = (&self.authoritative_repliers, context.own_member);
             for member in (0..=other_count)
                 .filter(|member| !answered.contains(member) && Some(*member) != own)
             {

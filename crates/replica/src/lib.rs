@@ -26,6 +26,7 @@ mod protocol_clock;
 mod replica;
 mod restart;
 mod running;
+mod secrets_origin;
 mod serving_state;
 mod signed_block;
 mod status;

@@ -79,6 +79,10 @@ pub enum Restriction {
     BehindPeers,
     #[error("the operator is not a member of the current committee")]
     NotMember,
+    #[error(
+        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and delete origin.public there"
+    )]
+    SecretsCopied,
     #[error("the operator abstains until its peers show that it has forgotten no vote")]
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
@@ -124,6 +128,10 @@ impl Restriction {
             ),
             // Consensus reports these and abstains by itself, so it votes as soon as they end.
             Self::NotMember => matches!(capability, Sign | AdmitClients | AdmitGovernance),
+            Self::SecretsCopied => matches!(
+                capability,
+                Sign | AdmitClients | AdmitGovernance | ReportReady | PassHealthCheck
+            ),
             Self::VoteLogUnconfirmed => {
                 matches!(
                     capability,

@@ -15,7 +15,7 @@ use vidalia_types::{
     decode, encode,
 };
 
-use crate::write_retry::WriteRetry;
+use crate::{secrets_origin, write_retry::WriteRetry};
 
 const FILE_NAME: &str = "signed-block.public";
 const FORMAT: FileFormat = FileFormat {
@@ -74,6 +74,8 @@ pub struct SignedBlockFile {
     replaced_block: Option<SignedBlock>,
     /// Whether the file exists without a valid slot, so that `block` is unknown.
     is_corrupt: bool,
+    /// Whether the directory was copied or restored, so that `block` may be an earlier one.
+    is_copied: bool,
     pub(crate) retry: WriteRetry,
 }
 
@@ -121,6 +123,7 @@ impl SignedBlockFile {
             }
         }
         Ok(Self {
+            is_copied: secrets_origin::is_copied(&*directory, FILE_NAME)?,
             directory,
             registry_id,
             block,
@@ -154,6 +157,10 @@ impl SignedBlockFile {
         )
     }
 
+    pub(crate) fn is_copied(&self) -> bool {
+        self.is_copied
+    }
+
     pub fn get_block(&self) -> SignedBlock {
         self.block
     }
@@ -165,7 +172,8 @@ impl SignedBlockFile {
             SLOT_OFFSETS
                 .into_iter()
                 .try_for_each(|offset| file.write_at(offset, &bytes))
-        })
+        })?;
+        secrets_origin::record_origin(&*self.directory, FILE_NAME)
     }
 
     pub(crate) fn can_start_write(&self, now_ms: u64) -> bool {
@@ -180,7 +188,8 @@ impl SignedBlockFile {
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
         let (bytes, is_corrupt) = (encode_slot(self.registry_id, block), self.is_corrupt);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
-            write_slot(&*directory, offset, &bytes, is_corrupt)
+            write_slot(&*directory, offset, &bytes, is_corrupt)?;
+            secrets_origin::record_origin(&*directory, FILE_NAME)
         })
     }
 
@@ -189,7 +198,7 @@ impl SignedBlockFile {
     pub(crate) fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) -> SignedBlock {
         let replaced_block = self.replaced_block.take().expect("a write has started");
         match self.retry.record_result(now_ms, result) {
-            Some(()) => self.is_corrupt = false,
+            Some(()) => (self.is_corrupt, self.is_copied) = (false, false),
             None => (self.block, self.slot_index) = (replaced_block, 1 - self.slot_index),
         }
         self.block

@@ -29,7 +29,7 @@ use crate::{
     omission::OmissionMonitor,
     pacemaker::Pacemaker,
     peers::Peers,
-    probe::{Probe, VoteEvidence},
+    probe::{Probe, RollbackRisk, VoteEvidence},
     voter::{VoteInputs, Voter},
 };
 
@@ -48,6 +48,8 @@ pub struct EpochStart {
     /// True if this process voted in the previous epoch, so that no earlier process can have voted
     /// in this one.
     pub is_continuation: bool,
+    /// True if the record behind `min_parent_round` may have been restored together with the log.
+    pub is_secrets_copy: bool,
     /// The round of a block that this operator knows to be committed, even if its log has lost it.
     /// Every certificate from that round on extends the block, so no vote has an older parent.
     pub min_parent_round: Round,
@@ -148,13 +150,13 @@ impl Consensus {
         );
         let needs_probe = (context.own_member.is_some() && !start.is_continuation)
             || (safety.is_vote_log_incomplete && start.safety.epoch <= epoch);
-        let first_cut_ms =
-            now_ms + u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
+        let cut_delay_ms = u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
         let recent = RecentRequests::create_shared(&mut context);
         let request_rate = context.limits.peer_requests_per_second;
+        let risk = RollbackRisk::assess_start(now, &start.position, start.is_secrets_copy);
         let mut consensus = Self {
-            probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
-            own_lane: OwnLane::new(&context, recent.clone(), first_cut_ms),
+            probe: needs_probe.then(|| Probe::new(&mut context, now_ms, risk)),
+            own_lane: OwnLane::new(&context, recent.clone(), now_ms + cut_delay_ms),
             last_poll: now,
             scheduler: Scheduler::new(recent, member_count),
             repair: Repair::new(&mut context),
@@ -323,6 +325,12 @@ impl Consensus {
     /// Returns whether this operator is known to remember its votes.
     pub fn is_vote_log_confirmed(&self) -> bool {
         self.probe.is_none()
+    }
+
+    /// Returns whether this operator abstains only because of `EpochStart::is_secrets_copy`.
+    pub fn is_awaiting_intact_members(&self) -> bool {
+        !self.safety.is_vote_log_incomplete
+            && (self.probe.as_ref()).is_some_and(|probe| probe.risk == RollbackRisk::SecretsCopy)
     }
 
     /// Returns whether execution is close to the highest certificate that this operator knows.

@@ -192,6 +192,7 @@ impl Harness {
             voted: voted.clone(),
             own_batches: Vec::new(),
             is_continuation,
+            is_secrets_copy: false,
             min_parent_round: Round::default(),
             secret_seed: [1; 32],
         };

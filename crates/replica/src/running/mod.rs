@@ -391,6 +391,7 @@ impl Running {
             voted: host.log.voted.clone(),
             own_batches: host.log.own_batches.clone(),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
+            is_secrets_copy: host.signed_block_file.is_copied(),
             min_parent_round: signed_block
                 .get_min_parent_round(self.governance.get_committee().epoch),
             secret_seed: host.rng.random(),

@@ -68,6 +68,7 @@ impl Running {
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::NotMember, !is_member),
+            (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
             (Restriction::HistoryIncomplete, is_changing_members && !self.repair.has_required_history()),

@@ -4,6 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use vidalia_replica::Message;
 use vidalia_simulator::{Delivery, Disks};
+use vidalia_storage::FileSystem;
 
 use crate::*;
 
@@ -77,6 +78,10 @@ fn halt_intact_operators_after_a_quorum_of_whole_machines_has_forked() -> Result
             Message::Signing(_) => Delivery::Drop,
             _ => Delivery::Deliver,
         });
+        cluster.run_until(15_000, |cluster| {
+            let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+            (status.consensus.as_ref()).is_some_and(|consensus| consensus.is_voting)
+        })?;
         cluster.run_for(fork_duration_ms)?;
         start_operators(&mut cluster, &list_operators(5..7))?;
         cluster.run_for(15_000)?;
@@ -118,4 +123,120 @@ fn stay_halted_at_a_conflict_after_a_read_finds_corruption() -> Result<(), Viola
     let status = cluster.get_frontend(intact).unwrap().get_status();
     assert_eq!(status.rebuild_count, 0);
     Ok(())
+}
+
+#[test]
+fn halt_restored_quorum_that_has_deleted_its_signed_blocks() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    restore_quorum(&mut cluster, |disks, backup| {
+        (disks.data, disks.bulk) = (backup.data, backup.bulk);
+        disks.secrets.remove_file("signed-block.public").unwrap();
+    })?;
+    cluster.run_for(120_000)?;
+    assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
+    Ok(())
+}
+
+#[test]
+fn keep_transfer_if_intact_operators_answer_restored_machines_late() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
+    restore_quorum(&mut cluster, |disks, backup| *disks = backup)?;
+    cluster.run_for(9_000)?;
+    start_operators(&mut cluster, &list_operators(5..7))?;
+    cluster.run_for(5_000)?;
+    cluster.run_until_halted(&all)?;
+    stop_operators(&mut cluster, &all);
+    let (file, _) = cluster.restart_registry(&all)?;
+    assert!(file.document.excluded_periods.is_empty());
+    start_operators(&mut cluster, &all)?;
+    cluster.run_until_checkpoint(&all, 20_000)?;
+    cluster.run_for(2_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let proof = frontend.prove_receipt(ReceiptId(1), None);
+    assert_eq!(proof.unwrap().receipt.version, 1);
+    Ok(())
+}
+
+#[test]
+fn resume_after_a_joint_outage_from_which_one_operator_does_not_return() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, quorum) = (Cluster::open(&scenario)?, list_operators(0..3));
+    stop_operators(&mut cluster, &list_operators(0..4));
+    cluster.run_for(600_000)?;
+    start_operators(&mut cluster, &quorum)?;
+    cluster.run_until_checkpoint(&quorum, 35_000)?;
+    // An operator that has kept running answers for the chain, so nobody waits.
+    stop_operators(&mut cluster, &list_operators(0..2));
+    cluster.run_for(60_000)?;
+    start_operators(&mut cluster, &list_operators(0..2))?;
+    cluster.run_until_checkpoint(&quorum, 8_000)
+}
+
+/// Lets machine snapshots of 3 operators of 4 fork for `fork_duration_ms`, and then starts the
+/// fourth. Returns whether that one signs the fork.
+fn check_fork_adoption(should_prune_history: bool, fork_duration_ms: u64) -> bool {
+    let mut scenario = build_idle_scenario(0, 4);
+    scenario.should_prune_history = should_prune_history;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 2
+    })
+    .unwrap();
+    let (restored, intact) = (list_operators(0..3), OperatorId(3));
+    let copy_disks = |id: &OperatorId| cluster.get_disks(*id).copy_files();
+    let backups = Vec::from_iter(restored.iter().map(copy_disks));
+    cluster.run_for(5_000).unwrap();
+    stop_operators(&mut cluster, &list_operators(0..4));
+    for (id, backup) in restored.iter().zip(backups) {
+        *cluster.get_disks(*id) = backup;
+    }
+    (0..4).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
+    // The fork then signs no period of the lost blocks, at which the checker would end the run.
+    cluster.run_for(400_000).unwrap();
+    start_operators(&mut cluster, &restored).unwrap();
+    cluster.run_for(fork_duration_ms).unwrap();
+    cluster.start_operator(intact).unwrap();
+    let is_signing = |cluster: &mut Cluster| {
+        let frontend = cluster.get_frontend(intact).unwrap();
+        frontend.get_status().signing
+    };
+    cluster.run_until(60_000, is_signing).is_ok()
+}
+
+#[test]
+fn refuse_snapshot_of_a_fork() {
+    assert!(!check_fork_adoption(false, 120_000));
+    assert!(!check_fork_adoption(true, 50_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an intact operator joins a pruned fork")]
+fn refuse_snapshot_of_a_pruned_fork() {
+    assert!(
+        !check_fork_adoption(true, 600_000),
+        "known issue: an intact operator joins a pruned fork"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: machine snapshots of a quorum lose a transfer")]
+fn keep_transfer_if_no_intact_operator_answers_restored_machines() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    (0..7).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
+    restore_quorum(&mut cluster, |disks, backup| *disks = backup).unwrap();
+    // The checker would end the run at the first checkpoint of the fork.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(120_000).unwrap();
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let is_current = frontend.get_status().block_timestamp_ms + 5_000 > cluster.get_unix_ms();
+    let receipt = (frontend.get_ledger()).and_then(|ledger| ledger.get_receipt(ReceiptId(1)));
+    assert!(
+        !is_current || receipt.unwrap().version == 1,
+        "known issue: machine snapshots of a quorum lose a transfer"
+    );
 }

@@ -419,8 +419,12 @@ fn halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot() -> Res
     cluster.start_operator(holder)?;
     cluster.run_for(5_000)?;
     stop_operators(&mut cluster, &[faulty, holder].into());
-    let (file, _) = cluster.restart_registry(&(&members - &[holder].into()))?;
+    let (file, endorsements) = cluster.restart_registry(&(&members - &[holder].into()))?;
     assert!(file.document.excluded_periods.is_empty());
+    // Without step 6 of the runbook, the newcomer may fetch the abandoned block from the holder.
+    for newcomer in &honest - &members {
+        (cluster.open_stopped_operator(newcomer)?).apply_document(&file, &endorsements)?;
+    }
     start_operators(&mut cluster, &honest)?;
     cluster.run_for(40_000)?;
     assert!(has_restriction(

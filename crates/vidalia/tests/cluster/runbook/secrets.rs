@@ -2,8 +2,10 @@
 
 use std::fs;
 
-use super::TARGET;
-use crate::harness::TestCluster;
+use vidalia_types::OperatorId;
+
+use super::{TARGET, copy_files};
+use crate::harness::{TestCluster, wait_for_success, wait_until};
 
 #[tokio::test]
 async fn name_corrupt_guard_files() {
@@ -18,4 +20,45 @@ async fn name_corrupt_guard_files() {
         let expected = format!("{name} is corrupt");
         (cluster.workspace).check_doctor(TARGET, "secrets", "failure", &expected);
     }
+}
+
+#[tokio::test]
+async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
+    let mut cluster = TestCluster::start().await;
+    (cluster.workspace).check_write(1, "transfer --receipt 1 --to 2", 0);
+    cluster.processes.stop_cluster().unwrap();
+    let operators = [0, 1, 2].map(OperatorId);
+    let directories = operators.map(|id| cluster.edit_config(id, |_| {}).secrets_directory);
+    // One is replaced, one is overwritten in place, and one gets only the file that has changed.
+    let restores = [("", true), ("", false), ("signed-block", true)];
+    for (directory, (prefix, should_unlink)) in directories.iter().zip(restores) {
+        let backup = directory.with_extension("backup");
+        copy_files(directory, &backup, prefix);
+        for entry in fs::read_dir(&backup).unwrap().filter(|_| should_unlink) {
+            fs::remove_file(directory.join(entry.unwrap().file_name())).unwrap();
+        }
+        copy_files(&backup, directory, prefix);
+    }
+    for id in operators {
+        cluster.processes.start_operator(id).unwrap();
+    }
+    cluster.processes.start_operator(TARGET).unwrap();
+    for id in operators {
+        let url = cluster.get_url(id, "/v1/status");
+        wait_until("the operator names the copy", async || {
+            let status = wait_for_success(&url).await.json;
+            (status["restrictions"][0] == "secrets_copied").then_some(())
+        })
+        .await;
+        let finding = cluster.workspace.run_doctor(id, "signing");
+        assert!(
+            finding.starts_with("failure") && finding.contains("origin.public"),
+            "{finding}"
+        );
+    }
+    cluster.processes.kill_operators(&operators[..1]).unwrap();
+    fs::remove_file(directories[0].join("origin.public")).unwrap();
+    cluster.processes.start_operator(operators[0]).unwrap();
+    cluster.wait_until_signing().await;
+    cluster.workspace.check_receipt(1, "--holder 2");
 }

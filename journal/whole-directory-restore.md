@@ -1,0 +1,42 @@
+# A quorum that restored whole directories forked the registry
+
+Found by a model that tested the runbook on real processes; the documents had named it as a limit.
+
+## Symptom
+
+Three operators of four restored `data/` and `secrets/`. An acknowledged transfer vanished, the receipt was sold
+again, and periods got two verified roots. That also happened beside an intact operator that was paused for 3 s.
+
+## Cause
+
+The guard, `signed-block.public`, was restored with the data. The query for forgotten votes ended after `f + 1`
+replies and 500 ms, which the restored operators gave each other.
+
+## Fix
+
+- A restore of files cannot keep their creation and change times. `origin.public` records two of them. After a
+  mismatch, the operator votes only once `f + 1` members without one have answered, or an administrator has
+  deleted the file or applied a restart document. No timeout ends that wait.
+- Operators that all have just started wait for the absent members for the age of their last block, at most 30 s.
+
+**Still open: snapshots of the volume or machine, if no intact operator answers within that wait.** Every input of the
+restored operators then equals that after a power loss from which one member does not return. In that case the
+registry must resume by itself, so no rule can both resume there and halt here.
+
+Withholding the shares of the periods before the start was not built. It would leave those periods unsigned after
+each such power loss, and would not save the lost transfer.
+
+## Test
+
+`halt_quorum_with_copied_secrets_until_administrators_confirm` in `crates/vidalia/tests/cluster/runbook/secrets.rs`, and
+`crates/simulator/tests/serving/backups.rs`, which also has the expected failures.
+
+Two older simulator tests changed. One needs a fork, and now waits for the restored quorum to vote. The other started a
+newcomer without the restart document beside the holder of an abandoned block, and the newcomer now fetched that block
+first. It now applies the document there, as the runbook requires.
+
+## Cost
+
+After an outage of all operators from which one does not return, signing resumes up to 30 s later. If two thirds of the
+operators move or `chown` their secrets directory at once, administrators must delete `origin.public`; so must the
+only operator of a copied registry. Each write of the signed block reads three files' metadata or content more.
