@@ -1,6 +1,7 @@
 # `import` did not check the limit of 256 totals
 
-Found by a model that read the code.
+Found by a model that read the code. A model that tested the clients then saw an import issue 762 of
+1,040 rows.
 
 - **Symptom:** The checks passed for a file that would give the site 257 pairs of a commodity and a
   unit. The ledger rejects only the request with the last pair, so earlier requests would apply.

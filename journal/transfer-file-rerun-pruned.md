@@ -10,6 +10,7 @@ Found by a model that tested the clerk's commands.
   reads pages until it finds the transfer. If that transfer is pruned too, the row gets an error
   with its line.
 - **Test:** `page_title_within_blocks_and_beyond_one_index_lookup` in
-  `crates/history/tests/proofs.rs` covers the page.
+  `crates/history/tests/proofs.rs` covers the page,
+  and `repeat_transfer_file_with_pruned_titles` in `crates/vidalia/tests/cluster/reruns.rs` the planner.
 - **Cost:** A title that reaches pruned history fails one call later. The rerun needs operators that
   have this fix.

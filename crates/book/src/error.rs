@@ -73,6 +73,10 @@ pub enum ValueError {
         "the separator may mark decimals or thousands; pass --decimal-separator point or comma"
     )]
     AmbiguousNumber,
+    #[error(
+        "other quantities have the other decimal separator; correct this one, or pass --decimal-separator"
+    )]
+    MixedSeparators,
     #[error("the number does not fit --decimal-separator; correct it")]
     WrongSeparator,
     #[error("the exponent hides digits that a spreadsheet may have rounded; write all digits")]

@@ -1,6 +1,6 @@
 //! Decimal numbers with either separator, thousands groups and exponents.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use crate::{
     DecimalSeparator::{self, Comma, Point},
@@ -8,7 +8,8 @@ use crate::{
     text::{is_digits, normalize_keyword},
 };
 
-/// Reads the numbers of one column. Only a value such as `1,234` depends on the other values.
+/// Reads the numbers of one column. They must agree on the decimal separator, which then decides
+/// a value such as `1,234`.
 pub(crate) struct NumberParser {
     stated: Option<DecimalSeparator>,
     /// The only convention that the column's unambiguous values use; if there are none, the point
@@ -17,6 +18,8 @@ pub(crate) struct NumberParser {
     /// Whether an unambiguous value has thousands groups. Otherwise one stray decimal separator
     /// could multiply the other values by 1,000.
     has_groups: bool,
+    /// The number of unambiguous values with each convention.
+    counts: BTreeMap<DecimalSeparator, usize>,
 }
 
 impl NumberParser {
@@ -25,26 +28,40 @@ impl NumberParser {
         delimiter: u8,
         stated: Option<DecimalSeparator>,
     ) -> Self {
-        let (mut conventions, mut has_groups) = (BTreeSet::new(), false);
+        let (mut counts, mut has_groups) = (BTreeMap::new(), false);
         for text in cells.map(normalize_keyword) {
             let separator = match [Point, Comma].map(|separator| read_decimal(&text, separator)) {
                 [Some(_), None] => Point,
                 [None, Some(_)] => Comma,
                 _ => continue,
             };
-            conventions.insert(separator);
+            *counts.entry(separator).or_default() += 1;
             has_groups |= text.contains(get_characters(separator).1);
         }
-        let inferred = match (conventions.len(), delimiter) {
-            (0, b',') => Some(Point),
-            (1, _) => conventions.pop_first(),
+        let inferred = match (&Vec::from_iter(counts.keys().copied())[..], delimiter) {
+            ([], b',') => Some(Point),
+            // One dropped digit, as in `25,40`, would divide every `25,401` by 1,000.
+            ([Comma], b',') if !has_groups => None,
+            ([separator], _) => Some(*separator),
             _ => None,
         };
         Self {
             stated,
             inferred,
             has_groups,
+            counts,
         }
+    }
+
+    /// Returns `separator` if more unambiguous values have it than `other`.
+    fn check_majority(
+        &self,
+        separator: DecimalSeparator,
+        other: DecimalSeparator,
+    ) -> Result<DecimalSeparator, ValueError> {
+        (self.counts.get(&separator) > self.counts.get(&other))
+            .then_some(separator)
+            .ok_or(ValueError::MixedSeparators)
     }
 
     /// Returns the number in `cell` as ASCII digits with an optional decimal point.
@@ -60,8 +77,9 @@ impl NumberParser {
             ([Some(point), Some(comma)], None) if point != comma => (self.inferred)
                 .filter(|separator| self.has_groups || text.contains(get_characters(*separator).0))
                 .ok_or(ValueError::AmbiguousNumber)?,
-            ([Some(_), _], None) => Point,
-            ([None, _], None) => Comma,
+            ([Some(_), Some(_)], None) => Point,
+            ([Some(_), None], None) => self.check_majority(Point, Comma)?,
+            ([None, _], None) => self.check_majority(Comma, Point)?,
         };
         read_decimal(&text, separator).ok_or(ValueError::WrongSeparator)
     }

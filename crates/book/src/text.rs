@@ -98,12 +98,27 @@ pub(crate) fn escape_text(text: &str) -> String {
 }
 
 /// Returns `cell` in lowercase, with compatibility characters such as full-width digits and
-/// no-break spaces replaced by plain ones.
+/// no-break spaces replaced by plain ones. A superscript, a fraction or a circled number stays.
 pub(crate) fn normalize_keyword(cell: &str) -> String {
     if cell.is_ascii() {
         return cell.to_ascii_lowercase();
     }
-    cell.nfkc().flat_map(char::to_lowercase).collect()
+    let mut keyword = String::new();
+    for segment in cell.split_inclusive(is_numeric_symbol) {
+        let text = segment.trim_end_matches(is_numeric_symbol);
+        keyword.extend(text.nfkc().flat_map(char::to_lowercase));
+        keyword.push_str(&segment[text.len()..]);
+    }
+    keyword
+}
+
+/// Returns whether `character` is no ASCII or full-width digit, but has one in its compatibility
+/// form, as the footnote mark `¹` does.
+fn is_numeric_symbol(character: char) -> bool {
+    !matches!(character, '0'..='9' | '０'..='９')
+        && std::iter::once(character)
+            .nfkc()
+            .any(|part| part.is_ascii_digit())
 }
 
 /// Returns the words of a column name in lowercase, joined by underscores.

@@ -144,8 +144,13 @@ fn read_number_only_if_its_column_makes_it_unambiguous() {
         ValueError::WrongSeparator,
     ]
     .map(|error| error.to_string());
+    let mixed = "other quantities have the other decimal separator; correct this one, or pass --decimal-separator";
     #[rustfmt::skip]
-    let cases: [(&str, Option<&str>, Cells, Cells); 13] = [
+    let cases: [(&str, Option<&str>, Cells, Cells); 17] = [
+        (",", None, &["25,401.2", "25,40", "5.5"], &["25401.2", mixed, "5.5"]),
+        (";", None, &["5,5", "5.5", "5"], &[mixed, mixed, "5"]),
+        (",", None, &["25,401", "25,40"], &[&ambiguous, "25.4"]),
+        (",", None, &["25401¹", "①2", "1½"], &[&malformed, &malformed, &malformed]),
         (",", None, &["1.234", "0,125"], &[&ambiguous, "0.125"]),
         (",", None, &["1.234", "5"], &["1.234", "5"]),
         (",", None, &["1,234", "5.5"], &[&ambiguous, "5.5"]),
@@ -428,6 +433,16 @@ fn import_exported_parts_and_pledge_to_account_zero() {
             [4]
         );
     }
+}
+
+#[test]
+fn never_read_footnote_mark_as_digit() {
+    let text = "receipt_id,to\n7,42¹\n7₂,42\n７,４２";
+    let file = parse_transfers(text.as_bytes(), &FileFormat::default(), None).unwrap();
+    assert_eq!(Vec::from_iter(file.rows.iter().map(|row| row.line)), [4]);
+    let book = parse(&format!("{HEADER}A,7,corn,2,5,t,2026-10-1²"));
+    assert_eq!(book.errors[0].column, "issue_date");
+    assert_ne!(build_number_key("A-1²"), build_number_key("A-12"));
 }
 
 #[test]

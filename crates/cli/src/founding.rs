@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_governance::{IdentityDocument, validate_genesis};
-use vidalia_ledger::LedgerContext;
+use vidalia_ledger::{LedgerContext, compute_genesis_summary};
 use vidalia_node::{config::Config, directories::Directories, files::write_json};
 use vidalia_storage::DiskFileSystem;
 use vidalia_types::{
@@ -87,8 +87,18 @@ pub fn build_genesis(
         sites,
         test_state,
     };
-    validate_genesis(&genesis).map_err(|error| UsageError(format!("invalid genesis: {error}")))?;
+    check_startable_genesis(&genesis)
+        .map_err(|error| UsageError(format!("invalid genesis: {error}")))?;
     Ok(genesis)
+}
+
+/// Fails unless `genesis` is valid and the ledger accepts each of its sites.
+pub fn check_startable_genesis(genesis: &Genesis) -> Result<()> {
+    validate_genesis(genesis)?;
+    if !genesis.sites.is_empty() {
+        compute_genesis_summary(&Arc::new(genesis.clone()))?;
+    }
+    Ok(())
 }
 
 /// Returns a context that keeps the state and the terms of `genesis` in `directory`.

@@ -31,9 +31,13 @@ export interface Question {
 
 /** Returns the form in which a number is unique, as `build_number_key` of an import does. */
 function normalizeNumber(text: string): string {
-  return text
-    .replace(/^="([^"]*)"$/, "$1")
-    .normalize("NFKC")
+  // A footnote mark such as `¹` is no digit.
+  const isNumericSymbol = (character: string) =>
+    !/[0-9０-９]/.test(character) && /\d/.test(character.normalize("NFKC"));
+  return Array.from(text.replace(/^="([^"]*)"$/, "$1"))
+    .map((character) => (isNumericSymbol(character) ? character : character.normalize("NFKC")))
+    .join("")
+    .normalize("NFC")
     .toLowerCase()
     .replace(/[\s\u00ad\u200b-\u200f\u2060]/g, "")
     .replace(/[\u2010-\u2015\u2212]/g, "-")

@@ -122,6 +122,8 @@ test("compare receipt numbers as an import does", async (context) => {
     ["A\u20130017", "valid"],
     ['="a \u2212\u200b0017"', "valid"],
     ["A-17", "warning"],
+    ["A-001⁷", "warning"],
+    ["Ａ-００１７", "valid"],
   ] as const) {
     const { tone } = await verifyFile(page, text, { ...fields, "receipt-number": number });
     assert.equal(tone, expected, number);

@@ -17,12 +17,13 @@ use serde_json::json;
 use vidalia_ceremony::{KEY_FILES, list_foreign_files, list_key_file_faults};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, format_error},
+    founding::check_startable_genesis,
     output::Output,
     probe::Probe,
 };
 use vidalia_client::get_unix_ms;
 use vidalia_crypto::BatchBackend;
-use vidalia_governance::{GovernanceSummary, validate_genesis};
+use vidalia_governance::GovernanceSummary;
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
     admin::Diagnostics,
@@ -313,7 +314,7 @@ fn check_cpu(
 }
 
 fn check_genesis(genesis: &Genesis) -> Result<Finding> {
-    validate_genesis(genesis)?;
+    check_startable_genesis(genesis)?;
     let is_test = genesis.test_state.is_some();
     let remark = if is_test {
         "; a test registry, whose account keys are public"

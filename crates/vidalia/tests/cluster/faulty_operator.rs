@@ -31,7 +31,7 @@ use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client, wa
 pub const SUBMISSION_PATH: &str = "/v1/requests/batch";
 const DIGEST_PARAMETER: &str = "&digest=true";
 
-async fn send_binary(method: Method, url: String, body: Vec<u8>) -> Vec<u8> {
+pub async fn send_binary(method: Method, url: String, body: Vec<u8>) -> Vec<u8> {
     let request = create_http_client()
         .request(method, url)
         .header("content-type", BINARY_CONTENT_TYPE);
@@ -72,7 +72,7 @@ pub async fn start_proxy(
 }
 
 /// Returns the registry with a server of `router` in place of operator 0.
-async fn replace_operator(cluster: &TestCluster, router: Router) -> RegistryFile {
+pub async fn replace_operator(cluster: &TestCluster, router: Router) -> RegistryFile {
     let mut registry = cluster.registry.clone();
     registry.operators[0].api_url = start_server(router).await;
     registry

@@ -126,6 +126,28 @@ async fn generate_one_group_key_from_public_identity_files() {
 }
 
 #[test]
+fn refuse_genesis_with_site_that_ledger_refuses() {
+    let workspace = Workspace::create();
+    initialize_operator(&workspace, 0);
+    let test_key =
+        vidalia_crypto::derive_test_account_key(vidalia_types::AccountId(0)).get_public_key();
+    let limits =
+        json!({"receipt_quota": 5, "account_quota": 2, "capacity_tonnes": 9, "is_active": true});
+    let sites = json!([{"name": "Hays", "warehouse_key": test_key, "limits": limits}]);
+    fs::write(workspace.get_path("sites.json"), sites.to_string()).unwrap();
+    let command = "genesis --name grain --output 0/genesis.json 0/identity.json";
+    workspace.check_failure(&format!("{command} --sites sites.json"), 2, "site 0");
+
+    workspace.check_command(command, 0);
+    let path = workspace.get_path("0/genesis.json");
+    let mut genesis: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    genesis["sites"] = sites;
+    fs::write(path, genesis.to_string()).unwrap();
+    let report = workspace.check_command("doctor --config 0/config.toml", 1);
+    assert!(report.to_string().contains("site 0"), "{report}");
+}
+
+#[test]
 fn refuse_invalid_genesis_and_second_genesis_state() {
     let workspace = Workspace::create();
     initialize_operator(&workspace, 0);

@@ -66,6 +66,9 @@ async fn import_once_with_pledges_and_exact_totals() {
         "\u{feff}Book\r\n{}",
         book.replace(',', ";").replace("25401.2", "25.401,20")
     );
+    // The other quantity still has a decimal point.
+    import_text(workspace, &saved_again, "", 1);
+    let saved_again = saved_again.replace("1200.5", "1200,5");
     assert_eq!(
         get_counts(&import_text(workspace, &saved_again, "", 0)),
         [2, 2, 0, 0]

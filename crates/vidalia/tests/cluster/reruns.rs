@@ -1,15 +1,30 @@
 //! Repeated `issue`, `import` and `transfer-file` commands report exactly what has applied.
 
-use std::io::{self, Read, Write};
+use std::{
+    io::{self, Read, Write},
+    process::Command,
+};
 
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, StatusCode, Uri},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+use jiff::{Timestamp, tz::Offset};
 use serde_json::{Value, json};
 use vidalia_client::ProofTarget;
+use vidalia_crypto::derive_test_account_key;
+use vidalia_devnet::ClusterPlan;
+use vidalia_node::files::write_json;
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
-use vidalia_types::SiteId;
+use vidalia_types::{
+    AccountId, ByteString, CommodityId, Issuance, Operation, OperatorId, Signer, SiteId, Unit,
+};
 
 use crate::{
-    harness::{RECEIPT_COUNT, TestCluster, Workspace},
+    faulty_operator::{replace_operator, send_binary},
+    harness::{EXECUTABLE, RECEIPT_COUNT, TestCluster, Workspace},
     spreadsheets::{check_text, import_rows, transfer_rows},
 };
 
@@ -92,6 +107,112 @@ async fn check_limit_of_totals_before_import() {
     let report = import_rows(workspace, &build_rows(257 - existing_count), "--dry-run", 1);
     check_text(report, "limit of 256");
     import_rows(workspace, &build_rows(256 - existing_count), "", 0);
+}
+
+#[tokio::test]
+async fn refuse_transfer_by_number_that_site_has_repeated() {
+    let cluster = TestCluster::start().await;
+    let (workspace, client) = (&cluster.workspace, cluster.create_client());
+    // Other software issues these. Receipt 14 is generated with the last number.
+    let issuances = (["0017", "17", "18", "T-00000014"]
+        .into_iter()
+        .zip(RECEIPT_COUNT..))
+    .map(|(number, serial)| {
+        Operation::Issue(Box::new(Issuance {
+            site: SiteId(0),
+            serial,
+            holder: AccountId(14),
+            pledgee: None,
+            commodity: CommodityId(0),
+            quantity: 1,
+            unit: Unit::Gram,
+            terms: ByteString(json!({"receipt_number": number}).to_string().into()),
+        }))
+    });
+    let (key, signer) = (
+        derive_test_account_key(AccountId(0)),
+        Signer::Account(AccountId(0)),
+    );
+    let request = client
+        .sign_operations(&key, signer, issuances.collect())
+        .await;
+    client.submit_request(&request.unwrap()).await.unwrap();
+    let sales = "receipt_number,to\n17,9\n18,9\nT-00000014,9";
+    let report = transfer_rows(workspace, sales, "--site 0", 1);
+    let errors = report["errors"].as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(errors.iter().map(|error| &error["line"])),
+        [2, 4]
+    );
+    check_text(report, "more than once");
+    let sales = format!("receipt_id,receipt_number,to\n{},17,9", RECEIPT_COUNT + 1);
+    transfer_rows(workspace, &sales, "", 0);
+}
+
+#[tokio::test]
+#[ignore = "needs the program faketime"]
+async fn issue_with_date_of_registry_despite_slow_clock() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_command("devnet-key --directory net --account 0 --output key", 0);
+    let get_today = || Offset::UTC.to_datetime(Timestamp::now()).date();
+    let first_date = get_today();
+    let output = Command::new("faketime")
+        .args(["--exclude-monotonic", "-f", "-400d", EXECUTABLE])
+        .args(format!("{ISSUE} --quantity 5t --registry net/registry.json --key key").split(' '))
+        .current_dir(workspace.get_path("."))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report = workspace.check_receipt(RECEIPT_COUNT, "").to_string();
+    let has_date = [first_date, get_today()].map(|date| report.contains(&format!("{date}\\\"")));
+    assert!(has_date.contains(&true), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_transfer_file_with_pruned_titles() {
+    let plan = ClusterPlan {
+        operators: Some(1),
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let workspace = &cluster.workspace;
+    transfer_rows(workspace, "receipt_id,to\n14,9\n64,9", "", 0);
+    for (account, id) in [(9, 14), (9, 64), (10, 64)] {
+        workspace.check_write(
+            account,
+            &format!("transfer --receipt {id} --to {}", account + 1),
+            0,
+        );
+    }
+    // The proxy has only the last two requests of each title.
+    let api_url = cluster.get_url(OperatorId(0), "");
+    let forward_call = async move |method: Method, uri: Uri, body: Bytes| {
+        if uri
+            .query()
+            .is_some_and(|query| query.contains("last_height"))
+        {
+            let refusal = json!({"code": "period_expired", "message": "pruned"});
+            return (StatusCode::GONE, refusal.to_string().into_bytes());
+        }
+        let mut response = send_binary(method, format!("{api_url}{uri}"), body.into()).await;
+        if uri.path().ends_with("/title") {
+            let mut page: Value = serde_json::from_slice(&response).unwrap();
+            let requests = page["requests"].as_array_mut().unwrap();
+            requests.drain(..requests.len() - 2);
+            page["test_genesis"].take();
+            response = page.to_string().into_bytes();
+        }
+        (StatusCode::OK, response)
+    };
+    let registry = replace_operator(&cluster, Router::new().fallback(forward_call)).await;
+    write_json(&workspace.get_path("net/registry.json"), &registry).unwrap();
+    let report = transfer_rows(workspace, "receipt_id,to\n14,9\n64,9", "", 1);
+    assert_eq!(
+        [&report["existing_count"], &report["errors"][0]["line"]],
+        [1, 3]
+    );
+    check_text(report, "is pruned");
 }
 
 /// The content of `KEY_FILE.issued`, whose first 32 bytes identify the registry and the site.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use jiff::{Timestamp, civil::Date, tz::Offset};
+use jiff::{civil::Date, tz::Offset};
 use serde_json::json;
 use vidalia_book::{
     Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Row, Totals, ValueError,
@@ -154,6 +154,7 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
 }
 
 impl IssueArguments {
+    /// Without `issue_date`, the entry has a placeholder of the same length.
     fn build_entry(&self) -> Result<Entry, ValueError> {
         let entry = Entry {
             receipt_number: self.receipt_number.clone(),
@@ -163,8 +164,7 @@ impl IssueArguments {
             grade: self.grade.clone(),
             mass: self.quantity.to_mass(self.commodity)?,
             unit: self.quantity.unit.resolve_bushel(None, self.commodity),
-            issue_date: (self.issue_date)
-                .unwrap_or_else(|| Offset::UTC.to_datetime(Timestamp::now()).date()),
+            issue_date: self.issue_date.unwrap_or_default(),
             further_fields: self.field.iter().cloned().collect(),
         };
         entry.build_issuance(SiteId(0), 0).map(|_| entry)
@@ -177,12 +177,15 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
     let mut totals = Totals::default();
     totals.add_mass(entry.commodity, entry.unit, entry.mass);
     let unit_weights = totals.list_unit_weights();
-    let rows = [Row {
+    let mut rows = [Row {
         line: 0,
         value: entry,
     }];
     let mut issuer = Issuer::open(&arguments.signer, ProofTarget::get_current()).await?;
-    issuer.has_default_date = arguments.issue_date.is_none();
+    if arguments.issue_date.is_none() {
+        issuer.has_default_date = true;
+        rows[0].value.issue_date = issuer.get_current_date(Offset::UTC)?;
+    }
     let plan = issuer.plan_rows(&rows).await?;
     ensure!(
         issuer.find_cancelled_lines(&plan).await?.is_empty(),

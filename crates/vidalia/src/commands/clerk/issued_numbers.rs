@@ -3,7 +3,10 @@
 //! Terms never change, so what has been verified once is cached in a file beside the key.
 //! A restart can drop issued receipts, so the cache is valid only for a prefix of the terms tree.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -73,7 +76,10 @@ pub struct IssuedNumbers {
     pub next_serial: u64,
     /// `compute_prefix_hash` of the last serial, or `None` if only its acknowledgment is known.
     prefix_hash: Option<Hash>,
+    /// The first receipt of each number.
     receipts: BTreeMap<Digest, IssuedReceipt>,
+    /// The numbers that other software has issued again.
+    repeated_numbers: BTreeSet<Digest>,
     #[borsh(skip)]
     last_receipt: Option<IssuedReceipt>,
     #[borsh(skip)]
@@ -128,6 +134,7 @@ impl IssuedNumbers {
             next_serial: generated_count,
             prefix_hash: None,
             receipts: BTreeMap::new(),
+            repeated_numbers: BTreeSet::new(),
             last_receipt: None,
             cached_serial: generated_count,
         })
@@ -229,12 +236,22 @@ impl IssuedNumbers {
         };
         (self.prefix_hash, self.last_receipt) = (None, Some(receipt));
         if let Some(number) = receipt_number {
-            self.receipts
-                .entry(compute_digest(build_number_key(number).as_bytes()))
-                .or_insert(receipt);
+            let key = compute_digest(build_number_key(number).as_bytes());
+            if self.find_receipt(number).is_some() {
+                self.repeated_numbers.insert(key);
+            } else {
+                self.receipts.insert(key, receipt);
+            }
         }
     }
 
+    /// Returns whether the site has issued more than one receipt with `receipt_number`.
+    pub fn is_repeated(&self, receipt_number: &str) -> bool {
+        let key = compute_digest(build_number_key(receipt_number).as_bytes());
+        self.repeated_numbers.contains(&key)
+    }
+
+    /// Returns the first receipt with `receipt_number`.
     pub fn find_receipt(&self, receipt_number: &str) -> Option<IssuedReceipt> {
         let key = build_number_key(receipt_number);
         let generated_id = key
@@ -258,13 +275,21 @@ mod tests {
     #[test]
     fn decode_cache_of_version_3() {
         let entry = (compute_digest(b"number"), 4u64, compute_digest(b"terms"));
-        let bytes = vidalia_types::encode(&([1u8; 32], 2u64, 3u64, Some([5u8; 32]), vec![entry]));
+        let bytes = vidalia_types::encode(&(
+            [1u8; 32],
+            2u64,
+            3u64,
+            Some([5u8; 32]),
+            vec![entry],
+            vec![entry.0],
+        ));
         let cache: IssuedNumbers = vidalia_types::decode(&bytes).unwrap();
         assert_eq!(
             (cache.scope, cache.generated_count, cache.next_serial),
             (Hash([1; 32]), 2, 3)
         );
         assert_eq!(cache.prefix_hash, Some(Hash([5; 32])));
+        assert!(cache.is_repeated("number"));
         let receipt = cache.receipts[&entry.0];
         assert!(receipt.id == ReceiptId(4) && receipt.has_terms(b"terms"));
     }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result};
-use jiff::{Timestamp, tz::Offset};
+use jiff::{Timestamp, civil::Date, tz::Offset};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
 use vidalia_cli::{
     failure::RejectedError,
@@ -123,11 +123,16 @@ impl Issuer {
         Ok(plan)
     }
 
-    /// Refuses each of `rows` whose date has begun nowhere at the time of the proved checkpoint.
-    fn check_dates(&self, rows: &[&Row<Entry>]) -> Result<Vec<RowError>> {
+    /// Returns the date at `offset` by the proved checkpoint, because the device's clock may be wrong.
+    pub fn get_current_date(&self, offset: Offset) -> Result<Date> {
         let now =
             Timestamp::from_millisecond(self.site.checkpoint.period.get_end_ms().try_into()?)?;
-        let today = EARLIEST_OFFSET.to_datetime(now).date();
+        Ok(offset.to_datetime(now).date())
+    }
+
+    /// Refuses each of `rows` whose date has begun nowhere at the time of the proved checkpoint.
+    fn check_dates(&self, rows: &[&Row<Entry>]) -> Result<Vec<RowError>> {
+        let today = self.get_current_date(EARLIEST_OFFSET)?;
         let message = format!("the date is in the future; expected {today} or earlier");
         Ok((rows.iter().filter(|row| row.value.issue_date > today))
             .map(|row| RowError::new(row.line, "issue_date", row.value.issue_date, &message))

@@ -87,18 +87,17 @@ impl Planner<'_> {
                 numbers.save_cache(client, site, key_file).await;
                 site_numbers.insert(site, numbers);
             }
-            let find_by_number = || {
-                Some(
-                    site_numbers
-                        .get(&site?)?
-                        .find_receipt(row.value.receipt_number.as_ref()?)?
-                        .id,
-                )
-            };
-            let Some(id) = id
-                .filter(|id| id.0 < signer.state.receipts.size)
-                .or_else(|| find_by_number().filter(|_| id.is_none()))
-            else {
+            let lookup = (site.filter(|_| id.is_none()))
+                .and_then(|site| site_numbers.get(&site))
+                .zip(row.value.receipt_number.as_deref());
+            if lookup.is_some_and(|(numbers, number)| numbers.is_repeated(number)) {
+                let message = "the site has issued this number more than once; name the receipt by receipt_id";
+                self.add_error(row, message);
+                continue;
+            }
+            let Some(id) = (id.filter(|id| id.0 < signer.state.receipts.size)).or_else(|| {
+                lookup.and_then(|(numbers, number)| Some(numbers.find_receipt(number)?.id))
+            }) else {
                 self.add_error(row, "the receipt does not exist");
                 continue;
             };
