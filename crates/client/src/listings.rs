@@ -5,11 +5,15 @@ use vidalia_types::{
     AccountId, Height, Period, ReceiptId, ReceiptProof, ReceiptStatus, SiteProof,
     api::ErrorCode,
     queries::{
-        ChangeFilter, ChangePage, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, get_first_cursor,
+        ChangeFilter, ChangePage, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, get_cursor_height,
+        get_first_cursor,
     },
 };
 
 use crate::{Client, ProofTarget, ReadError, transport::WAIT_MS};
+
+/// The range of a page of changes after operators have refused a longer one.
+const MAX_SCANNED_HEIGHTS: u64 = 8_192;
 
 /// One page of the receipts that an account holds or has in pledge at the end of `period`.
 #[derive(Clone, Debug)]
@@ -164,7 +168,25 @@ impl Client {
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
         let path = build_changes_path(query, &filter);
-        self.fetch_change_page(&path, query, last_height).await
+        let (first, mut end) = (get_cursor_height(query.cursor.unwrap_or(0)), last_height);
+        loop {
+            let span = end.0.saturating_sub(first.0);
+            match self.fetch_change_page(&path, query, end).await {
+                // An operator without the index scans only a limited range for an account.
+                Err(ReadError::Refused(error))
+                    if filter.account.is_some()
+                        && span > 0
+                        && (error.code == ErrorCode::Disabled || span > MAX_SCANNED_HEIGHTS) =>
+                {
+                    end = Height(first.0 + (span / 2).min(MAX_SCANNED_HEIGHTS));
+                }
+                result => {
+                    let mut page = result?;
+                    page.has_more |= end < last_height;
+                    return Ok(page);
+                }
+            }
+        }
     }
 
     /// Returns a page of the changes of receipt `id` up to `last_height`.

@@ -15,6 +15,10 @@ pub enum HistoryError {
     Repairing(Height),
     #[error("the log does not determine the results of the block at height {0}")]
     Ambiguous(Height),
+    #[error(
+        "this operator has no index of height {0} and scans no further; use a lower last_height"
+    )]
+    Unindexed(Height),
     #[error(transparent)]
     Unavailable(StorageError),
     #[error(transparent)]

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
-use vidalia_types::{BlockDigest, Height, queries::ChangeKind};
+use vidalia_types::{BlockDigest, Height};
 
 use crate::{
     HistoryError, HistoryResult,
@@ -96,9 +96,7 @@ fn push_entries(block: &ExecutedBlock, offset: u64, entries: &mut Vec<Entry>) {
         entries.push(Key::from_request(&request.compute_id()).to_entry(offset));
         for change in request.changes {
             let receipts = change.receipt.iter().chain(&change.parts).copied();
-            let keys = (receipts.map(Key::from_receipt))
-                .chain(change.iterate_accounts().map(Key::from_account))
-                .chain((change.kind == ChangeKind::Enforce).then_some(Key::ENFORCEMENT));
+            let keys = (receipts.map(Key::from_receipt)).chain(Key::iterate_filter_keys(change));
             entries.extend(keys.map(|key| key.to_entry(offset)));
         }
     });

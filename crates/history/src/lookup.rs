@@ -4,7 +4,6 @@ use vidalia_types::{
     Height, ReceiptId, RequestId,
     queries::{
         Change, ChangeFilter, ChangeKind, ChangePage, PageQuery, RequestHistory, get_cursor_height,
-        get_first_cursor,
     },
 };
 
@@ -12,8 +11,7 @@ use crate::{
     HistoryError, HistoryIndex, HistoryResult,
     block::{ExecutedBlock, read_execution},
     entry::Key,
-    feed::{fill_page, get_start_cursor, read_changes, select_end, start_page},
-    index::MAX_HEIGHTS,
+    feed::{fill_sparse_page, get_start_cursor, read_changes, select_end, start_page},
 };
 
 impl HistoryIndex {
@@ -49,8 +47,7 @@ impl HistoryIndex {
         query: PageQuery,
         last_height: Option<Height>,
     ) -> HistoryResult<ChangePage> {
-        let accounts = filter.account.iter().chain(&filter.released_by).copied();
-        let keys = Vec::from_iter(accounts.map(Key::from_account).chain([Key::ENFORCEMENT]));
+        let keys = Key::from_filter(&filter);
         let start = get_cursor_height(get_start_cursor(query));
         if filter.account.is_some() && start >= self.get_indexed_range().start {
             let is_match = |change: &Change| filter.is_match(change);
@@ -76,12 +73,8 @@ impl HistoryIndex {
         let end = select_end(last_height, searched.end)?;
         heights.retain(|height| *height < end);
         let mut page = start_page(query, searched.start);
-        let is_truncated = heights.len() >= MAX_HEIGHTS;
-        fill_page(&mut page, &self.log, heights, query, is_match)?;
-        page.has_more |= is_truncated;
-        if !page.has_more {
-            page.next_cursor = page.next_cursor.max(get_first_cursor(end));
-        }
+        let blocks = (heights.into_iter()).map(|height| ExecutedBlock::read(&self.log, height));
+        fill_sparse_page(&mut page, blocks, end, query, is_match)?;
         Ok(page)
     }
 

@@ -658,3 +658,52 @@ fn keep_run_whose_last_execution_record_is_corrupt() {
     harness.open_index(SETTINGS).run_maintenance().unwrap();
     assert_eq!(harness.directory.list_files().unwrap(), names);
 }
+
+/// Returns a log with `block_count` blocks, in which every `interval`-th pays account 3.
+fn build_sparse_history(block_count: u32, interval: u32) -> Harness {
+    let mut harness = Harness::new(11);
+    for nonce in 0..block_count {
+        let payment = (nonce % interval == 0).then(|| {
+            let (request, _) = build_request(nonce, vec![build_transfer(1, 3)]);
+            (request, Some(Outcome::Committed))
+        });
+        harness.log.append_block(payment.as_slice());
+    }
+    harness
+}
+
+#[test]
+fn end_scanned_and_indexed_account_page_at_the_same_cursor() {
+    let harness = build_sparse_history(12_000, 10);
+    let (index, reader) = (harness.open_index(SETTINGS), harness.log.log.get_reader());
+    catch_up(&index);
+    let query = PageQuery {
+        cursor: None,
+        limit: Some(5_000),
+    };
+    // The index also selects the blocks in which a pledgee of `released_by` does anything else.
+    for (account, released_by) in [(3, vec![]), (4, vec![]), (4, vec![AccountId(1)])] {
+        let account = Some(AccountId(account));
+        let filter = ChangeFilter {
+            account,
+            released_by,
+        };
+        for last_height in [9_000, 10_231, 12_000].map(|height| Some(Height(height))) {
+            let scanned = read_changes(&reader, query, filter.clone(), last_height);
+            let indexed = index.read_filtered_changes(filter.clone(), query, last_height);
+            assert!(
+                scanned.unwrap() == indexed.unwrap(),
+                "{filter:?} up to {last_height:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn refuse_account_page_whose_scan_exceeds_its_limit() {
+    let harness = build_sparse_history(33_000, 33_000);
+    let filter = ChangeFilter::from_account(Some(AccountId(3)));
+    let (reader, last_height) = (harness.log.log.get_reader(), Some(Height(33_000)));
+    let error = read_changes(&reader, PageQuery::default(), filter, last_height).unwrap_err();
+    assert!(error.to_string().contains("last_height"), "{error}");
+}

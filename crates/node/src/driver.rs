@@ -140,6 +140,9 @@ impl<C: Core> Driver<C> {
                 Action::Throttle { peer, duration_ms } => self
                     .transport
                     .pause_lane(peer, Duration::from_millis(duration_ms)),
+                Action::PublishCheckpoint(checkpoint) => {
+                    self.handle.feed.publish_checkpoint(checkpoint)
+                }
                 Action::Notify => self.notify_clients(),
             }
         }

@@ -74,6 +74,7 @@ impl From<HistoryError> for ApiError {
             HistoryError::Pruned(_) | HistoryError::Ambiguous(_) => {
                 Self::new(ErrorCode::PeriodExpired, error)
             }
+            HistoryError::Unindexed(_) => Self::new(ErrorCode::Disabled, error),
             HistoryError::Behind(_)
             | HistoryError::Damaged(_)
             | HistoryError::Repairing(_)

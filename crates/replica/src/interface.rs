@@ -9,7 +9,7 @@ use vidalia_ledger::{Ledger, LedgerError, LedgerResult};
 use vidalia_storage::{ArchiveStore, FileSystem, StorageError, StorageResult};
 use vidalia_sync::catch_up::CatchUpLimits;
 use vidalia_types::{
-    BlsPublicKey, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
+    BlsPublicKey, Checkpoint, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
 };
 
 use crate::{
@@ -103,6 +103,8 @@ pub enum Action {
         peer: OperatorId,
         duration_ms: u64,
     },
+    /// The frontend has this new checkpoint, which may be of an earlier period than its newest.
+    PublishCheckpoint(Checkpoint),
     /// The frontend has a new checkpoint or block signature.
     Notify,
 }

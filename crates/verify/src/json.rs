@@ -27,6 +27,7 @@ fn parse_limited_document<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     max_bytes: usize,
 ) -> Result<T, VerifyError> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     if bytes.len() > max_bytes {
         return Err(VerifyError::Malformed(format!(
             "expected at most {max_bytes} bytes"

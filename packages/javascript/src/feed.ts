@@ -2,6 +2,7 @@
 
 import { type Change, getFirstCursor, parseChange } from "./changes.js";
 import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
+import { RefusedError } from "./errors.js";
 import type { Integer } from "./expectation.js";
 import { type OperatorPool, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
 import { HASH } from "./formats.js";
@@ -12,6 +13,9 @@ import { Semaphore } from "./semaphore.js";
 import { AccountTracker, type ChangePage } from "./tracker.js";
 import { fetchJson } from "./transport.js";
 
+const MAX_PLEDGEES = 256;
+/** The range of a page after operators have refused a longer one. */
+const MAX_SCANNED_HEIGHTS = 8_192n;
 const TRACKER_LOCKS = new WeakMap<AccountTracker, Semaphore>();
 
 export interface ChangeQuery {
@@ -36,7 +40,9 @@ function buildPath(query: ChangeQuery): string {
 }
 
 function buildQuery(tracker: AccountTracker): ChangeQuery {
-  return { cursor: tracker.cursor, account: tracker.account, releasedBy: tracker.listPledgees() };
+  const [{ cursor, account }, releasedBy] = [tracker, tracker.listPledgees()];
+  // The whole feed has the releases of any number of pledgees.
+  return releasedBy.length <= MAX_PLEDGEES ? { cursor, account, releasedBy } : { cursor };
 }
 
 export function parseChangePage(value: unknown): ChangePage {
@@ -51,6 +57,27 @@ export function parseChangePage(value: unknown): ChangePage {
 }
 
 export async function fetchChangePage(
+  pool: OperatorPool,
+  roster: Roster,
+  query: ChangeQuery,
+  lastHeight: bigint,
+): Promise<ChangePage> {
+  const firstHeight = U64.parseValue(query.cursor ?? 0, "cursor") / getFirstCursor(1n);
+  for (let endHeight = lastHeight; ;) {
+    const span = endHeight - firstHeight;
+    try {
+      const page = await fetchAgreedPage(pool, roster, query, endHeight);
+      return { ...page, has_more: page.has_more || endHeight < lastHeight };
+    } catch (error) {
+      // An operator without the index scans only a limited range for an account.
+      if (!(error instanceof RefusedError)) throw error;
+      if (span <= (error.code === "disabled" ? 0n : MAX_SCANNED_HEIGHTS)) throw error;
+      endHeight = firstHeight + (span / 2n < MAX_SCANNED_HEIGHTS ? span / 2n : MAX_SCANNED_HEIGHTS);
+    }
+  }
+}
+
+async function fetchAgreedPage(
   pool: OperatorPool,
   roster: Roster,
   query: ChangeQuery,

@@ -6,6 +6,7 @@ import { UnavailableError } from "./errors.js";
 import {
   type Freshness,
   type Integer,
+  MAX_CHECKPOINT_AGE_MS,
   MAX_CLOCK_SKEW_MS,
   checkPeriod,
   getAgeMs,
@@ -141,8 +142,11 @@ export class FreshReader {
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {
-          if (stated < minPeriod)
-            throw new PendingError(`expected period ${minPeriod} or later, got ${stated}`);
+          // A server that returns a stale checkpoint must not end the exchange.
+          const oldestPeriod = getPeriod(clock.getTimeMs() - MAX_CHECKPOINT_AGE_MS) + 1n;
+          const expected = isExact ? minPeriod : getMaximum(minPeriod, oldestPeriod);
+          if (stated < expected)
+            throw new PendingError(`expected period ${expected} or later, got ${stated}`);
           return (period = isExact ? minPeriod : stated);
         });
         return { value, period };

@@ -8,17 +8,20 @@ export const MAX_DOCUMENT_BYTES = 256 * 1024;
 export const MAX_LARGE_DOCUMENT_BYTES = 500 * 1024 * 1024;
 /** Holds a batch proof with the longest terms. */
 export const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
+const BYTE_ORDER_MARK = [0xef, 0xbb, 0xbf];
 const MAX_DEPTH = 32;
 /** In valid JSON: a string, a bracket or a literal. Commas, colons and whitespace are skipped. */
 const TOKEN_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s,:[\]{}"]+/gs;
 const UNSIGNED_INTEGER_PATTERN = /^\d{1,20}$/;
 
 function decodeText(input: string | Uint8Array, maxBytes: number): string {
-  const bytes = typeof input === "string" ? new TextEncoder().encode(input) : input;
+  let bytes = typeof input === "string" ? new TextEncoder().encode(input) : input;
+  if (BYTE_ORDER_MARK.every((byte, index) => bytes[index] === byte))
+    bytes = bytes.subarray(BYTE_ORDER_MARK.length);
   if (bytes.length > maxBytes) {
     throw new RangeError(`expected at most ${maxBytes} bytes, got ${bytes.length}`);
   }
-  // `ignoreBOM` keeps a byte-order mark in the text, where it is a syntax error.
+  // `ignoreBOM` keeps a second byte-order mark in the text, where it is a syntax error.
   return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
 }
 

@@ -3,6 +3,7 @@
 import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { type Change, listChangedReceipts, listChanges } from "./changes.js";
+import { U64 } from "./codec.js";
 import { VerifyError, checkEqual } from "./errors.js";
 import { type Integer, PERIOD_MS } from "./expectation.js";
 import { BLOCK_RECORD, REQUEST_RESULT, type Receipt, type SignedState } from "./formats.js";
@@ -116,8 +117,9 @@ export function checkTitle(proof: TitleProof): Title {
   return reached ? throwGapError(reached) : { proof, changes, receipt: proof.current.receipt };
 }
 
-/** Returns the record of the receipt after all blocks up to the Unix time `timeMs`. */
-export function findReceiptAt({ proof, changes }: Title, timeMs: Integer): Receipt {
+/** Returns the record of the receipt after all blocks up to the Unix time `atMs`. */
+export function findReceiptAt({ proof, changes }: Title, atMs: Integer): Receipt {
+  const timeMs = U64.parseValue(atMs, "atMs");
   const [current, state] = [proof.current.receipt, proof.test_genesis?.test_state];
   const records: { startMs: bigint; receipt: Receipt }[] = [];
   if (state && current.id < state.receipt_count) {

@@ -71,3 +71,12 @@ test("track and reconcile each feed", () => {
     assert.deepEqual(JSON.parse(formatJson(actual)), expected, name);
   }
 });
+
+test("refuse a time of a title that is no integer", () => {
+  const { text } = getDocument("generated_title");
+  for (const atMs of [null, "", false])
+    assert.throws(
+      () => verifier.verifyTitleProof(text, { receipt: 0, period: 900_000_000 }, atMs as never),
+      /atMs/,
+    );
+});

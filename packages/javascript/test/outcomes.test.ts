@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import type { Client } from "vidalia-client";
+import { Client } from "vidalia-client";
 
 import {
   NOW_MS,
+  PROOF,
   REQUEST,
   acknowledgeWith,
   createClient,
@@ -14,7 +15,13 @@ import {
   refuseRequest,
   respondNever,
 } from "./mock-client.js";
-import { type Behavior, refuseWith, respondWith, routeByPath } from "./mock-operators.js";
+import {
+  type Behavior,
+  refuseWith,
+  respondWith,
+  routeByPath,
+  startOperators,
+} from "./mock-operators.js";
 import { getDocument } from "./vectors.js";
 
 const REQUEST_PATH = `/v1/requests/${REQUEST.id}`;
@@ -104,3 +111,27 @@ test(
     );
   },
 );
+
+test("fetch a named period past restarted operators", async (context) => {
+  const [restarted, others] = [
+    refuseWith("period_expired"),
+    [1, 2].map(() => failOnce(respondWith(PROOF))),
+  ];
+  const client = await createClient(context, [restarted, restarted, ...others]);
+  assert.equal((await client.fetchProof({ receipt: 2, period: 900_000_000 })).receipt.holder, 42);
+});
+
+test("report the expired period of a third of the operators at the timeout", async (context) => {
+  const codes = ["period_expired", "period_expired", "not_ready", "not_ready"];
+  const client = await createClient(context, codes.map(refuseWith), 3_000);
+  await assert.rejects(client.fetchTitle(2, { period: 899_999_000 }), { code: "period_expired" });
+});
+
+test("skip a stale proof after an old acknowledgment", async (context) => {
+  const { operators: mirrors } = await startOperators(context, [respondWith(PROOF)]);
+  const registry = { ...(await startOperators(context, [refuseWith("not_found")])), mirrors };
+  const client = new Client(registry, { getTimeMs: () => NOW_MS + 60_000 });
+  const after = client.verifier.verifyAcknowledgment(getDocument("committed").text, REQUEST.id);
+  // The error is the answer of the operator.
+  await assert.rejects(client.fetchProof({ receipt: 2 }, { after }), { code: "not_found" });
+});

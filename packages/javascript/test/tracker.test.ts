@@ -7,8 +7,8 @@ import { test } from "node:test";
 import { AccountTracker, type Receipt, Verifier, formatJson } from "vidalia-client";
 
 import { parseChangePage } from "../src/feed.js";
-import { createClient } from "./mock-client.js";
-import { respondWith, routeByPath } from "./mock-operators.js";
+import { PROOF, createClient } from "./mock-client.js";
+import { type Behavior, refuseWith, respondWith, routeByPath } from "./mock-operators.js";
 import { HISTORY_VECTORS, getDocument, readVectorFile } from "./vectors.js";
 
 const ACCOUNT_PROOF = getDocument("account").text;
@@ -60,4 +60,45 @@ test("apply an enforcement to records that JSON.parse has restored", () => {
   const changes = tracker.applyPage(parseChangePage(getFeedPage("enforcement")));
   assert.deepEqual([changes.length, [...tracker.receipts.keys()]], [1, [3n]]);
   assert.throws(() => new AccountTracker(4, cursor, [{ id: "4" } as never]), { code: "malformed" });
+});
+
+/** The feed has no change. `refuseQuery` returns the error code for a query, if any. */
+function buildFeedOperator(refuseQuery: (query: URLSearchParams) => string | undefined): Behavior {
+  const listChanges: Behavior = (url) => {
+    const query = new URLSearchParams(url.split("?")[1]);
+    const code = refuseQuery(query);
+    if (code) return refuseWith(code)(url);
+    const next_cursor = (BigInt(query.get("last_height") ?? 0) + 1n) << 20n;
+    const page = formatJson({ changes: [], next_cursor, has_more: false });
+    const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
+    return [200, query.has("digest") ? digest : page];
+  };
+  return routeByPath({ ...PROOF_ROUTE, "/v1/changes": listChanges });
+}
+
+test("follow receipts of more pledgees than a query names", async (context) => {
+  const operator = buildFeedOperator((query) =>
+    (query.get("released_by") ?? "").split(",").length > 256 ? "malformed_request" : undefined,
+  );
+  const { receipt } = JSON.parse(PROOF) as { receipt: Receipt };
+  const records = Array.from({ length: 257 }, (_, index) => ({
+    ...receipt,
+    id: BigInt(index),
+    holder: 1,
+    pledgee: 2 + index,
+  }));
+  const tracker = new AccountTracker(1, 0n, records);
+  await (await createClient(context, [operator])).pollAccountChanges(tracker);
+  assert.equal(tracker.cursor, END_CURSOR);
+});
+
+test("shorten a range that operators refuse to scan", async (context) => {
+  const operator = buildFeedOperator((query) =>
+    Number(query.get("last_height")) - (Number(query.get("cursor")) >> 20) > 1
+      ? "disabled"
+      : undefined,
+  );
+  const tracker = new AccountTracker(1, 0n, []);
+  await (await createClient(context, [operator])).pollAccountChanges(tracker);
+  assert.equal(tracker.cursor, END_CURSOR);
 });

@@ -8,6 +8,8 @@ import pytest
 from mock_operators import (
     NOT_READY,
     NOW_MS,
+    PROOF,
+    PROOF_PATH,
     REQUEST,
     ClientFactory,
     Reply,
@@ -89,3 +91,25 @@ def test_look_up_expired_requests_of_page_within_one_timeout(create_client: Clie
     names = [type(result).__name__ for result in client.submit_requests([*requests, REQUEST])]
     assert names == ["UnknownOutcomeError"] * 100 + ["Acknowledgment"]
     assert time.monotonic() - started_at < 8
+
+
+def test_fetch_named_period_past_restarted_operators(create_client: ClientFactory) -> None:
+    restarted = ([build_refusal("period_expired")] for _ in range(2))
+    client = create_client(*restarted, *([NOT_READY, (200, PROOF)] for _ in range(2)))
+    assert client.fetch_proof(2, period=900_000_000).receipt.holder == 42
+
+
+def test_report_expired_period_of_a_third_at_timeout(create_client: ClientFactory) -> None:
+    expired = ([build_refusal("period_expired")] for _ in range(2))
+    client = create_client(*expired, [NOT_READY], [NOT_READY], timeout_s=3)
+    with pytest.raises(RefusedError, match="period_expired"):
+        client.fetch_title(2, period=899_999_000)
+
+
+def test_skip_stale_proof_after_old_acknowledgment(create_client: ClientFactory) -> None:
+    client = create_client(
+        {PROOF_PATH: [build_refusal("not_found")]}, mirrors=([(200, PROOF)],), clock_error_ms=60_000
+    )
+    after = client.verifier.verify_acknowledgment(TEXTS["committed"], REQUEST.id)
+    with pytest.raises(RefusedError):  # The answer of the operator.
+        client.fetch_proof(2, after=after)

@@ -1,22 +1,29 @@
 """A tracker returns each change once."""
 
 import json
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from hashlib import sha256
 from threading import Barrier
+from urllib.parse import parse_qs
 
 import pytest
 
 from mock_operators import (
+    PROOF,
     ClientFactory,
     Reply,
+    Responder,
     Routes,
+    build_refusal,
     report_members,
     select_script,
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import FEED_CASES, TEXTS
-from vidalia import AccountTracker, UnavailableError
+from vidalia import AccountTracker, Receipt, UnavailableError
+from vidalia.codec import parse_struct
 
 ACCOUNT_PROOF = json.loads(TEXTS["account"])
 END_CURSOR = (ACCOUNT_PROOF["state"]["height"] + 1) << 20
@@ -47,3 +54,41 @@ def test_refuse_portfolio_from_before_cursor(create_client: ClientFactory) -> No
     with pytest.raises(UnavailableError, match=f"cursor {END_CURSOR + 1}"):
         create_client(dict(PROOF_ROUTES), timeout_s=2).reconcile_account(tracker)
     assert tracker.cursor == END_CURSOR + 1
+
+
+def build_feed_operator(refuse_query: Callable[[dict[str, list[str]]], str | None]) -> Responder:
+    """The feed has no change. `refuse_query` returns the error code for a query, if any."""
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if not url.startswith("/v1/changes"):
+            return select_script(PROOF_ROUTES | report_members([]), url, body)[0]
+        query = {"last_height": ["0"]} | parse_qs(url.partition("?")[2])
+        if code := refuse_query(query):
+            return build_refusal(code)
+        next_cursor = (int(query["last_height"][0]) + 1) << 20
+        page = json.dumps({"changes": [], "next_cursor": next_cursor, "has_more": False})
+        digest = json.dumps({"digest": sha256(page.encode()).hexdigest()})
+        return 200, digest if "digest" in query else page
+
+    return answer_call
+
+
+def test_follow_receipts_of_more_pledgees_than_a_query_names(create_client: ClientFactory) -> None:
+    def refuse_long_list(query: dict[str, list[str]]) -> str | None:
+        return "malformed_request" if query.get("released_by", [""])[0].count(",") >= 256 else None
+
+    record = parse_struct(Receipt, json.loads(PROOF)["receipt"], "receipt")
+    records = (replace(record, id=index, holder=1, pledgee=2 + index) for index in range(257))
+    tracker = AccountTracker(1, 0, records)
+    create_client(build_feed_operator(refuse_long_list)).poll_account_changes(tracker)
+    assert tracker.cursor == END_CURSOR
+
+
+def test_shorten_range_that_operators_refuse_to_scan(create_client: ClientFactory) -> None:
+    def refuse_long_scan(query: dict[str, list[str]]) -> str | None:
+        span = int(query["last_height"][0]) - (int(query["cursor"][0]) >> 20)
+        return "disabled" if span > 1 else None
+
+    tracker = AccountTracker(1, 0, [])
+    create_client(build_feed_operator(refuse_long_scan)).poll_account_changes(tracker)
+    assert tracker.cursor == END_CURSOR

@@ -28,7 +28,9 @@ def run_case(case: dict[str, Any]) -> None:
         arguments["site" if merged["kind"] == "site_proof" else "account"] = merged["id"]
     kind = "collateral" if {"receipts", "pledgee"} <= names else merged["kind"]
     verified = getattr(verifier, f"verify_{kind}")(text, **arguments)
-    assert json.loads(format_json(getattr(verified, "proof", verified))) == json.loads(text)
+    assert json.loads(format_json(getattr(verified, "proof", verified))) == json.loads(
+        text.encode()
+    )
 
 
 @pytest.mark.parametrize(
@@ -123,3 +125,9 @@ def test_refuse_each_seeded_byte_mutation() -> None:
         mutated[generator.randrange(len(mutated))] ^= generator.randrange(1, 128)
         with pytest.raises(VerifyError):
             VERIFIER.verify_receipt_proof(bytes(mutated), receipt=2)
+
+
+def test_refuse_time_of_title_that_is_no_integer() -> None:
+    text = HISTORY_VECTORS["documents"]["generated_title"]["text"]
+    with pytest.raises(VerifyError, match="at_ms"):
+        VERIFIER.verify_title_proof(text, receipt=0, at_ms=False)

@@ -64,7 +64,7 @@ paths:
   /v1/checkpoints/stream:
     get:
       operationId: streamCheckpoints
-      summary: The newest checkpoint and each later one, as server-sent events
+      summary: The newest checkpoint and each later one in the order of signing, as server-sent events
       responses:
         "200": {description: Events whose id is the period and whose data is the checkpoint, content: {text/event-stream: {schema: {type: string}}}}
   /v1/receipts/{id}/proof:

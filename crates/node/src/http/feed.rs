@@ -1,6 +1,6 @@
-//! The newest checkpoint, for any number of readers: polls, long polls and event streams.
+//! New checkpoints, for any number of readers: polls, long polls and event streams.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     body::Bytes,
@@ -10,13 +10,21 @@ use axum::{
         sse::{Event, KeepAlive},
     },
 };
-use tokio::sync::watch;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{
+    broadcast::{self, error::RecvError},
+    watch,
+};
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, MAX_WAIT_MS},
 };
 
 use super::{ApiError, ApiResult, CACHE_BRIEFLY};
+
+/// Exceeds the number of periods that are signed in a burst after an outage.
+const MAX_QUEUED_EVENTS: usize = 256;
 
 /// Returns the duration of a long poll whose `wait_ms` parameter is `wait_ms`.
 pub fn limit_wait(wait_ms: Option<u64>) -> Duration {
@@ -31,27 +39,50 @@ pub fn build_unsigned_error(period: Period) -> ApiError {
     )
 }
 
-/// The newest checkpoint and its JSON, which is encoded once.
-#[derive(Clone, Debug, Default)]
-pub struct CheckpointFeed(watch::Sender<Option<(Checkpoint, Bytes)>>);
+/// A checkpoint and its JSON, which is encoded once.
+type EncodedCheckpoint = (Checkpoint, Bytes);
+
+#[derive(Clone, Debug)]
+pub struct CheckpointFeed {
+    latest: watch::Sender<Option<EncodedCheckpoint>>,
+    events: broadcast::Sender<EncodedCheckpoint>,
+    /// The highest periods of `events`. Its lock orders publications and subscriptions.
+    published_periods: Arc<Mutex<BTreeSet<Period>>>,
+}
+
+impl Default for CheckpointFeed {
+    fn default() -> Self {
+        Self {
+            latest: watch::Sender::default(),
+            events: broadcast::Sender::new(MAX_QUEUED_EVENTS),
+            published_periods: Arc::default(),
+        }
+    }
+}
 
 impl CheckpointFeed {
-    /// Makes `checkpoint` the newest, unless its period is not later.
+    /// Sends `checkpoint` to the streams once, and makes it the newest if its period is later.
     pub fn publish_checkpoint(&self, checkpoint: Checkpoint) {
-        self.0.send_if_modified(|latest| {
-            let is_newer = latest
-                .as_ref()
-                .is_none_or(|(latest, _)| latest.period < checkpoint.period);
-            if is_newer {
-                let json = serde_json::to_vec(&checkpoint).expect("a checkpoint has a JSON form");
-                *latest = Some((checkpoint, json.into()));
-            }
-            is_newer
-        });
+        let mut periods = self.published_periods.lock();
+        if !periods.insert(checkpoint.period) {
+            return;
+        }
+        let json = serde_json::to_vec(&checkpoint).expect("a checkpoint has a JSON form");
+        let event = (checkpoint, Bytes::from(json));
+        if periods.last() == Some(&checkpoint.period) {
+            self.latest.send_replace(Some(event.clone()));
+        }
+        if periods.len() > MAX_QUEUED_EVENTS {
+            periods.pop_first();
+        }
+        self.events.send(event).ok();
     }
 
     pub fn get_latest(&self) -> Option<Checkpoint> {
-        self.0.borrow().as_ref().map(|(checkpoint, _)| *checkpoint)
+        self.latest
+            .borrow()
+            .as_ref()
+            .map(|(checkpoint, _)| *checkpoint)
     }
 
     /// Returns the newest checkpoint once its period is at least `min_period`.
@@ -65,7 +96,7 @@ impl CheckpointFeed {
                 .filter(|latest| latest.period >= min_period)
         };
         if get_match().is_none() && !timeout.is_zero() {
-            let mut receiver = self.0.subscribe();
+            let mut receiver = self.latest.subscribe();
             let update = receiver.wait_for(|latest| {
                 latest
                     .as_ref()
@@ -78,7 +109,7 @@ impl CheckpointFeed {
 
     /// Answers `GET /v1/checkpoints/latest`.
     pub fn build_latest_response(&self) -> ApiResult<Response> {
-        let json = self.0.borrow().as_ref().map(|(_, json)| json.clone());
+        let json = self.latest.borrow().as_ref().map(|(_, json)| json.clone());
         let json = json.ok_or_else(|| {
             ApiError::new(ErrorCode::NotSigned, "there is no checkpoint here yet")
         })?;
@@ -90,17 +121,36 @@ impl CheckpointFeed {
             .into_response())
     }
 
-    /// Answers `GET /v1/checkpoints/stream`. A slow reader skips checkpoints and buffers none.
+    /// Returns the newest checkpoint, and a receiver of those that are published after it.
+    fn subscribe_events(
+        &self,
+    ) -> (
+        Option<EncodedCheckpoint>,
+        broadcast::Receiver<EncodedCheckpoint>,
+    ) {
+        let _periods = self.published_periods.lock();
+        (self.latest.borrow().clone(), self.events.subscribe())
+    }
+
+    /// Answers `GET /v1/checkpoints/stream`: the newest checkpoint, then each later one in the order
+    /// of signing. A reader that is `MAX_QUEUED_EVENTS` behind skips the oldest.
     pub fn build_stream_response(&self) -> Response {
-        let mut receiver = self.0.subscribe();
-        receiver.mark_changed();
-        let events = futures_util::stream::unfold(receiver, |mut receiver| async move {
-            receiver.changed().await.ok()?;
-            let (checkpoint, json) = receiver.wait_for(Option::is_some).await.ok()?.clone()?;
-            let event = Event::default()
-                .id(checkpoint.period.to_string())
-                .data(String::from_utf8_lossy(&json));
-            Some((Ok::<_, Infallible>(event), receiver))
+        let (first, receiver) = self.subscribe_events();
+        let first_period = first.as_ref().map(|(checkpoint, _)| checkpoint.period);
+        let later = stream::unfold(receiver, move |mut receiver| async move {
+            loop {
+                match receiver.recv().await {
+                    Ok(event) if Some(event.0.period) > first_period => {
+                        return Some((event, receiver));
+                    }
+                    Ok(_) | Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => return None,
+                }
+            }
+        });
+        let events = stream::iter(first).chain(later).map(|(checkpoint, json)| {
+            let event = Event::default().id(checkpoint.period.to_string());
+            Ok::<_, Infallible>(event.data(String::from_utf8_lossy(&json)))
         });
         Sse::new(events)
             .keep_alive(KeepAlive::new())

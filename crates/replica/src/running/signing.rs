@@ -35,6 +35,7 @@ impl Running {
         if !self.executor.is_creating_view() {
             for checkpoint in self.unpublished_checkpoints.drain(..) {
                 host.frontend.publish_checkpoint(checkpoint);
+                host.actions.push(Action::PublishCheckpoint(checkpoint));
                 host.actions.push(Action::Notify);
             }
         }

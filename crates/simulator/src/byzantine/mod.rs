@@ -262,7 +262,10 @@ impl Core for ByzantineCore {
                     self.steering
                         .observe_own_message(now, &self.adversary, message);
                 }
-                Action::Run(_) | Action::Throttle { .. } | Action::Notify => {}
+                Action::Run(_)
+                | Action::Throttle { .. }
+                | Action::PublishCheckpoint(_)
+                | Action::Notify => {}
             }
             match action {
                 Action::Send { to, message } if !faults.is_empty() => {

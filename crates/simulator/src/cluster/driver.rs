@@ -279,6 +279,7 @@ impl Cluster<'_> {
                         .or_default();
                     *until_ms = (now_ms + duration_ms).max(*until_ms);
                 }
+                Action::PublishCheckpoint(_) => {}
                 Action::Notify => self.notify_clients(index)?,
             }
         }

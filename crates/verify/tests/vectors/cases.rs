@@ -67,7 +67,7 @@ const MALFORMED_EDITS: &[(&str, &str, &str)] = &[
         r#""__proto__":{},"holder""#,
     ),
     ("trailing comma", r#""7b7d""#, r#""7b7d","#),
-    ("byte-order mark", "{", "\u{feff}{"),
+    ("two byte-order marks", "{", "\u{feff}\u{feff}{"),
 ];
 
 fn add_syntax_cases(suite: &mut Suite) {
@@ -76,6 +76,7 @@ fn add_syntax_cases(suite: &mut Suite) {
         suite.add_text_case("pledged", name, &text.replacen(old, new, 1), "malformed");
     }
     for (name, edited, result) in [
+        ("byte-order mark", format!("\u{feff}{text}"), "valid"),
         (
             "whitespace",
             text.replacen(":42", " :\r\n\t42 ", 1),

@@ -24,6 +24,7 @@ use vidalia_replica::ServingState;
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, ProofsResponse},
+    limits::MAX_BACKLOG_PERIODS,
 };
 
 use super::registry::RegistryArguments;
@@ -38,6 +39,8 @@ const MAX_CHECKPOINT_READS: usize = 16;
 /// One client address gets this fraction of either.
 const ADDRESS_SHARE_DIVISOR: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay doubles before each attempt to fill a gap, so the last one is after about 2 minutes.
+const GAP_ATTEMPT_COUNT: u32 = 7;
 
 #[derive(Debug, clap::Args)]
 pub struct MirrorArguments {
@@ -84,6 +87,11 @@ impl Mirror {
         loop {
             match result {
                 Ok(checkpoint) => {
+                    if let Some(previous) = self.feed.get_latest()
+                        && previous.period.get_next() < checkpoint.period
+                    {
+                        tokio::spawn(self.clone().fill_gap(previous.period, checkpoint.period));
+                    }
                     self.checkpoints.insert(checkpoint.period, checkpoint);
                     self.feed.publish_checkpoint(checkpoint);
                     let last_ended =
@@ -97,6 +105,25 @@ impl Mirror {
                     tracing::warn!(%error, "cannot fetch the next checkpoint");
                     tokio::time::sleep(RETRY_DELAY).await;
                     result = self.client.fetch_latest_checkpoint().await;
+                }
+            }
+        }
+    }
+
+    /// Publishes the checkpoints between `previous` and `next`, which are signed after `next` when
+    /// an outage ends. Of a long gap only both ends are read: periods without a block between them
+    /// are never signed.
+    async fn fill_gap(self, previous: Period, next: Period) {
+        let middle = next.0.min(previous.0 + 1 + MAX_BACKLOG_PERIODS);
+        let last_periods = middle.max(next.0.saturating_sub(MAX_BACKLOG_PERIODS))..next.0;
+        let mut missing = Vec::from_iter((previous.0 + 1..middle).chain(last_periods).map(Period));
+        for attempt in 0..GAP_ATTEMPT_COUNT {
+            tokio::time::sleep(RETRY_DELAY * (1 << attempt)).await;
+            for period in std::mem::take(&mut missing) {
+                let read = self.client.fetch_past_checkpoint(period);
+                match self.checkpoints.get_or_insert_async(&period, read).await {
+                    Ok(checkpoint) => self.feed.publish_checkpoint(checkpoint),
+                    Err(_) => missing.push(period),
                 }
             }
         }

@@ -7,6 +7,7 @@ mod admission;
 mod archive;
 mod bad_input;
 mod bulk_writes;
+mod checkpoint_stream;
 mod consortium;
 mod device;
 mod devnet;

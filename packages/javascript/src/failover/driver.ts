@@ -22,7 +22,7 @@ const MAX_OPEN_CALLS = 512;
 const RETRY_AFTER_MS = 1_000;
 export const TRANSIENT_CODES = ["overloaded", "rate_limited", "not_ready"];
 const PENDING_CODES = ["not_signed", "internal"];
-/** Refusals of history or an index that other operators may still keep. */
+/** Refusals of a period, history or an index that other operators may still keep. */
 const LOCAL_CODES = ["period_expired", "disabled"];
 
 export interface Exchange<T> {
@@ -191,6 +191,8 @@ export class OperatorPool {
       cancelCalls(controllers, traffic === "read" ? SURPLUS_READ_MS : 0);
       attempts.closeCalls(getMonotonicMs());
     }
+    const code = LOCAL_CODES.find((item) => refusals.countOperators(item) >= this.agreementCount);
+    if (code !== undefined) throw new RefusedError(code, messages.get(code) ?? "");
     throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
   }
 
@@ -200,9 +202,8 @@ export class OperatorPool {
     refusals: Tally,
     code: string,
   ): string | undefined {
-    let localCodes = exchange.needsAgreement ? LOCAL_CODES : [];
     // An operator that has pruned a request does not find it.
-    if (exchange.needsOptionalData) localCodes = [...LOCAL_CODES, "not_found"];
+    const localCodes = exchange.needsOptionalData ? [...LOCAL_CODES, "not_found"] : LOCAL_CODES;
     const isLocal = localCodes.includes(code);
     if (isLocal && refusals.countOperators(...localCodes) < this.quorum) return undefined;
     const codes = isLocal ? localCodes : [code];

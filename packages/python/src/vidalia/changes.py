@@ -64,6 +64,10 @@ def parse_change(value: object) -> Change:
     return Change(**values)
 
 
+def get_cursor_height(cursor: int) -> int:
+    return cursor >> _ORDINAL_BITS
+
+
 def get_first_cursor(height: int) -> int:
     """Returns the cursor of the first change at `height`."""
     return height << _ORDINAL_BITS

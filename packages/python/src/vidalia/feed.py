@@ -2,12 +2,14 @@
 
 import copy
 from collections.abc import Iterable
+from dataclasses import replace
 from hashlib import sha256
 from threading import Lock
 from weakref import WeakKeyDictionary
 
-from vidalia.changes import Change, get_first_cursor, parse_change
+from vidalia.changes import Change, get_cursor_height, get_first_cursor, parse_change
 from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
+from vidalia.errors import RefusedError
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
 from vidalia.json_text import get_field, parse_response_json
 from vidalia.roster import Roster
@@ -15,6 +17,9 @@ from vidalia.tracker import AccountTracker, ChangePage
 from vidalia.transport import WAIT_MS
 
 DEFAULT_PAGE_LENGTH = 1_000
+_MAX_PLEDGEES = 256
+_MAX_SCANNED_HEIGHTS = 8_192
+"""The range of a page after operators have refused a longer one."""
 _TRACKER_LOCKS: WeakKeyDictionary[AccountTracker, Lock] = WeakKeyDictionary()
 """Kept outside the trackers, so that those can be copied and pickled."""
 
@@ -31,7 +36,10 @@ def build_feed_path(
 
 
 def _build_tracker_path(tracker: AccountTracker, limit: int) -> str:
-    return build_feed_path(tracker.cursor, limit, tracker.account, tracker.list_pledgees())
+    pledgees = tracker.list_pledgees()
+    # The whole feed has the releases of any number of pledgees.
+    account = tracker.account if len(pledgees) <= _MAX_PLEDGEES else None
+    return build_feed_path(tracker.cursor, limit, account, pledgees)
 
 
 def parse_change_page(value: object) -> ChangePage:
@@ -48,6 +56,23 @@ def fetch_change_page(
     pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
 ) -> ChangePage:
     """Returns the page at `path`, which starts at `cursor`."""
+    first_height, end_height = get_cursor_height(cursor), last_height
+    while True:
+        span = end_height - first_height
+        try:
+            page = _fetch_agreed_page(pool, roster, path, cursor, end_height)
+        except RefusedError as error:
+            # An operator without the index scans only a limited range for an account.
+            if span <= (0 if error.code == "disabled" else _MAX_SCANNED_HEIGHTS):
+                raise
+            end_height = first_height + min(span // 2, _MAX_SCANNED_HEIGHTS)
+        else:
+            return replace(page, has_more=page.has_more or end_height < last_height)
+
+
+def _fetch_agreed_page(
+    pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
+) -> ChangePage:
     path += f"&last_height={last_height}"
     required_count = roster.fetch_required_count()
     digest = pool.fetch_agreed_value(

@@ -10,7 +10,13 @@ from typing import TypeVar
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import U64_CODEC, require_object
 from vidalia.errors import UnavailableError
-from vidalia.expectation import MAX_CLOCK_SKEW_MS, check_period, get_age_ms, get_period
+from vidalia.expectation import (
+    MAX_CHECKPOINT_AGE_MS,
+    MAX_CLOCK_SKEW_MS,
+    check_period,
+    get_age_ms,
+    get_period,
+)
 from vidalia.failover.driver import Exchange, OperatorPool, PendingError
 from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
@@ -140,8 +146,10 @@ class FreshReader:
         def accept_response(response: object, _: str) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
             period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
-            if period < min_period:
-                raise PendingError(f"expected period {min_period} or later, got {period}")
+            # A server that returns a stale checkpoint must not end the exchange.
+            oldest_period = get_period(self._clock.get_time_ms() - MAX_CHECKPOINT_AGE_MS) + 1
+            if period < (expected := max(min_period, oldest_period)):
+                raise PendingError(f"expected period {expected} or later, got {period}")
             return verify_document(require_object(response), period=period), period
 
         exchange = Exchange(

@@ -1,5 +1,6 @@
 """JSON text without duplicate fields or alternative spellings of integers."""
 
+import codecs
 import json
 import math
 from dataclasses import dataclass, is_dataclass
@@ -38,9 +39,9 @@ def _parse_integer(text: str) -> float:
 
 
 def parse_json(text: str | bytes, max_bytes: int = MAX_DOCUMENT_BYTES) -> object:
-    """Parses UTF-8 JSON."""
+    """Parses UTF-8 JSON, which may begin with a byte-order mark."""
     try:
-        data = text.encode() if isinstance(text, str) else text
+        data = (text.encode() if isinstance(text, str) else text).removeprefix(codecs.BOM_UTF8)
         if len(data) > max_bytes:
             raise ValueError(f"expected at most {max_bytes} bytes, got {len(data)}")
         return json.loads(data.decode(), object_pairs_hook=_build_object, parse_int=_parse_integer)

@@ -170,6 +170,7 @@ class Verifier:
         proof may have any age.
         """
         expectation = Expectation(receipt, holder, pledgee, period)
+        at_ms = None if at_ms is None else U64_CODEC.parse_value(at_ms, "at_ms")
         proof = _parse_large_proof(TitleProof, document)
         if at_ms is not None and period is None:
             period = proof.current.checkpoint.period

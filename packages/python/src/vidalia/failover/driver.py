@@ -25,7 +25,7 @@ _RETRY_AFTER_MS = 1_000
 TRANSIENT_CODES = ("overloaded", "rate_limited", "not_ready")
 _PENDING_CODES = ("not_signed", "internal")
 _LOCAL_CODES = ("period_expired", "disabled")
-"""Refusals of history or an index that other operators may still keep."""
+"""Refusals of a period, history or an index that other operators may still keep."""
 
 
 class PendingError(VidaliaError):
@@ -226,7 +226,7 @@ class OperatorPool:
 
     def _find_agreed_refusal(self, exchange: Exchange[T], refusals: Tally, code: str) -> str | None:
         """Returns the code that `refusals`, whose latest is `code`, establish."""
-        local_codes: tuple[str, ...] = _LOCAL_CODES if exchange.needs_agreement else ()
+        local_codes: tuple[str, ...] = _LOCAL_CODES
         if exchange.needs_optional_data:
             # An operator that has pruned a request does not find it.
             local_codes = (*_LOCAL_CODES, "not_found")
@@ -273,4 +273,7 @@ class OperatorPool:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
                 self._succeeded_at_ms = get_monotonic_ms()
                 return value
+        for code in _LOCAL_CODES:
+            if refusals.count_operators(code) >= self.agreement_count:
+                raise RefusedError(code, messages[code])
         raise UnavailableError(f"no valid answer before the timeout; last error: {last_error}")

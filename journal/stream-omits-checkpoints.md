@@ -1,0 +1,17 @@
+# The checkpoint stream omitted periods after an outage
+
+**Finder.** Two models, which tested the clients and the API.
+
+**Symptom.** After two of four operators were paused for 8 s, the streams of an operator and a mirror lacked two or three
+signed periods.
+
+**Cause.** The newest period is signed first, and the feed held one value and dropped every earlier checkpoint. The mirror
+jumped to the last ended period.
+
+**Fix.** The replica reports each checkpoint, and streams read a queue of 256 events. The mirror reads the periods of a gap,
+in seven attempts over 2 minutes.
+
+**Cost.** Periods in a stream are no longer ascending after an outage. Of a gap of more than 300 periods, a mirror reads
+only the first and last 150.
+
+**Test.** `stream_periods_that_are_signed_after_a_later_one` in crates/vidalia/tests/cluster/checkpoint_stream.rs.
