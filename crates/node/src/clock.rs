@@ -41,6 +41,11 @@ impl Clock {
         }
     }
 
+    /// Returns the time since the boot of the machine at `now`.
+    pub fn get_uptime_ms(self, now: Now) -> u64 {
+        self.origin.as_millis() as u64 + now.monotonic_ms
+    }
+
     /// Returns the instant at which `Now::monotonic_ms` reaches `monotonic_ms`.
     pub fn get_instant(self, monotonic_ms: u64) -> Instant {
         let boot_time = self.origin + Duration::from_millis(monotonic_ms);

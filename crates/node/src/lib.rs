@@ -17,6 +17,7 @@ mod api;
 pub mod archive;
 mod bulk_directory;
 mod clock;
+pub mod clock_file;
 pub mod config;
 pub mod core_dumps;
 pub mod directories;

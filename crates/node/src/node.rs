@@ -24,6 +24,7 @@ use crate::{
     api::build_api_router,
     archive::{Archiver, ObjectArchive},
     clock::Clock,
+    clock_file::ClockFile,
     config::{ApiConfig, Config},
     core_dumps::disable_core_dumps,
     directories::Directories,
@@ -81,6 +82,7 @@ pub fn run_node<C: Core>(
     tracing::info!(operator = %config.operator, registry_id = %settings.registry_id, api = %config.api.listen_address, "starting");
 
     let (clock, mut metrics) = (Clock::start(), Registry::with_prefix("vidalia"));
+    let clock_file = ClockFile::open(directories.data.clone())?;
     let core = open_core(
         build_environment(
             config,
@@ -89,10 +91,11 @@ pub fn run_node<C: Core>(
             archive.clone(),
             &mut metrics,
         )?,
-        clock.get_now(),
+        clock_file.read_start_time(clock),
     )?;
     let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
     let handle = driver.get_handle().clone();
+    clock_file.spawn_writer(handle.clock.clone())?;
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(
         start_monitors(&handle, statistics, &directories, archive)?,

@@ -4,6 +4,7 @@
 //! quorum, late checkpoints), `consortium` (a lost identity key), `formats::upgrade` and
 //! `scripts/test upgrade`.
 
+mod clock;
 mod mistakes;
 mod restart;
 mod secrets;

@@ -1,16 +1,19 @@
 //! The procedure "Restarting the registry".
 
-use std::{fs, ops::Range, process::Command};
+use std::{fs, ops::Range};
 
 use serde_json::Value;
 use vidalia_client::get_unix_ms;
 use vidalia_devnet::ClusterPlan;
 use vidalia_types::{OperatorId, Period};
 
-use super::{copy_files, wait_until_healthy};
+use super::{
+    clock::{simulate_reboot, start_with_clock_offset},
+    copy_files, wait_until_healthy,
+};
 use crate::{
     archive::{list_objects, set_directory_archive},
-    harness::{Process, TestCluster, wait_for_success, wait_until},
+    harness::{TestCluster, wait_for_success, wait_until},
     proofs::start_mirror,
 };
 
@@ -207,19 +210,9 @@ async fn restart_after_future_periods_were_signed() {
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
     kill_operators(&mut cluster, 0..4);
-    // The program would run each operator as its child, which a signal to it does not end.
-    let library = Command::new("faketime")
-        .args(["-m", "now", "printenv", "LD_PRELOAD"])
-        .output()
-        .unwrap()
-        .stdout;
-    let future_nodes = Vec::from_iter((0..4).map(|id| {
-        let mut command = cluster
-            .workspace
-            .build_command(&format!("node {}", build_config_option(id)));
-        command.env("LD_PRELOAD", str::from_utf8(&library).unwrap().trim());
-        command.envs([("FAKETIME", "+1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
-        Process(command.spawn().unwrap())
+    let future_nodes = Vec::from_iter((0..4).map(OperatorId).map(|operator| {
+        simulate_reboot(&cluster, operator);
+        start_with_clock_offset(&cluster, operator, "+1d")
     }));
     let future_period = Period::from_timestamp(get_unix_ms() + DAY_MS).0;
     wait_until("a future period is signed", async || {
