@@ -3,9 +3,10 @@
 use std::{fs, path::Path, sync::Arc};
 
 use vidalia_crypto::Bls;
+use vidalia_ledger::LedgerContext;
 use vidalia_replica::{Endorsement, RestartFile, StoppedOperator};
 use vidalia_storage::{FileSystem, MemoryFileSystem};
-use vidalia_types::{Batch, RestartDocument, encode};
+use vidalia_types::{Batch, Genesis, RestartDocument, encode};
 
 use super::Target;
 
@@ -25,6 +26,8 @@ pub fn build_restart_target() -> Target {
     }
     let endorsement: Endorsement =
         serde_json::from_slice(&read_fixture("restart/endorsement.json")).unwrap();
+    let genesis: Arc<Genesis> =
+        Arc::new(serde_json::from_slice(&read_fixture("registry/genesis.json")).unwrap());
     let text = read_fixture("restart/document.json");
     let mut original: RestartFile = serde_json::from_slice(&text).unwrap();
     let block = original.document.build_block();
@@ -38,12 +41,12 @@ pub fn build_restart_target() -> Target {
             let expected = &original.document;
             let open_operator = || {
                 let copy: Arc<dyn FileSystem> = Arc::new(files.copy_files());
-                StoppedOperator::open(
-                    expected.registry_id,
-                    Arc::new(Bls),
-                    [&copy; 3].map(Arc::clone),
-                )
-                .unwrap()
+                let context = LedgerContext {
+                    genesis: genesis.clone(),
+                    data: copy.clone(),
+                    bulk: copy.clone(),
+                };
+                StoppedOperator::open(&context, Arc::new(Bls), copy, None).unwrap()
             };
             if open_operator()
                 .endorse_document(&file, expected.timestamp_ms)

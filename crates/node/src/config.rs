@@ -69,9 +69,18 @@ pub struct PeersConfig {
 }
 
 impl PeersConfig {
+    /// Skips a missing file: it is only a hint for the first connection, and no part of a backup.
     pub fn read_identities(&self) -> Result<Vec<OperatorIdentity>, FileError> {
+        let is_present = |path: &&PathBuf| {
+            let is_missing = matches!(path.try_exists(), Ok(false));
+            if is_missing {
+                tracing::warn!(path = %path.display(), "a file of peers.identity_files is missing; export it again if no known operator is reachable");
+            }
+            !is_missing
+        };
         self.identity_files
             .iter()
+            .filter(is_present)
             .map(|path| read_json(path).map(|document: IdentityDocument| document.identity))
             .collect()
     }

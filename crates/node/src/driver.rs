@@ -158,18 +158,19 @@ impl<C: Core> Driver<C> {
 }
 
 fn build_peer_table(peers: PeerDirectory) -> PeerTable {
-    let build_entry = |(identity, is_former): (OperatorIdentity, bool)| {
-        let (address, identity_key) = (identity.peer_address, identity.identity_key);
+    let build_entry = |(identity, is_former): (&OperatorIdentity, bool)| {
+        let (address, identity_key) = (identity.peer_address.clone(), identity.identity_key);
         (
             identity.id,
             Peer {
                 address,
+                alternative_address: peers.find_alternative_address(identity),
                 identity_key,
                 is_former,
             },
         )
     };
-    let current = peers.current.into_iter().map(|peer| (peer, false));
-    let former = peers.former.into_iter().map(|peer| (peer, true));
+    let current = peers.current.iter().map(|peer| (peer, false));
+    let former = peers.former.iter().map(|peer| (peer, true));
     current.chain(former).map(build_entry).collect()
 }

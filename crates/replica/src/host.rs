@@ -131,6 +131,7 @@ impl Host {
         let known = self.committee_file.get_content();
         let directory = PeerDirectory {
             current: self.settings.extra_peers.clone(),
+            configured: self.settings.extra_peers.clone(),
             former: known.map_or(Vec::new(), |known| known.former_peers.clone()),
         };
         let peers = known.map_or(&self.context.genesis.operators, |known| &known.peers);
@@ -149,11 +150,7 @@ impl Host {
     /// Connects to the operators of `governance`, and makes those that have left former peers.
     pub fn update_peers(&mut self, governance: &Governance) {
         let known = self.committee_file.get_content();
-        self.set_peers((self.peers).merge_governance(
-            governance,
-            known,
-            &self.settings.extra_peers,
-        ));
+        self.set_peers((self.peers).merge_governance(governance, known));
     }
 
     fn set_peers(&mut self, peers: PeerDirectory) {

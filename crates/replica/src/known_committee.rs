@@ -126,7 +126,13 @@ impl CommitteeFile {
     ) -> bool {
         let revision = governance.get_revision();
         let is_stored = |content: &KnownCommittee| {
-            content.revision > revision || (content.revision == revision && content.epoch.is_some())
+            match &content.epoch {
+                // The revision of an earlier epoch may be one of lost blocks.
+                Some(known) => {
+                    known.committee.epoch >= epoch.committee.epoch && content.revision >= revision
+                }
+                None => content.revision > revision,
+            }
         };
         if self.get_content().is_some_and(is_stored)
             || self.find_later_epoch(epoch.committee.epoch).is_some()

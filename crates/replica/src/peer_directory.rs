@@ -17,9 +17,25 @@ pub struct PeerDirectory {
     pub current: Vec<OperatorIdentity>,
     /// Operators that have left. They may fetch what tells them so, but get no broadcast.
     pub former: Vec<OperatorIdentity>,
+    /// The identities of the configuration, whose addresses may be older or newer than the others.
+    pub configured: Vec<OperatorIdentity>,
 }
 
 impl PeerDirectory {
+    /// Returns the configured address of `peer`, if it differs from `peer.peer_address`.
+    pub fn find_alternative_address(&self, peer: &OperatorIdentity) -> Option<String> {
+        let is_alternative = |other: &&OperatorIdentity| {
+            other.identity_key == peer.identity_key && other.peer_address != peer.peer_address
+        };
+        Some(
+            self.configured
+                .iter()
+                .find(is_alternative)?
+                .peer_address
+                .clone(),
+        )
+    }
+
     pub(crate) fn is_former(&self, operator: OperatorId) -> bool {
         self.former.iter().any(|peer| peer.id == operator)
     }
@@ -44,7 +60,11 @@ impl PeerDirectory {
                 .any(|other| other.id == peer.id || other.identity_key == peer.identity_key)
         });
         former.drain(..former.len().saturating_sub(MAX_FORMER_PEERS));
-        Self { current, former }
+        Self {
+            current,
+            former,
+            configured: self.configured.clone(),
+        }
     }
 
     /// Returns the peers of an operator whose state has `governance`. An operator that is missing
@@ -53,7 +73,6 @@ impl PeerDirectory {
         &self,
         governance: &Governance,
         known: Option<&KnownCommittee>,
-        configured: &[OperatorIdentity],
     ) -> Self {
         let later = known.filter(|known| known.revision > governance.get_revision());
         let is_retired = |operator| {
@@ -65,7 +84,7 @@ impl PeerDirectory {
         };
         let peers = (later.into_iter().flat_map(|later| later.peers.clone()))
             .chain(governance.get_peers())
-            .chain(configured.iter().cloned());
+            .chain(self.configured.iter().cloned());
         self.merge_peers(peers, is_retired)
     }
 }

@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
+use vidalia_devnet_state::write_test_state;
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
 use vidalia_storage::{BlockLog, LogReader, Recovered};
 use vidalia_sync::{SyncClient, SyncServer, catch_up};
@@ -87,6 +88,28 @@ impl Replica {
             }),
             CompletionKind::Loaded,
         );
+    }
+
+    /// Replays the whole log if no snapshot is left anywhere. That takes far longer than a state sync.
+    fn try_start_genesis_replay(&mut self, now: Now) {
+        let log = self.host.frontend.get_log();
+        let is_only_source = |client: &mut Box<SyncClient>| {
+            client.is_snapshot_unavailable(now)
+                && log.get_last_height() > Height(0)
+                && log.list_gaps().is_empty()
+        };
+        if matches!(self.state, State::Syncing)
+            && self.host.sync_client.take_if(is_only_source).is_some()
+        {
+            tracing::warn!("no peer has a snapshot; replaying the log from the genesis");
+            self.state = State::Loading;
+            let context = self.host.context.clone();
+            let job = Job::new(Queue::Execute, "load_snapshot", move || {
+                write_test_state(&context, |_, _| ())?;
+                load_ledger(&context, &log, 0, false)
+            });
+            self.host.run_job(job, CompletionKind::Loaded);
+        }
     }
 
     fn start_running(&mut self, now: Now, ledger: Box<Ledger>) {
@@ -433,6 +456,7 @@ impl Core for Replica {
         if let Some(client) = &mut self.host.sync_client {
             let actions = client.poll_actions(now);
             self.apply_sync_actions(actions);
+            self.try_start_genesis_replay(now);
         }
         if let State::Running(running) = &mut self.state {
             self.deadline_ms = running

@@ -77,6 +77,10 @@ pub enum Restriction {
     CatchingUp,
     #[error("the operator has executed fewer blocks than its peers have committed")]
     BehindPeers,
+    #[error(
+        "the operator was removed, but may hold the only copy of the last blocks; keep it running until a quorum of the next committee has them"
+    )]
+    HandoverPending,
     #[error("the operator is not a member of the current committee")]
     NotMember,
     #[error(
@@ -127,7 +131,9 @@ impl Restriction {
                 Vote | Sign | ReadGovernance | ReadLatestCheckpoint
             ),
             // Consensus reports these and abstains by itself, so it votes as soon as they end.
-            Self::NotMember => matches!(capability, Sign | AdmitClients | AdmitGovernance),
+            Self::NotMember | Self::HandoverPending => {
+                matches!(capability, Sign | AdmitClients | AdmitGovernance)
+            }
             Self::SecretsCopied => matches!(
                 capability,
                 Sign | AdmitClients | AdmitGovernance | ReportReady | PassHealthCheck

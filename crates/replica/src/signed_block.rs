@@ -180,15 +180,19 @@ impl SignedBlockFile {
         self.replaced_block.is_none() && self.retry.is_write_allowed(now_ms)
     }
 
-    /// Returns the job that stores `block`. The previous job must have ended.
+    /// Returns the job that stores `block`. The previous job must have ended. Only a block after a
+    /// restart may be no higher than the stored one; it replaces both slots, of which the higher counts.
     pub fn start_write(&mut self, block: SignedBlock) -> Job<StorageResult<()>> {
-        assert!(block.height > self.block.height, "height {}", block.height);
+        let is_higher = block.height > self.block.height;
+        let is_after_restart = block.get_restart_id() > self.block.get_restart_id();
+        assert!(is_higher || is_after_restart, "height {}", block.height);
+        let should_replace = self.is_corrupt || !is_higher;
         self.replaced_block = Some(std::mem::replace(&mut self.block, block));
         self.slot_index = 1 - self.slot_index;
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
-        let (bytes, is_corrupt) = (encode_slot(self.registry_id, block), self.is_corrupt);
+        let bytes = encode_slot(self.registry_id, block);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
-            write_slot(&*directory, offset, &bytes, is_corrupt)?;
+            write_slot(&*directory, offset, &bytes, should_replace)?;
             secrets_origin::record_origin(&*directory, FILE_NAME)
         })
     }

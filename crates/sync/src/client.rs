@@ -176,6 +176,20 @@ impl SyncClient {
         !self.worker.has_running_jobs()
     }
 
+    /// Returns whether a quorum, this operator included, has no snapshot, and no other peer has
+    /// offered a usable one in time. The client can then be dropped.
+    pub fn is_snapshot_unavailable(&self, now: Now) -> bool {
+        let members = (self.offers.iterate_empty_peers(now.monotonic_ms)).chain([self.operator]);
+        matches!(self.step, Step::Selection)
+            && self.is_idle()
+            && now.monotonic_ms >= self.last_event_ms + 2 * AGREEMENT_TIMEOUT_MS
+            && self
+                .offers
+                .get_committee()
+                .count_members(members)
+                .has_quorum()
+    }
+
     /// Counts the members of `committee` unless a later one is known. Earlier peers stay sources.
     /// Trusts `group_key` unless a key is known.
     pub fn set_committee(&mut self, committee: &Committee, group_key: Option<BlsPublicKey>) {

@@ -174,6 +174,14 @@ impl OfferTable {
         (self.peers.get(&peer)).is_some_and(|peer| !peer.offers.is_empty())
     }
 
+    /// Returns the peers that have recently answered that they hold no snapshot.
+    pub(crate) fn iterate_empty_peers(&self, now_ms: u64) -> impl Iterator<Item = OperatorId> {
+        let is_empty = move |peer: &PeerOffers| {
+            peer.offers.is_empty() && now_ms - peer.received_ms < OFFER_LIFETIME_MS
+        };
+        (self.peers.iter()).filter_map(move |(id, peer)| is_empty(peer).then_some(*id))
+    }
+
     pub(crate) fn is_agreed(&self, offer: &Offer) -> bool {
         let holders = self.iterate_holders(offer).map(|(peer, _)| *peer);
         self.committee.count_members(holders).has_honest_member()

@@ -88,6 +88,15 @@ impl RestartDocument {
         self.build_block().compute_hash(&self.registry_id)
     }
 
+    /// Returns the Unix time before which the restarted registry signs no period.
+    pub fn get_resumption_ms(&self) -> u64 {
+        let periods = &self.excluded_periods;
+        match periods.contains(&Period::from_timestamp(self.timestamp_ms)) {
+            true => periods.end.0.saturating_mul(PERIOD_MS),
+            false => self.timestamp_ms,
+        }
+    }
+
     /// Returns whether the document declares the loss of a signed block at `height` in `period`,
     /// for an operator whose last committed block is in `committed_period`.
     pub fn covers_lost_block(

@@ -70,6 +70,13 @@ pub struct ConsensusStatus {
     pub silent_operators: Vec<OperatorId>,
 }
 
+/// What the caller has suspended.
+#[derive(Default)]
+struct Overrides {
+    is_abstaining: bool,
+    is_switch_deferred: bool,
+}
+
 /// One operator's part in one epoch. The host calls `poll_actions` after each burst of `handle_*`
 /// calls and at `get_deadline_ms`, and replaces the instance once it has executed a final block.
 pub struct Consensus {
@@ -116,7 +123,7 @@ pub struct Consensus {
     due_report: Option<usize>,
     /// When the executed state allowed a final block.
     switch_ready_ms: Option<u64>,
-    is_abstaining: bool,
+    overrides: Overrides,
     min_parent_round: Round,
     /// The timestamp of the last block that was handed over.
     last_timestamp_ms: u64,
@@ -182,7 +189,7 @@ impl Consensus {
             due_report: None,
             executed_height: start.position.height,
             switch_ready_ms: None,
-            is_abstaining: false,
+            overrides: Overrides::default(),
             min_parent_round: start.min_parent_round,
             last_timestamp_ms: start.position.timestamp_ms,
             next_report_scan_ms: now_ms,
@@ -246,7 +253,12 @@ impl Consensus {
 
     /// While `is_abstaining`, this operator follows commits like one that is not caught up.
     pub fn set_abstaining(&mut self, is_abstaining: bool) {
-        self.is_abstaining = is_abstaining;
+        self.overrides.is_abstaining = is_abstaining;
+    }
+
+    /// While `is_deferred`, this operator proposes no final block. It still votes for one.
+    pub fn set_switch_deferred(&mut self, is_deferred: bool) {
+        self.overrides.is_switch_deferred = is_deferred;
     }
 
     /// Queues an encoded `request`, whose length and signature are valid, for the own lane.
@@ -318,7 +330,7 @@ impl Consensus {
         self.context.own_member.is_some()
             && self.is_vote_log_confirmed()
             && self.is_caught_up()
-            && !self.is_abstaining
+            && !self.overrides.is_abstaining
             && !self.has_conflict()
     }
 
@@ -529,7 +541,7 @@ impl Consensus {
             lanes: &self.lanes,
             peers: &self.peers,
             view_certificate: self.safety.view_certificate,
-            is_switch_ready: self.switch_ready_ms.is_some(),
+            is_switch_ready: self.switch_ready_ms.is_some() && !self.overrides.is_switch_deferred,
             is_closing_urgent: self.is_closing_urgent(now),
         };
         if let Some(proposal) = self

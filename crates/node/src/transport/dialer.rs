@@ -53,8 +53,20 @@ impl Default for Dialer {
 }
 
 impl Dialer {
+    /// Returns the first connection to any of `names`, which must not be empty.
+    pub async fn connect_any_name(&self, mut names: Vec<&String>) -> io::Result<TcpStream> {
+        names.shuffle(&mut rand::rng());
+        let attempts = (0..).zip(names).map(|(index, name): (u32, _)| {
+            Box::pin(async move {
+                sleep(index * ATTEMPT_DELAY).await;
+                self.connect_socket(name).await
+            })
+        });
+        Ok(select_ok(attempts).await?.0)
+    }
+
     /// Returns the first connection to any address of `name`.
-    pub async fn connect_socket(&self, name: &str) -> io::Result<TcpStream> {
+    async fn connect_socket(&self, name: &str) -> io::Result<TcpStream> {
         let mut addresses = self.resolve_name(name).await?;
         // An address that accepts connections but fails the handshake must not always be first.
         addresses.shuffle(&mut rand::rng());

@@ -104,7 +104,8 @@ impl Handshaker {
         peer: &Peer,
         channel: Channel,
     ) -> Result<Session, HandshakeError> {
-        let socket = self.dialer.connect_socket(&peer.address).await?;
+        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
+        let socket = self.dialer.connect_any_name(names.collect()).await?;
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
         let handshake = async {
             // The name is neither sent nor checked: the raw public key identifies the server.

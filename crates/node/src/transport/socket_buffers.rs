@@ -58,6 +58,7 @@ mod tests {
     fn keep_receive_buffer_of_lane_despite_former_members() {
         let build_peer = |is_former| Peer {
             address: String::new(),
+            alternative_address: None,
             identity_key: PublicKey([0; 32]),
             is_former,
         };

@@ -1,14 +1,15 @@
 //! Derives the document from the operators' reports.
 
-use vidalia_types::{ByteString, FileVersion, RestartDocument};
+use vidalia_types::{ByteString, FileVersion, RestartDocument, limits::MAX_CHECKPOINT_LAG_MS};
 
 use super::{
     error::{RestartError, RestartResult},
     files::{OperatorReport, RestartFile},
 };
 
-/// Returns the document that each honest author of `reports` can endorse.
-pub fn draft_restart(reports: &[OperatorReport]) -> RestartResult<RestartFile> {
+/// Returns the document that each honest author of `reports` can endorse, unless at Unix time
+/// `now_ms` the only fault is a block time that it cannot reset.
+pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<RestartFile> {
     let holder = (reports
         .iter()
         .max_by_key(|report| (report.certified, report.uncommitted_blocks.0.len())))
@@ -54,6 +55,19 @@ pub fn draft_restart(reports: &[OperatorReport]) -> RestartResult<RestartFile> {
     }
     if has_loss || reset.is_some() {
         document.excluded_periods = periods;
+    }
+    // Without a reset, every period up to the base's may be signed already.
+    let lead_ms = base.timestamp_ms.saturating_sub(now_ms);
+    let needs_document = |report: &OperatorReport| {
+        report.is_vote_log_incomplete
+            || (report.epoch == base.epoch && report.restart_number > base.get_restart_id().number)
+    };
+    if lead_ms > MAX_CHECKPOINT_LAG_MS
+        && document.excluded_periods.is_empty()
+        && !reports.iter().any(needs_document)
+    {
+        let delay_seconds = lead_ms.div_ceil(1_000);
+        return Err(RestartError::NoTimeReset { delay_seconds });
     }
     Ok(RestartFile {
         format_version: FileVersion,

@@ -8,7 +8,7 @@ use vidalia_consensus::{CONSENSUS_DST, Statement};
 use vidalia_crypto::{SignatureScheme, VerifyingKey};
 use vidalia_types::{
     BlsSignature, Committee, ComplaintCertificate, FileVersion, Multisignature, QuorumCertificate,
-    RestartDocument, VoteData,
+    RegistryId, RestartDocument, VoteData,
 };
 
 use super::{
@@ -103,10 +103,10 @@ pub(super) fn combine_endorsements(
 }
 
 /// Returns whether a quorum of `committee` has signed `certificate`.
-pub(super) fn verify_certificate(
+pub(crate) fn verify_certificate(
     scheme: &dyn SignatureScheme,
     committee: &Committee,
-    document: &RestartDocument,
+    registry_id: &RegistryId,
     certificate: &QuorumCertificate,
 ) -> bool {
     let signers = (committee.members.iter().enumerate()).filter_map(|(index, member)| {
@@ -116,8 +116,7 @@ pub(super) fn verify_certificate(
         .clone()
         .map(|member| VerifyingKey::parse(&member.vote_key)))
     .collect();
-    let message =
-        Statement::Vote(certificate.data).build_message(&document.registry_id, committee.epoch);
+    let message = Statement::Vote(certificate.data).build_message(registry_id, committee.epoch);
     committee
         .count_members(signers.map(|member| member.id))
         .has_quorum()

@@ -1,14 +1,17 @@
 //! Why a restart document is not drafted, endorsed or applied.
 
 use vidalia_ceremony::CeremonyError;
+use vidalia_ledger::LedgerError;
 use vidalia_storage::StorageError;
 use vidalia_types::{BlockHash, Epoch, Height, OperatorId, Period, RegistryId, RestartId};
 
-/// Every variant but `Storage` leaves the operator unchanged.
+/// Every variant but `Storage` and `Ledger` leaves the operator unchanged.
 #[derive(Debug, thiserror::Error)]
 pub enum RestartError {
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
     #[error(transparent)]
     Secrets(#[from] CeremonyError),
     #[error("expected registry_id {expected}, got {actual}")]
@@ -53,6 +56,10 @@ pub enum RestartError {
         "the document resets block time from period {0}, but by this clock the log shows no jump to a time that is over 5 minutes ahead"
     )]
     NoTimeJump(Period),
+    #[error(
+        "block time is ahead, and no report allows a reset, because the jump is under 6 minutes, is under 5 minutes ahead or is pruned from the logs; a document would change nothing. Start the operators: the registry resumes by itself in {delay_seconds} s"
+    )]
+    NoTimeReset { delay_seconds: u64 },
     #[error("the endorsement of operator {operator} is not valid for document {document_hash}")]
     InvalidEndorsement {
         operator: OperatorId,
@@ -61,7 +68,7 @@ pub enum RestartError {
     #[error("expected the endorsements of {expected} members, got {actual}")]
     TooFewEndorsements { expected: usize, actual: usize },
     #[error(
-        "the log has a block at height {height} that the restart abandons; move data_directory and bulk_directory aside, then apply the document again"
+        "the log or a snapshot has a block at height {height} that the restart abandons; move data_directory and bulk_directory aside, then apply the document again"
     )]
     AbandonedBlock { height: Height },
 }

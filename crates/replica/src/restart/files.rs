@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
-    Block, BlockHash, BlsSignature, ByteString, Epoch, FileVersion, Height, OperatorId, Period,
-    RegistryId, RestartDocument, RestartId, Round, View,
+    Block, BlockHash, BlsSignature, ByteString, ChainPosition, Epoch, FileVersion, Height,
+    OperatorId, Period, RegistryId, RestartDocument, RestartId, Round, View,
 };
 
 /// A block that an operator holds. The order is by epoch and round.
@@ -14,7 +14,7 @@ pub struct BlockSummary {
     pub epoch: Epoch,
     pub view: View,
     pub index: u64,
-    /// 0 if the log has no block.
+    /// 0 if neither the log nor a snapshot has a block.
     pub height: Height,
     pub hash: BlockHash,
     pub timestamp_ms: u64,
@@ -42,6 +42,19 @@ impl BlockSummary {
 
     pub(super) fn get_period(&self) -> Period {
         Period::from_timestamp(self.timestamp_ms)
+    }
+}
+
+impl From<&ChainPosition> for BlockSummary {
+    fn from(position: &ChainPosition) -> Self {
+        Self {
+            epoch: position.epoch,
+            view: position.round.view,
+            index: position.round.index,
+            height: position.height,
+            hash: position.block_hash,
+            timestamp_ms: position.timestamp_ms,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use vidalia_consensus::VotedBlock;
+use vidalia_ledger::{Ledger, LedgerContext, read_manifests};
 use vidalia_storage::{LogReader, Recovered, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, BlockHash, ByteString, Height, ParsedBatch, Period, QuorumCertificate,
@@ -25,16 +26,35 @@ pub(super) struct LocalChain {
     pub certificate: QuorumCertificate,
 }
 
+fn build_loss_error(height: Height) -> StorageError {
+    StorageError::from_corruption(
+        "the log",
+        format_args!("it has lost the block at height {height}"),
+    )
+}
+
 impl LocalChain {
-    pub fn read(registry_id: RegistryId, log: LogReader) -> StorageResult<Self> {
+    /// Ends the chain where a started operator continues: at the last block of `log`, or at a later
+    /// snapshot that loads. A state sync or a copy of a running operator leaves such a snapshot.
+    pub fn read(context: &LedgerContext, log: LogReader) -> RestartResult<Self> {
         let mut chain = Self {
-            registry_id,
+            registry_id: context.genesis.compute_registry_id(),
             log,
             committed: BlockSummary::default(),
             uncommitted: Vec::new(),
             certificate: QuorumCertificate::default(),
         };
-        chain.committed = (chain.find_block(chain.log.get_last_height())?).unwrap_or_default();
+        let height = chain.log.get_last_height();
+        if (read_manifests(context)?.iter()).any(|manifest| manifest.summary.height > height)
+            && let Some(position) = Ledger::load(context)?.map(|ledger| ledger.get_position())
+            && position.height > height
+        {
+            chain.committed = BlockSummary::from(&position);
+        } else if height > Height(0) {
+            let (block, _) =
+                (chain.log.read_block(height)?).ok_or_else(|| build_loss_error(height))?;
+            chain.committed = BlockSummary::new(&chain.registry_id, &block);
+        }
         Ok(chain)
     }
 
@@ -53,6 +73,9 @@ impl LocalChain {
         {
             return Ok(Some(summarize_block(block)));
         }
+        if height == self.committed.height {
+            return Ok(Some(self.committed));
+        }
         let stored = ignore_corruption(self.log.read_block(height))?.flatten();
         Ok(stored.map(|(block, _)| summarize_block(&block)))
     }
@@ -68,10 +91,7 @@ impl LocalChain {
         }
         match self.log.read_block(height.get_next())? {
             Some((child, _)) => Ok(Some(child.parent.data.block_hash)),
-            None if self.log.has_damage() => Err(StorageError::from_corruption(
-                "the log",
-                format_args!("it has lost the block at height {height}"),
-            )),
+            None if self.log.has_damage() => Err(build_loss_error(height)),
             None => Ok(None),
         }
     }

@@ -9,6 +9,7 @@ mod record;
 mod stopped_operator;
 
 pub use draft::draft_restart;
+pub(crate) use endorsement::verify_certificate;
 pub use error::RestartError;
 pub use files::{BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset};
 pub use record::read_restart_record;

@@ -4,7 +4,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::SignatureScheme;
-use vidalia_storage::{BlockLog, FileSystem, Record, Recovered};
+use vidalia_ledger::LedgerContext;
+use vidalia_storage::{ArchiveStore, BlockLog, FileSystem, Record, Recovered};
 use vidalia_types::{
     Committee, ComplaintCertificate, FileVersion, Period, QuorumCertificate, RegistryId,
     RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
@@ -51,12 +52,14 @@ fn check_range(field: &'static str, actual: u64, range: RangeInclusive<u64>) -> 
 }
 
 impl StoppedOperator {
-    /// Opens the data, bulk and secrets directories.
+    /// Opens the directories of `context`, the `secrets` directory and the `archive` of the log.
     pub fn open(
-        registry_id: RegistryId,
+        context: &LedgerContext,
         scheme: Arc<dyn SignatureScheme>,
-        [data, bulk, secrets]: [Arc<dyn FileSystem>; 3],
+        secrets: Arc<dyn FileSystem>,
+        archive: Option<Arc<dyn ArchiveStore>>,
     ) -> RestartResult<Self> {
+        let registry_id = context.genesis.compute_registry_id();
         let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
         let known = committee_file
             .get_content()
@@ -67,10 +70,14 @@ impl StoppedOperator {
             .clone();
         let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
         signed_block_file.check_integrity()?;
-        let (log, recovered) = BlockLog::open(data, bulk, registry_id)?;
+        let (log, recovered) =
+            BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id)?;
+        if let Some(store) = archive {
+            log.get_maintenance().set_archive_store(store);
+        }
         Ok(Self {
             secrets: OperatorSecrets::load(&*secrets)?,
-            chain: LocalChain::read(registry_id, log.get_reader())?,
+            chain: LocalChain::read(context, log.get_reader())?,
             signed_block_file,
             record: read_restart_record(&*secrets, registry_id)?,
             secrets_directory: secrets,
@@ -81,11 +88,6 @@ impl StoppedOperator {
             committee,
             committee_file,
         })
-    }
-
-    /// Lets the search for a jump of block time read archived blocks.
-    pub fn set_archive_store(&self, store: Arc<dyn vidalia_storage::ArchiveStore>) {
-        self.log.get_maintenance().set_archive_store(store);
     }
 
     /// Returns the latest consensus epoch that this operator has reached.
@@ -180,7 +182,12 @@ impl StoppedOperator {
             let (expected, actual) = (document.epoch, base.epoch);
             Err(RestartError::OtherEpoch { expected, actual })
         } else if !chain.uncommitted.is_empty()
-            && !verify_certificate(&*self.scheme, &self.committee, document, &chain.certificate)
+            && !verify_certificate(
+                &*self.scheme,
+                &self.committee,
+                &self.registry_id,
+                &chain.certificate,
+            )
         {
             Err(RestartError::InvalidBlocks)
         } else if base < certified && document.lost_height <= base.height {

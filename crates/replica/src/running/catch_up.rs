@@ -6,7 +6,7 @@ use vidalia_types::{
     ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
 };
 
-use super::{Running, completion::RunningCompletion};
+use super::{Running, completion::RunningCompletion, epoch_anchor::EpochAnchor};
 use crate::{Message, host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
@@ -17,8 +17,11 @@ impl Running {
     pub(super) fn start_catch_up_epoch(&mut self, host: &mut Host, position: &ChainPosition) {
         let committee = self.governance.get_committee();
         self.catch_up.set_committee(committee);
-        if let Some(later) = host.committee_file.find_later_epoch(committee.epoch) {
-            self.catch_up.require_block(later.height, later.block_hash);
+        let previous = self.epoch_anchor.take();
+        self.epoch_anchor = (host.committee_file.find_later_epoch(committee.epoch))
+            .map(|later| previous.unwrap_or_else(|| EpochAnchor::new(later.clone())));
+        if let Some(EpochAnchor { known, .. }) = &self.epoch_anchor {
+            self.catch_up.require_block(known.height, known.block_hash);
         }
         let signed = host.signed_block_file.get_block();
         if signed.round.is_restart()
@@ -60,7 +63,7 @@ impl Running {
 
     pub(super) fn handle_consensus_message(
         &mut self,
-        host: &Host,
+        host: &mut Host,
         now: Now,
         from: OperatorId,
         message: vidalia_consensus::Message,
@@ -69,6 +72,9 @@ impl Running {
             Body::Progress(progress) => {
                 self.record_claim(host, now, from, progress.committed_height);
                 (self.signed_chain.restart_claims).record_progress(from, message.epoch, progress);
+                if let Some(anchor) = &mut self.epoch_anchor {
+                    anchor.handle_progress(host, now, (from, message.epoch), progress);
+                }
             }
             // Only catch-up checks that a restart has taken effect.
             Body::Block(block) if block.round.is_restart() => return,
@@ -113,6 +119,12 @@ impl Running {
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
             catch_up::Message::Blocks { last, page } => {
+                if let (None, Some(anchor)) = (last, &mut self.epoch_anchor)
+                    && anchor.try_lower_block(host, from, &page)
+                {
+                    return (self.catch_up)
+                        .require_block(anchor.known.height, anchor.known.block_hash);
+                }
                 let (claims, committee) = (
                     &self.signed_chain.restart_claims,
                     self.governance.get_committee(),
@@ -141,6 +153,9 @@ impl Running {
                 if let Some(job) = self.catch_up.handle_batches(now_ms, from, height, batches) {
                     self.run_job(host, job, RunningCompletion::Fetched);
                 }
+            }
+            catch_up::Message::Committed(height) if self.governance.is_retired(host.local.id) => {
+                self.record_handover(from, height)
             }
             catch_up::Message::Committed(height) => self.record_claim(host, now, from, height),
             catch_up::Message::Request(_) => {}

@@ -69,6 +69,7 @@ impl Running {
     pub(super) fn finish_execution(&mut self, host: &mut Host, now: Now, execution: Execution) {
         let (ledger, events) = self.executor.finish_job(execution);
         let governance = ledger.get_governance();
+        (self.signed_chain).check_state(&ledger.get_position(), governance.get_exclusions());
         let has_replay_ended = matches!(events.last(), Some(Event::ReplayEnded));
         let is_new_epoch = self.consensus.is_some()
             && governance.get_committee().epoch != self.governance.get_committee().epoch;

@@ -4,8 +4,10 @@ mod catch_up;
 pub(crate) mod completion;
 mod components;
 mod download;
+mod epoch_anchor;
 mod execution;
 mod forwarding;
+mod handover;
 mod old_statements;
 mod repair;
 mod restarts;
@@ -17,7 +19,7 @@ mod snapshots;
 mod task_state;
 mod versions;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::RngExt;
 use vidalia_checkpoint::{Subject, ThresholdSigner};
@@ -56,6 +58,10 @@ pub(crate) struct Running {
     pub download: Option<task_state::Download>,
     /// Where consensus has started; absent during the replay.
     known_epoch: Option<KnownEpoch>,
+    /// Set while the state is of an earlier epoch than `committee.public`.
+    epoch_anchor: Option<epoch_anchor::EpochAnchor>,
+    /// After this operator has left, the peers that have reported its last block as committed.
+    successors: BTreeSet<OperatorId>,
     executor: Executor,
     signer: ThresholdSigner,
     signed_chain: signed_chain_state::SignedChain,
@@ -108,6 +114,11 @@ impl Running {
             host.rng.random(),
         );
         let identity_key = host.local.identity_key.clone();
+        let mut signed_chain = signed_chain_state::SignedChain::new(
+            host.signed_block_file.get_block(),
+            summary.height,
+        );
+        signed_chain.check_state(&ledger.get_position(), governance.get_exclusions());
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
@@ -115,6 +126,8 @@ impl Running {
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
             known_epoch: None,
+            epoch_anchor: None,
+            successors: BTreeSet::new(),
             executor: Executor::new(
                 ledger,
                 host.frontend.get_log(),
@@ -122,10 +135,7 @@ impl Running {
                 (host.frontend.admission.clone(), host.local.id),
             ),
             signer,
-            signed_chain: signed_chain_state::SignedChain::new(
-                host.signed_block_file.get_block(),
-                summary.height,
-            ),
+            signed_chain,
             backlog: BacklogScan::new(
                 now,
                 &host.frontend.get_log(),
@@ -296,7 +306,9 @@ impl Running {
         if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;
         }
+        let should_defer_switch = self.should_defer_switch(host, now);
         if let Some(consensus) = &mut self.consensus {
+            consensus.set_switch_deferred(should_defer_switch);
             consensus.set_abstaining(!self.serving_state.has_capability(Capability::Vote));
         }
         self.poll_ceremony(host, now);

@@ -67,6 +67,7 @@ impl Running {
             (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
+            (Restriction::HandoverPending, self.is_handover_pending(host)),
             (Restriction::NotMember, !is_member),
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),

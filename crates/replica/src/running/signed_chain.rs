@@ -13,6 +13,7 @@ impl Running {
             durable,
             latest,
             has_conflict,
+            is_durable_lost,
             ..
         } = self.signed_chain;
         let may_sign = self.serving_state.has_capability(Capability::Sign);
@@ -29,7 +30,8 @@ impl Running {
             return None;
         }
         if host.signed_block_file.can_start_write(now.monotonic_ms)
-            && latest.height > durable.height
+            && (latest.height > durable.height
+                || (is_durable_lost && latest.get_restart_id() > durable.get_restart_id()))
         {
             let job = host.signed_block_file.start_write(latest);
             self.run_job(host, job, RunningCompletion::SignedBlock);
@@ -38,10 +40,12 @@ impl Running {
         let last_exclusion = self.governance.get_exclusions().0.last();
         let is_current = last_exclusion.is_none_or(|exclusion| exclusion.height <= durable.height);
         // Until a later block commits, another document can replace a restart block and its base.
-        (may_sign && is_current && !durable.round.is_restart()).then_some(SigningLimit {
-            last_height: durable.height,
-            open_period: durable.period,
-        })
+        (may_sign && is_current && !is_durable_lost && !durable.round.is_restart()).then_some(
+            SigningLimit {
+                last_height: durable.height,
+                open_period: durable.period,
+            },
+        )
     }
 
     /// Ends consensus for good after a conflict. The state and the log stay, as evidence. A block

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use vidalia_consensus::Progress;
 use vidalia_types::{
-    Block, BlockHash, ChainPosition, Committee, Epoch, Height, OperatorId, Period, RestartId,
+    Block, BlockHash, ChainPosition, Committee, Epoch, Exclusions, Height, OperatorId, Period,
+    RestartId,
 };
 
 use crate::signed_block::SignedBlock;
@@ -20,6 +21,9 @@ pub(super) struct SignedChain {
     pub restart_claims: RestartClaims,
     /// Whether the chain has reached the height that the file had when the state was loaded.
     pub has_reached_signed_block: bool,
+    /// Whether the chain has passed a restart that declares `durable` lost. It then counts as
+    /// reached, and no share leaves until the file has a block of this chain.
+    pub is_durable_lost: bool,
     /// The chain has another block at that height, or a quorum has committed a conflicting one.
     pub has_conflict: bool,
     /// The height of the last replayed block, if the log has no certificate for it.
@@ -35,6 +39,7 @@ impl SignedChain {
             restart_id: RestartId::default(),
             restart_claims: RestartClaims::default(),
             has_reached_signed_block: snapshot_height >= durable.height,
+            is_durable_lost: false,
             has_conflict: false,
             uncertified_height: None,
         }
@@ -43,10 +48,34 @@ impl SignedChain {
     /// Records a replayed or committed block, and returns false if it is not the signed one.
     pub fn check_block(&mut self, height: Height, hash: BlockHash) -> bool {
         self.has_reached_signed_block |= hash == self.durable.hash;
-        height != self.durable.height || hash == self.durable.hash
+        height != self.durable.height || hash == self.durable.hash || self.is_durable_lost
+    }
+
+    /// Records that the chain has reached `position` with `exclusions`.
+    pub fn check_state(&mut self, position: &ChainPosition, exclusions: &Exclusions) {
+        self.check_exclusions(
+            RestartId::from_view(position.epoch, position.round.view),
+            exclusions,
+        )
+    }
+
+    /// The operator may have started one more period than the endorsers, whose shares it lacked.
+    fn check_exclusions(&mut self, id: RestartId, exclusions: &Exclusions) {
+        let SignedBlock { height, period, .. } = self.durable;
+        let periods = [period, Period(period.0.saturating_sub(1))];
+        if !self.has_reached_signed_block
+            && id > self.durable.get_restart_id()
+            && (periods.iter()).any(|period| exclusions.is_lost_state(height, *period))
+        {
+            tracing::warn!(%height, "a restart has declared the signed block lost");
+            (self.is_durable_lost, self.has_reached_signed_block) = (true, true);
+        }
     }
 
     pub fn handle_commit(&mut self, block: &Block, hash: BlockHash) {
+        if let Some(exclusion) = block.find_exclusion() {
+            self.check_exclusions(block.get_restart_id(), &Exclusions(vec![exclusion]));
+        }
         self.has_conflict |= !self.check_block(block.height, hash);
         let period = Period::from_timestamp(block.timestamp_ms);
         if !block.batches.is_empty() || period > self.latest.period || block.round.is_restart() {
@@ -80,6 +109,7 @@ impl SignedChain {
     }
 
     pub fn finish_write(&mut self, block: SignedBlock) {
+        self.is_durable_lost &= block == self.durable;
         self.durable = block;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vidalia_ledger::LedgerContext;
 use vidalia_replica::{Endorsement, RestartError, RestartFile, StoppedOperator, draft_restart};
 use vidalia_types::OperatorId;
 
@@ -21,16 +22,13 @@ impl Cluster<'_> {
         operator: OperatorId,
     ) -> Result<StoppedOperator, RestartError> {
         let disks = &self.machines[usize::from(operator.0)].disks;
-        let directories = [
-            disks.get_data(),
-            disks.get_bulk(),
-            Arc::new(disks.secrets.clone()),
-        ];
-        StoppedOperator::open(
-            self.checker.registry_id,
-            self.checker.scheme.clone(),
-            directories,
-        )
+        let context = LedgerContext {
+            genesis: self.genesis.clone(),
+            data: disks.get_data(),
+            bulk: disks.get_bulk(),
+        };
+        let secrets = Arc::new(disks.secrets.clone());
+        StoppedOperator::open(&context, self.checker.scheme.clone(), secrets, None)
     }
 
     /// Returns the document for the reports of the stopped `operators`.
@@ -44,6 +42,7 @@ impl Cluster<'_> {
                 .iter()
                 .map(build_report)
                 .collect::<Result<Vec<_>, _>>()?,
+            self.queue.now_ms,
         )
     }
 

@@ -2,6 +2,7 @@
 
 mod backups;
 mod forwarding;
+mod handover;
 mod rebuilds;
 mod restarts;
 mod secrets;

@@ -90,7 +90,8 @@ impl BlockFetcher {
     }
 
     pub(super) fn require_block(&mut self, height: Height, hash: BlockHash) {
-        self.trusted_height = height;
+        self.anchors
+            .remove(&std::mem::replace(&mut self.trusted_height, height));
         self.add_anchor(height, hash, None);
     }
 

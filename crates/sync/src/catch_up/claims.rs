@@ -62,11 +62,7 @@ impl HeightClaims {
     }
 
     /// Returns the peers that claim to have committed `height`.
-    pub(crate) fn iterate_holders(
-        &self,
-        now_ms: u64,
-        height: Height,
-    ) -> impl Iterator<Item = OperatorId> {
+    pub fn iterate_holders(&self, now_ms: u64, height: Height) -> impl Iterator<Item = OperatorId> {
         let claims = self.peers.iter();
         claims
             .filter_map(move |(peer, claim)| (claim.get_height(now_ms)? >= height).then_some(*peer))

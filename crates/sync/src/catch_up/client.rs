@@ -54,6 +54,7 @@ impl CatchUpClient {
     }
 
     /// Accepts, up to `height`, only the block `hash` and its ancestors, whatever is certified.
+    /// It replaces the block of an earlier call.
     pub fn require_block(&mut self, height: Height, hash: BlockHash) {
         self.blocks.require_block(height, hash);
     }

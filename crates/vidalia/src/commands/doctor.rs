@@ -171,8 +171,11 @@ async fn list_operators(
     }
     let secrets = open_existing_directory(&config.secrets_directory).ok();
     let known = secrets.and_then(|secrets| read_known_peers(&*secrets).ok()?);
-    let mut operators = known.map_or_else(|| genesis.operators.clone(), |(_, peers)| peers);
-    operators.extend(config.peers.read_identities()?);
+    let configured = config.peers.read_identities()?;
+    let mut operators = match known {
+        Some((_, peers)) => [peers, configured].concat(),
+        None => [configured, genesis.operators.clone()].concat(),
+    };
     operators.sort_by_key(|operator| operator.id);
     operators.dedup_by_key(|operator| operator.id);
     Ok(operators)

@@ -13,6 +13,7 @@ use vidalia_cli::{
 };
 use vidalia_client::get_unix_ms;
 use vidalia_crypto::Bls;
+use vidalia_ledger::LedgerContext;
 use vidalia_node::{
     directories::Directories,
     files::{FileError, read_json, read_limited_text},
@@ -81,6 +82,7 @@ fn read_file<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError
 fn convert_error(error: RestartError) -> anyhow::Error {
     match error {
         RestartError::Storage(error) => error.into(),
+        RestartError::Ledger(error) => error.into(),
         refusal => RejectedError(refusal.to_string()).into(),
     }
 }
@@ -95,13 +97,15 @@ fn run_on_operator<T>(
     let locked = Directories::open_locked(&config)?;
     load_secrets(&config, &genesis, &*locked.secrets)?;
     let archive = prepare_storage(&config, genesis.clone(), &locked)?;
-    let directories = [&locked.data, &locked.bulk, &locked.secrets].map(Arc::clone);
-    let operator = StoppedOperator::open(genesis.compute_registry_id(), Arc::new(Bls), directories)
-        .map_err(convert_error)?;
-    if let Some(archive) = archive {
-        operator.set_archive_store(archive);
-    }
-    run_step(operator).map_err(convert_error)
+    let context = LedgerContext {
+        genesis,
+        data: locked.data.clone(),
+        bulk: locked.bulk.clone(),
+    };
+    let archive = archive.map(|store| store as _);
+    StoppedOperator::open(&context, Arc::new(Bls), locked.secrets.clone(), archive)
+        .and_then(run_step)
+        .map_err(convert_error)
 }
 
 fn describe_report(report: &OperatorReport) -> String {
@@ -145,6 +149,10 @@ fn describe_document(document: &RestartDocument) -> String {
             format_start(periods.end)
         );
     }
+    let resumption_ms = document.get_resumption_ms();
+    if resumption_ms > get_unix_ms() {
+        text += &format!("\nsigning resumes only at {}", format_time(resumption_ms));
+    }
     text
 }
 
@@ -170,7 +178,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
                 .iter()
                 .map(read_file)
                 .collect::<Result<Vec<_>, _>>()?;
-            let file = draft_restart(&reports).map_err(convert_error)?;
+            let file = draft_restart(&reports, get_unix_ms()).map_err(convert_error)?;
             write_document(&output, &file, "a restart document")?;
             build_result(
                 &file.document,

@@ -259,3 +259,30 @@ fn count_no_holder_of_lost_blocks_as_having_committed_a_restart() -> Result<(), 
     start_operators(&mut cluster, &honest)?;
     run_until_signing(&mut cluster, &honest)
 }
+
+#[test]
+fn resume_signer_of_lost_blocks_from_an_empty_disk_after_a_switch() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, absent) = (list_operators(0..3), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(120_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let lost_height = cluster.restart_registry(&restored)?.0.document.lost_height;
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_for(62_000)?;
+    reshare_key(&mut cluster)?;
+    cluster.restore_data(absent, Disks::default());
+    // The second start reads the rewritten `signed-block.public`.
+    for _ in 0..2 {
+        cluster.start_operator(absent)?;
+        run_until_signing(&mut cluster, &[absent].into())?;
+        let status = cluster.get_frontend(absent).unwrap().get_status();
+        assert!(
+            status.signed_height.max(status.height) < lost_height,
+            "{status:?}"
+        );
+        cluster.stop_operator(absent);
+    }
+    Ok(())
+}

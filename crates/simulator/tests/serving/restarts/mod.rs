@@ -1,6 +1,7 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
 mod corrupt_files;
+mod incomplete_copies;
 mod loss_restarts;
 mod superseded_restarts;
 mod time_reset_restarts;
@@ -359,6 +360,21 @@ fn discard_lost_blocks(
             .apply_document(file, endorsements)?
     );
     cluster.start_operator(holder)
+}
+
+/// Requests a resharing, and runs until the observer has switched.
+fn reshare_key(cluster: &mut Cluster) -> Result<(), Violation> {
+    let get_epoch = |cluster: &Cluster| {
+        cluster
+            .get_governance(OBSERVER)
+            .unwrap()
+            .get_committee()
+            .epoch
+    };
+    let epoch = get_epoch(cluster);
+    let operation = vidalia_governance::GovernanceOperation::RequestReshare { epoch };
+    assert!(cluster.submit_governance(OBSERVER, OBSERVER, &operation)?);
+    cluster.run_until(80_000, |cluster| get_epoch(cluster) > epoch)
 }
 
 fn copy_disks(cluster: &mut Cluster, operators: &OperatorSet) -> Vec<Disks> {

@@ -166,3 +166,27 @@ fn declare_loss_and_reset_block_time_in_one_document() -> Result<(), Violation> 
     run_until_signing(&mut cluster, &all)?;
     cluster.check_history()
 }
+
+#[test]
+fn refuse_to_draft_document_that_cannot_end_a_halt_by_future_periods() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let resume_ms = cluster.get_unix_ms() + 100_000;
+    cluster.start_with_future_clocks(&all, 100_000)?;
+    cluster.run_for(6_000)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
+    stop_operators(&mut cluster, &all);
+    let result = cluster.draft_restart(&all);
+    assert!(
+        matches!(
+            result,
+            Err(RestartError::NoTimeReset {
+                delay_seconds: 95..=106
+            })
+        ),
+        "{result:?}"
+    );
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(resume_ms - cluster.get_unix_ms())?;
+    run_until_signing(&mut cluster, &all)
+}

@@ -3,6 +3,7 @@
 mod addresses;
 mod diagnostics;
 mod identities;
+mod joining;
 mod operators;
 
 use std::fs;

@@ -241,3 +241,29 @@ async fn restart_after_future_periods_were_signed() {
         .check_command("title --registry net/registry.json --receipt 1", 0);
     check_history(&cluster, 2, 41).await;
 }
+
+#[tokio::test]
+async fn report_last_block_that_only_the_archive_holds() {
+    let mut cluster = start_archiving_cluster().await;
+    let [data, backup] =
+        ["net/operator-0/data", "backup"].map(|name| cluster.workspace.get_path(name));
+    kill_operators(&mut cluster, 0..1);
+    copy_files(&data, &backup, "");
+    start_and_wait_until_healthy(&mut cluster, 0..1).await;
+    let min_height = fetch_status(&cluster, 0)["height"].as_u64().unwrap();
+    wait_for_archived_segments(&cluster).await;
+    wait_for_archived_segments(&cluster).await;
+    kill_operators(&mut cluster, 0..4);
+    copy_files(&data, &backup, "log-manifest-");
+    fs::remove_dir_all(&data).unwrap();
+    copy_files(&backup, &data, "");
+    let command = format!("restart inspect {} --output report", build_config_option(0));
+    let report = cluster.workspace.check_command(&command, 0);
+    let height = report["committed"]["height"].as_u64().unwrap();
+    assert!(height >= min_height, "{report}");
+
+    let archive = cluster.workspace.get_path("archive");
+    fs::rename(&archive, cluster.workspace.get_path("unmounted")).unwrap();
+    let output = cluster.workspace.run_command(&command);
+    assert!(!output.status.success(), "{output:?}");
+}

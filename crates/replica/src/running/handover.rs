@@ -1,0 +1,39 @@
+//! Makes sure that the next committee obtains the last blocks of the previous one.
+
+use vidalia_types::{Height, Now, OperatorId};
+
+use super::Running;
+use crate::host::Host;
+
+impl Running {
+    /// Returns whether a change of the members is ready, but too few of the next committee follow
+    /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
+    pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
+        self.governance
+            .get_running_ceremony()
+            .is_some_and(|ceremony| {
+                let followers =
+                    (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
+                ceremony.is_switch_ready
+                    && self.governance.is_membership_change(ceremony)
+                    && !(ceremony
+                        .committee
+                        .count_members(followers.chain([host.local.id])))
+                    .has_quorum()
+            })
+    }
+
+    /// Records the report of `peer`, which regards this operator as a former one, of its `height`.
+    pub(super) fn record_handover(&mut self, peer: OperatorId, height: Height) {
+        if height >= self.summary.height {
+            self.successors.insert(peer);
+        }
+    }
+
+    /// Returns whether this operator has left, and no quorum is known to hold its last block.
+    pub(super) fn is_handover_pending(&self, host: &Host) -> bool {
+        let committee = self.governance.get_committee();
+        self.governance.is_retired(host.local.id)
+            && !(committee.count_members(self.successors.iter().copied())).has_quorum()
+    }
+}

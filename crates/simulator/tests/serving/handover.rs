@@ -1,0 +1,88 @@
+//! The replacement of all members while the next committee is unreachable.
+
+use vidalia_consensus::Body;
+use vidalia_replica::{Message, Restriction};
+use vidalia_simulator::{Delivery, Envelope};
+
+use crate::*;
+
+const MEMBER_COUNT: u16 = 4;
+
+fn crosses_committees(envelope: &Envelope) -> bool {
+    (envelope.from.0 < MEMBER_COUNT) != (envelope.to.0 < MEMBER_COUNT)
+}
+
+/// Proposes the replacement of all members, and runs until the switch waits only for the last
+/// newcomer, whose report is dropped. Returns the newcomers.
+fn prepare_switch(cluster: &mut Cluster) -> Result<OperatorSet, Violation> {
+    let newcomers = OperatorSet::from_iter((0..MEMBER_COUNT).map(|_| cluster.create_newcomer()));
+    let late_newcomer = *newcomers.last().unwrap();
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Forward(_) if envelope.from == late_newcomer => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&newcomers, &list_operators(0..MEMBER_COUNT));
+    cluster.run_until(80_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony()).is_some_and(|ceremony| ceremony.agreement.is_some())
+    })?;
+    Ok(newcomers)
+}
+
+#[test]
+fn keep_signing_and_delay_switch_while_next_committee_is_unreachable() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 6_000;
+    })?;
+    let newcomers = prepare_switch(&mut cluster)?;
+    cluster.set_filter(|envelope| match crosses_committees(envelope) {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    cluster.run_for(10_000)?;
+    assert!(!cluster.has_switched(OBSERVER));
+    assert!(cluster.get_governance(OBSERVER).unwrap().is_switch_ready());
+    cluster.run_until_checkpoint(&list_operators(0..MEMBER_COUNT), 5_000)?;
+
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(20_000, |cluster| cluster.has_switched(OBSERVER))?;
+    cluster.run_until_checkpoint(&newcomers, 10_000)
+}
+
+#[test]
+fn report_pending_handover_until_next_committee_has_the_final_block() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let mut cluster = Cluster::open(&scenario)?;
+    let newcomers = prepare_switch(&mut cluster)?;
+    let mut is_partitioned = false;
+    cluster.set_filter(move |envelope| {
+        if let Message::Consensus(message) = envelope.message
+            && let Body::Proposal(proposal) = &message.body
+        {
+            is_partitioned |= proposal.block.is_final;
+        }
+        match is_partitioned && crosses_committees(envelope) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        }
+    });
+    cluster.run_until(20_000, |cluster| cluster.has_switched(OBSERVER))?;
+    let get_signing_error = |cluster: &Cluster| {
+        let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+        status.restrictions.check_signing().unwrap_err()
+    };
+    cluster.run_for(3_000)?;
+    assert_eq!(get_signing_error(&cluster), Restriction::HandoverPending);
+    cluster.stop_operator(OBSERVER);
+    cluster.start_operator(OBSERVER)?;
+    cluster.run_for(3_000)?;
+    assert_eq!(get_signing_error(&cluster), Restriction::HandoverPending);
+
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(10_000, |cluster| {
+        get_signing_error(cluster) == Restriction::NotMember
+    })?;
+    stop_operators(&mut cluster, &list_operators(0..MEMBER_COUNT));
+    cluster.run_until_checkpoint(&newcomers, 10_000)
+}
