@@ -139,9 +139,14 @@ impl Executor {
             let reader = ledger.get_reader();
             for (block, event) in blocks.iter().zip(&events) {
                 if let Event::Executed(record) = event {
-                    admission.record_outcomes(own_lane, &block.batches, &record.outcomes, |id| {
-                        reader.has_committed(id)
-                    });
+                    let timestamp_ms = record.digest.record.timestamp_ms;
+                    admission.record_outcomes(
+                        own_lane,
+                        timestamp_ms,
+                        &block.batches,
+                        &record.outcomes,
+                        |id| reader.has_committed(id),
+                    );
                 }
             }
             Ok(Execution { ledger, events })

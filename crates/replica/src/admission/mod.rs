@@ -4,6 +4,7 @@ mod quotas;
 mod refusal;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 use std::sync::{
     Arc,
@@ -174,34 +175,41 @@ impl Admission {
         (self.budget_bytes.load(Relaxed)).saturating_sub(self.reserved_bytes.load(Relaxed))
     }
 
-    /// Updates the signers' debts with the requests of `own_lane` in a block's `batches`, which have
-    /// `outcomes`. A skipped request succeeds if `has_committed` finds that another copy did.
+    /// Updates the accounts' volumes with a block's `batches`, which have `outcomes`, and the signers'
+    /// debts with those of `own_lane`. A skipped request succeeds if `has_committed` finds that another copy did.
     pub fn record_outcomes(
         &self,
         own_lane: OperatorId,
+        timestamp_ms: u64,
         batches: &[Arc<ParsedBatch>],
         mut outcomes: &[Option<Outcome>],
         has_committed: impl Fn(&RequestId) -> bool,
     ) {
-        let mut results = Vec::new();
+        let (mut results, mut committed) = (Vec::new(), Vec::new());
         for batch in batches {
             let batch_outcomes = outcomes.split_off(..batch.get_request_count());
             let batch_outcomes = batch_outcomes.expect("each request has an entry");
-            if batch.get_batch().header.lane != own_lane {
-                continue;
-            }
+            let is_own = batch.get_batch().header.lane == own_lane;
             for ((id, request), outcome) in batch.iterate_requests().zip(batch_outcomes) {
-                let has_succeeded = outcome.map_or_else(
-                    || has_committed(id),
-                    |outcome| outcome == Outcome::Committed,
-                );
                 // These are the first fields of a `RequestBody`.
-                if let Ok((_, signer)) = <(u8, Signer)>::deserialize(&mut request.get_body()) {
-                    results.push((signer, compute_entry_bytes(&request), has_succeeded));
+                let Ok((_, signer)) = <(u8, Signer)>::deserialize(&mut request.get_body()) else {
+                    continue;
+                };
+                let byte_count = compute_entry_bytes(&request);
+                if let (Signer::Account(account), Some(Outcome::Committed)) = (signer, outcome) {
+                    committed.push((account, byte_count));
+                }
+                if is_own {
+                    let has_succeeded = outcome.map_or_else(
+                        || has_committed(id),
+                        |outcome| outcome == Outcome::Committed,
+                    );
+                    results.push((signer, byte_count, has_succeeded));
                 }
             }
         }
         let mut quotas = self.quotas.lock();
+        quotas.volumes.record_block(timestamp_ms, &committed);
         for (signer, byte_count, has_succeeded) in results {
             quotas.record_outcome(signer, byte_count, has_succeeded);
         }

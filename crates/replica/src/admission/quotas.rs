@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use vidalia_ledger::KeyRole;
 use vidalia_types::{AccountId, OperatorId, Signer, TokenBucket};
 
-use super::Refusal;
+use super::{Refusal, volumes::Volumes};
 
 pub(super) const UNKNOWN_KEY_BYTES_PER_SECOND: u64 = 256;
 pub(super) const UNKNOWN_KEY_BURST_BYTES: u64 = 64 * 1024;
@@ -59,8 +59,9 @@ impl LaneCapacity {
     }
 }
 
-/// Only admitted requests add entries.
+/// Only admitted or executed requests add entries.
 pub(super) struct Quotas {
+    pub volumes: Volumes,
     unknown_keys: TokenBucket,
     recent_bytes: BTreeMap<Sender, u64>,
     /// The debt of an account is stored under its signing key.
@@ -72,6 +73,7 @@ pub(super) struct Quotas {
 impl Default for Quotas {
     fn default() -> Self {
         Self {
+            volumes: Volumes::default(),
             unknown_keys: TokenBucket::new(UNKNOWN_KEY_BYTES_PER_SECOND, UNKNOWN_KEY_BURST_BYTES),
             recent_bytes: BTreeMap::new(),
             debt_bytes: BTreeMap::new(),
@@ -120,7 +122,10 @@ impl Quotas {
             {
                 None
             }
-            Sender::Account(id, _) => Some(Sender::Account(id, KeyRole::Signing)),
+            Sender::Account(id, _) => {
+                self.volumes.check_account(id)?;
+                Some(Sender::Account(id, KeyRole::Signing))
+            }
             Sender::Operator(_) => Some(sender),
         };
         let debt_bytes = signer

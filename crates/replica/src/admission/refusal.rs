@@ -45,6 +45,13 @@ pub enum Refusal {
         "the signer has sent {byte_count} bytes of rejected requests through this operator, expected fewer than {max_bytes}"
     )]
     RejectedRequests { byte_count: u64, max_bytes: u64 },
+    #[error(
+        "the account's committed requests exceed {bytes_per_second} bytes a second by over {burst_bytes} bytes"
+    )]
+    AccountVolume {
+        bytes_per_second: u64,
+        burst_bytes: u64,
+    },
     #[error(transparent)]
     NotReady(#[from] Restriction),
 }
@@ -63,6 +70,7 @@ impl Refusal {
             Self::Overloaded
             | Self::UnknownKeyRate
             | Self::SignerRate
+            | Self::AccountVolume { .. }
             | Self::RejectedRequests { .. } => ErrorCode::Overloaded,
             Self::NotReady(_) => ErrorCode::NotReady,
         }

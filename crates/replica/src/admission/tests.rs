@@ -1,9 +1,10 @@
 use vidalia_crypto::{derive_test_account_key, sign_request};
 use vidalia_ledger::KeyRole;
-use vidalia_types::{AccountId, Epoch};
+use vidalia_types::{AccountId, ByteString, Epoch, Operation};
 
 use super::{
     quotas::{UNKNOWN_KEY_BURST_BYTES, UNKNOWN_KEY_BYTES_PER_SECOND},
+    volumes::{ACCOUNT_BURST_BYTES, ACCOUNT_BYTES_PER_SECOND},
     *,
 };
 
@@ -33,12 +34,16 @@ impl<F: Fn()> ExecutedState for TestState<F> {
 }
 
 fn build_request(account: u32) -> Vec<u8> {
+    build_request_with(account, Vec::new())
+}
+
+fn build_request_with(account: u32, operations: Vec<Operation>) -> Vec<u8> {
     let body = RequestBody {
         format_version: FORMAT_VERSION,
         signer: Signer::Account(AccountId(account)),
         expires_at_ms: 1,
         nonce: 0,
-        operations: Vec::new(),
+        operations,
     };
     let key = derive_test_account_key(AccountId(account));
     sign_request(&RegistryId::default(), &key, &body).1
@@ -218,7 +223,7 @@ fn execute_requests(
     let batch =
         vidalia_consensus::sign_batch(&registry_id, &key, (Epoch(0), OperatorId(lane), 1), payload);
     let batches = [Arc::new(ParsedBatch::parse(&registry_id, batch).unwrap())];
-    admission.record_outcomes(OperatorId(0), &batches, outcomes, |_| has_committed);
+    admission.record_outcomes(OperatorId(0), 0, &batches, outcomes, |_| has_committed);
 }
 
 #[test]
@@ -255,4 +260,52 @@ fn refuse_whole_call_that_does_not_fit_behind_a_backlog() {
     let admission = create_admission(LANE_CAPACITY / 2);
     let counts = [600, 100].map(|count| count_admitted(&admission, 0, &build_request(0), count));
     assert_eq!(counts, [0, 100]);
+}
+
+/// Returns the bytes that `account_count` accounts commit through another lane in an hour, if they
+/// send 14 MB a second and stop while this operator refuses them.
+fn flood_for_an_hour(admission: &Arc<Admission>, account_count: u32) -> u64 {
+    let build_flood = |account: u32| {
+        let padding = Operation::Governance(ByteString(vec![0; 140_000]));
+        let mut payload = Vec::new();
+        vidalia_types::append_request(&mut payload, &build_request_with(account, vec![padding]));
+        let (registry_id, key) = (RegistryId::default(), derive_test_account_key(AccountId(0)));
+        let header = (Epoch(0), OperatorId(1), 1);
+        let batch = vidalia_consensus::sign_batch(&registry_id, &key, header, payload);
+        let batch = Arc::new(ParsedBatch::parse(&registry_id, batch).unwrap());
+        (build_request(account), vec![batch; 100])
+    };
+    let floods = Vec::from_iter((0..account_count).map(build_flood));
+    let mut byte_count = 0;
+    for (second, (request, batches)) in (0..3_600).zip(floods.iter().cycle()) {
+        let time_ms = second * 1_000;
+        let batches = &batches[..100 * count_admitted(admission, time_ms, request, 1)];
+        let outcomes = vec![Some(Outcome::Committed); batches.len()];
+        admission.record_outcomes(OperatorId(0), time_ms, batches, &outcomes, |_| false);
+        byte_count += 140_000 * batches.len() as u64;
+    }
+    byte_count
+}
+
+const MAX_HOURLY_BYTES: u64 = ACCOUNT_BURST_BYTES + 3_600 * ACCOUNT_BYTES_PER_SECOND + 14_000_000;
+
+#[test]
+fn limit_committed_bytes_of_one_account_in_all_lanes() {
+    let admission = create_admission(2 * LANE_CAPACITY);
+    let byte_count = flood_for_an_hour(&admission, 1);
+    let expected = MAX_HOURLY_BYTES - 40_000_000..MAX_HOURLY_BYTES;
+    assert!(expected.contains(&byte_count), "{byte_count}");
+    let other = build_request(1);
+    assert_eq!(count_admitted(&admission, 3_600_000, &other, 1), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: many accounts can fill the log")]
+fn limit_committed_bytes_of_many_accounts() {
+    let byte_count = flood_for_an_hour(&create_admission(2 * LANE_CAPACITY), 20);
+    let designed_hourly_bytes = 372_000_000_000 / 24;
+    assert!(
+        byte_count <= designed_hourly_bytes,
+        "known issue: many accounts can fill the log"
+    );
 }
