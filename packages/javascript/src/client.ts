@@ -33,7 +33,6 @@ import {
   ACCOUNT_PROOF,
   type AccountProof,
   type Acknowledgment,
-  CHECKPOINT,
   type Checkpoint,
   HASH,
   RECEIPT_PROOF,
@@ -135,10 +134,7 @@ export class Client {
   async fetchCheckpoint(freshness: Freshness = {}): Promise<Checkpoint> {
     const unchecked: unknown = freshness;
     checkFieldNames(unchecked, ["period"], "freshness");
-    return this.#reader.readCheckpoint(freshness, (response, selectPeriod) => {
-      const candidate = CHECKPOINT.parseValue(response, "checkpoint");
-      return this.verifier.verifyCheckpoint(candidate, { period: selectPeriod(candidate.period) });
-    });
+    return this.#documents.fetchCheckpoint(freshness);
   }
 
   /**

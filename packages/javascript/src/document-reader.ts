@@ -2,10 +2,10 @@
 
 import type { Change } from "./changes.js";
 import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
-import { UnavailableError, VerifyError, checkEqual } from "./errors.js";
+import { RefusedError, UnavailableError, VerifyError, checkEqual } from "./errors.js";
 import type { Freshness, Integer } from "./expectation.js";
 import type { OperatorPool } from "./failover/driver.js";
-import { type AccountProof, CHECKPOINT, HASH } from "./formats.js";
+import { type AccountProof, CHECKPOINT, type Checkpoint, HASH } from "./formats.js";
 import type { FreshReader, ProofOptions } from "./freshness.js";
 import {
   type BatchProof,
@@ -20,7 +20,7 @@ import {
 import { getField } from "./json.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfolio.js";
-import { type Title, checkTitle, checkTitlePage } from "./title.js";
+import { type Title, checkTitle, checkTitlePage, type TitleEntry, rebaseEntries } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_PAGE_RECEIPTS = 256;
@@ -56,6 +56,13 @@ export class DocumentReader {
     private readonly verifier: Verifier,
   ) {}
 
+  fetchCheckpoint(freshness: Freshness): Promise<Checkpoint> {
+    return this.reader.readCheckpoint(freshness, (response, selectPeriod) => {
+      const candidate = CHECKPOINT.parseValue(response, "checkpoint");
+      return this.verifier.verifyCheckpoint(candidate, { period: selectPeriod(candidate.period) });
+    });
+  }
+
   async fetchRequestProof(requestId: string, options: ReadOptions): Promise<RequestProof> {
     const route = {
       path: `/v1/requests/${HASH.parseValue(requestId, "requestId")}/proof`,
@@ -74,18 +81,25 @@ export class DocumentReader {
     const schedule = new MirrorSchedule();
     let { page, reached } = await this.#fetchTitlePage(U64.parseValue(receipt, "receipt"), options);
     const [{ current }, pages] = [page, [page.requests]];
+    let [{ period }, isPeriodUsed] = [current.checkpoint, true];
     while (reached) {
-      const end = {
-        version: reached.version,
-        height: page.requests[0]?.request.block.height ?? 0n,
-      };
-      ({ page, reached } = await this.#fetchTitlePage(
-        reached.id,
-        { period: current.checkpoint.period },
-        end,
-        schedule.allowsMirrors(),
-      ));
-      pages.push(page.requests);
+      const later = pages.at(-1)?.[0] as TitleEntry;
+      const end = { version: reached.version, height: later.request.block.height };
+      try {
+        ({ page, reached } = await this.#fetchTitlePage(
+          reached.id,
+          { period },
+          end,
+          schedule.allowsMirrors(),
+        ));
+        pages.push(rebaseEntries(page.requests, later, current.state));
+        isPeriodUsed = true;
+      } catch (error) {
+        if (!(error instanceof RefusedError && error.code === "period_expired" && isPeriodUsed))
+          throw error;
+        // A long title outlasts the time for which operators keep the state of a period.
+        [{ period }, isPeriodUsed] = [await this.fetchCheckpoint({}), false];
+      }
     }
     return checkTitle({ ...page, current, requests: pages.reverse().flat() });
   }

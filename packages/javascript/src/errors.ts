@@ -25,6 +25,14 @@ export type VerifyErrorCode =
   | "site_inactive"
   | "time_not_covered";
 
+const MAX_MESSAGE_LENGTH = 1_000;
+
+/** Makes a message that quotes an operator safe for a terminal or a log. */
+function escapeMessage(message: string): string {
+  const escapeCharacter = (character: string) => `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  return message.slice(0, MAX_MESSAGE_LENGTH).replace(/[\p{Cc}\p{Cf}]/gu, escapeCharacter);
+}
+
 /** Input that is malformed, is not authentic or does not establish the expected claim. */
 export class VerifyError extends Error {
   override readonly name = "VerifyError";
@@ -45,7 +53,7 @@ export class RefusedError extends Error {
     readonly code: string,
     message: string,
   ) {
-    super(`${code}: ${message}`);
+    super(escapeMessage(`${code}: ${message}`));
   }
 }
 
@@ -58,7 +66,7 @@ export class UnavailableError extends Error {
     message: string,
     readonly clockOffsetMs?: number,
   ) {
-    super(message);
+    super(escapeMessage(message));
   }
 }
 

@@ -26,6 +26,34 @@ function hashNode(pathIndex: number, left: string, right: string): string {
   return hash;
 }
 
+/** A leaf, its index, and its siblings from the leaf upward. */
+type Inclusion = readonly [leaf: Uint8Array, index: bigint, path: readonly string[]];
+
+function countBits(value: bigint): number {
+  return value === 0n ? 0 : value.toString(2).length;
+}
+
+/** Returns the ancestor that is `levelCount` levels up, or "" without enough siblings, and their count. */
+function foldPath(
+  [leaf, index, path]: Inclusion,
+  size: bigint,
+  levelCount: number,
+): [hash: string, siblingCount: number] {
+  let [hash, siblingCount, lastIndex] = [hashParts(LEAF_PREFIX, leaf), 0, size - 1n];
+  for (let level = 0; level < levelCount; level++, index /= 2n, lastIndex /= 2n) {
+    const isRightChild = index % 2n === 1n;
+    // The last node of a level with an odd node count moves up unchanged.
+    if (!isRightChild && index === lastIndex) continue;
+    const sibling = path[siblingCount];
+    if (sibling === undefined) return ["", siblingCount];
+    hash = isRightChild
+      ? hashNode(siblingCount, sibling, hash)
+      : hashNode(siblingCount, hash, sibling);
+    siblingCount++;
+  }
+  return [hash, siblingCount];
+}
+
 /** Returns whether `path`, the siblings from the leaf upward, proves `leaf` at `index`. */
 export function verifyInclusion(
   leaf: Uint8Array,
@@ -34,20 +62,25 @@ export function verifyInclusion(
   path: readonly string[],
 ): boolean {
   if (index >= tree.size) return false;
-  let hash = hashParts(LEAF_PREFIX, leaf);
-  let siblingCount = 0;
-  for (let lastIndex = tree.size - 1n; lastIndex > 0n; index /= 2n, lastIndex /= 2n) {
-    const isRightChild = index % 2n === 1n;
-    // The last node of a level with an odd node count moves up unchanged.
-    if (!isRightChild && index === lastIndex) continue;
-    const sibling = path[siblingCount];
-    if (sibling === undefined) return false;
-    hash = isRightChild
-      ? hashNode(siblingCount, sibling, hash)
-      : hashNode(siblingCount, hash, sibling);
-    siblingCount++;
-  }
-  return siblingCount === path.length && hash === tree.root;
+  const [root, siblingCount] = foldPath([leaf, index, path], tree.size, countBits(tree.size - 1n));
+  return siblingCount === path.length && root === tree.root;
+}
+
+/**
+ * Returns the path of leaf `index` in the tree of `size` leaves. `path` is its path in a larger
+ * version of that tree, and `later` a leaf at or after `index` in the tree of `size` leaves.
+ */
+export function rebasePath(
+  index: bigint,
+  path: readonly string[],
+  size: bigint,
+  later: Inclusion,
+): readonly string[] {
+  const [, laterIndex, laterPath] = later;
+  if (index === laterIndex) return laterPath;
+  const levelCount = countBits(index ^ laterIndex) - 1;
+  const [sibling, siblingCount] = foldPath(later, size, levelCount);
+  return [...path.slice(0, levelCount), sibling, ...laterPath.slice(siblingCount + 1)];
 }
 
 /** Returns whether exactly `nodes` prove `leaves` at the strictly ascending `indexes`. */

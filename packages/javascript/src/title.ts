@@ -8,7 +8,7 @@ import { VerifyError, checkEqual } from "./errors.js";
 import { type Integer, PERIOD_MS } from "./expectation.js";
 import { BLOCK_RECORD, REQUEST_RESULT, type Receipt, type SignedState } from "./formats.js";
 import { type ExecutedRequest, TEST_STATE, type TitleProof } from "./history-formats.js";
-import { hashParts } from "./merkle.js";
+import { hashParts, rebasePath } from "./merkle.js";
 import { REQUEST_BODY, REQUEST_NAMESPACE, type VersionedReceipt } from "./requests.js";
 import { checkFormatVersion, checkPath } from "./statement.js";
 
@@ -109,6 +109,22 @@ export function checkTitlePage(
   if (reached !== null && isGenerated(page, reached)) reached = null;
   else if (page.test_genesis !== null || changes.length === 0) throwGapError(reached);
   return { changes: changes.reverse(), reached };
+}
+
+export type TitleEntry = TitleProof["requests"][number];
+
+/** Moves the paths of `entries` to the blocks tree of `state`, in which `later` follows them. */
+export function rebaseEntries(
+  entries: readonly TitleEntry[],
+  later: TitleEntry,
+  state: SignedState["state"],
+): TitleEntry[] {
+  const { block } = later.request;
+  const anchor = [BLOCK_RECORD.encodeValue(block), block.height - 1n, later.block_path] as const;
+  return entries.map(({ request, block_path }) => ({
+    request,
+    block_path: rebasePath(request.block.height - 1n, block_path, state.blocks.size, anchor),
+  }));
 }
 
 /** Checks that `proof`, whose `current` is authentic, has the whole history of its receipt. */

@@ -135,3 +135,17 @@ test("skip a stale proof after an old acknowledgment", async (context) => {
   // The error is the answer of the operator.
   await assert.rejects(client.fetchProof({ receipt: 2 }, { after }), { code: "not_found" });
 });
+
+test("escape the control characters of an operator's text, and limit its length", async (context) => {
+  const message = `\u001b[2J\u009b\u202e${"x".repeat(100_000)}`;
+  for (const code of ["not_found", "not_ready"]) {
+    const client = await createClient(
+      context,
+      [() => [400, JSON.stringify({ code, message })]],
+      2_000,
+    );
+    await assert.rejects(client.fetchProof({ receipt: 2 }), {
+      message: /^[ -~]*\\u\{1b\}[ -~]{1,1100}$/,
+    });
+  }
+});

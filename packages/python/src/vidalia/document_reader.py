@@ -7,7 +7,7 @@ from functools import partial
 
 from vidalia.changes import Change
 from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
-from vidalia.errors import UnavailableError, VerifyError, check_equal
+from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_equal
 from vidalia.failover.driver import OperatorPool
 from vidalia.formats import AccountProof
 from vidalia.freshness import FreshReader, ProofRoute
@@ -23,7 +23,7 @@ from vidalia.json_text import get_field
 from vidalia.operations import VersionedReceipt
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_ascending, check_counts, check_portfolio
-from vidalia.title import Title, check_title, check_title_page
+from vidalia.title import Title, check_title, check_title_page, rebase_entries
 from vidalia.verifier import Verifier
 
 _MAX_PAGE_RECEIPTS = 256
@@ -76,17 +76,29 @@ class DocumentReader:
     def fetch_title(self, receipt: int, period: int | None) -> Title:
         schedule = _MirrorSchedule()
         page, _, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
-        current, requests = page.current, list(page.requests)
+        current, pages = page.current, [list(page.requests)]
+        period, is_period_used = current.checkpoint.period, True
         while reached:
-            page, _, reached = self._fetch_title_page(
-                reached.id,
-                current.checkpoint.period,
-                reached.version,
-                requests[0].request.block.height,
-                allows_mirrors=schedule.allows_mirrors(),
-            )
-            requests[:0] = page.requests
-        return check_title(replace(page, current=current, requests=tuple(requests)))
+            later = pages[-1][0]
+            try:
+                page, _, reached = self._fetch_title_page(
+                    reached.id,
+                    period,
+                    reached.version,
+                    later.request.block.height,
+                    allows_mirrors=schedule.allows_mirrors(),
+                )
+            except RefusedError as error:
+                if error.code != "period_expired" or not is_period_used:
+                    raise
+                # A long title outlasts the time for which operators keep the state of a period.
+                period = self._reader.read_checkpoint(self._verifier.verify_checkpoint, None).period
+                is_period_used = False
+            else:
+                pages.append(rebase_entries(page.requests, later, current.state))
+                is_period_used = True
+        requests = tuple(entry for entries in reversed(pages) for entry in entries)
+        return check_title(replace(page, current=current, requests=requests))
 
     def fetch_last_change(self, receipt: int, period: int) -> Change | None:
         """Returns the change that produced the version at `period`, or None for a genesis one."""

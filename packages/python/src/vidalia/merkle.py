@@ -1,6 +1,6 @@
 """Merkle inclusion paths (RFC 9162, section 2.1.3)."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from hashlib import sha256
 
 from vidalia.formats import MerklePath, TreeHead
@@ -9,25 +9,52 @@ _LEAF_PREFIX = b"\0"
 _NODE_PREFIX = b"\1"
 
 
-def verify_inclusion(leaf: bytes, index: int, tree: TreeHead, path: MerklePath) -> bool:
-    """Returns whether `path`, the siblings from the leaf upward, proves `leaf` at `index`."""
-    if index >= tree.size:
-        return False
-    digest = sha256(_LEAF_PREFIX + leaf).digest()
-    siblings = iter(path)
-    last_index = tree.size - 1
-    while last_index > 0:
+def _fold_path(
+    leaf: bytes, index: int, size: int, siblings: Iterator[bytes], level_count: int
+) -> bytes:
+    """Returns the ancestor `level_count` levels above `leaf`, or b"" if a sibling is missing."""
+    digest, last_index = sha256(_LEAF_PREFIX + leaf).digest(), size - 1
+    for _ in range(level_count):
         is_right_child = index % 2 == 1
         # The last node of a level with an odd node count moves up unchanged.
         if is_right_child or index < last_index:
             sibling = next(siblings, None)
             if sibling is None:
-                return False
+                return b""
             children = sibling + digest if is_right_child else digest + sibling
             digest = sha256(_NODE_PREFIX + children).digest()
         index //= 2
         last_index //= 2
-    return next(siblings, None) is None and digest == tree.root
+    return digest
+
+
+def verify_inclusion(leaf: bytes, index: int, tree: TreeHead, path: MerklePath) -> bool:
+    """Returns whether `path`, the siblings from the leaf upward, proves `leaf` at `index`."""
+    if index >= tree.size:
+        return False
+    siblings = iter(path)
+    root = _fold_path(leaf, index, tree.size, siblings, (tree.size - 1).bit_length())
+    return next(siblings, None) is None and root == tree.root
+
+
+def rebase_path(
+    index: int,
+    path: MerklePath,
+    size: int,
+    later_leaf: bytes,
+    later_index: int,
+    later_path: MerklePath,
+) -> MerklePath:
+    """Returns the path of leaf `index` in the tree of `size` leaves.
+
+    `path` is its path in a larger version of that tree, and `later_path` that of a leaf at or after
+    `index` in the tree of `size` leaves.
+    """
+    if index == later_index:
+        return later_path
+    level_count, siblings = (index ^ later_index).bit_length() - 1, iter(later_path)
+    sibling = _fold_path(later_leaf, later_index, size, siblings, level_count)
+    return (*path[:level_count], sibling, *tuple(siblings)[1:])
 
 
 def verify_multiproof(

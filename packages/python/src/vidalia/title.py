@@ -1,5 +1,6 @@
 """The checks of request and title proofs, except those of group signatures."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from hashlib import sha256
 from typing import NoReturn
@@ -9,7 +10,8 @@ from vidalia.codec import encode_struct
 from vidalia.errors import VerifyError, check_equal
 from vidalia.expectation import PERIOD_MS
 from vidalia.formats import MerklePath, Receipt, StateSummary
-from vidalia.history_formats import ExecutedRequest, TitleProof
+from vidalia.history_formats import ExecutedRequest, TitleEntry, TitleProof
+from vidalia.merkle import rebase_path
 from vidalia.operations import VersionedReceipt
 from vidalia.statement import check_format_version, check_path
 
@@ -128,6 +130,20 @@ def check_title_page(
     elif page.test_genesis or not changes:
         _raise_gap_error(reached)
     return changes[::-1], reached
+
+
+def rebase_entries(
+    entries: Sequence[TitleEntry], later: TitleEntry, state: StateSummary
+) -> list[TitleEntry]:
+    """Moves the paths of `entries` to the blocks tree of `state`, in which `later` follows them."""
+    block = later.request.block
+    anchor = (state.blocks.size, encode_struct(block), block.height - 1, later.block_path)
+    return [
+        replace(
+            entry, block_path=rebase_path(entry.request.block.height - 1, entry.block_path, *anchor)
+        )
+        for entry in entries
+    ]
 
 
 def check_title(proof: TitleProof) -> Title:
