@@ -8,7 +8,7 @@ use vidalia_client::{ConfigurationError, ReadError, SubmitError};
 use vidalia_node::{NodeError, files::FileError};
 use vidalia_storage::StorageError;
 
-use crate::output::{Output, print_diagnostic};
+use crate::output::{Output, has_output_failed, print_diagnostic};
 
 /// The exit status of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,10 @@ pub enum ExitStatus {
 
 impl From<ExitStatus> for ExitCode {
     fn from(status: ExitStatus) -> Self {
-        Self::from(status as u8)
+        Self::from(match status {
+            ExitStatus::Success if has_output_failed() => ExitStatus::Failed,
+            status => status,
+        } as u8)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::{
     fmt::Display,
-    io::{Write, stderr, stdout},
+    io::{ErrorKind, Write, stderr, stdout},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -12,6 +13,8 @@ use serde::Serialize;
 /// Least time between two progress lines when standard error is not a terminal.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
+static HAS_OUTPUT_FAILED: AtomicBool = AtomicBool::new(false);
+
 /// The format of a command's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -20,14 +23,27 @@ pub enum Output {
 }
 
 impl Output {
-    /// Prints `json` or `text`. A closed standard output does not change the exit status.
+    /// Prints `json` or `text`. If standard output fails, other than as a closed pipe, it prints to
+    /// standard error and sets `has_output_failed`.
     pub fn print_result(self, json: &impl Serialize, text: impl Display) {
         let line = match self {
             Self::Text => text.to_string(),
             Self::Json => serde_json::to_string(json).expect("a result has a JSON form"),
         };
-        writeln!(stdout(), "{line}").ok();
+        if let Err(error) = writeln!(stdout(), "{line}")
+            && error.kind() != ErrorKind::BrokenPipe
+        {
+            HAS_OUTPUT_FAILED.store(true, Relaxed);
+            print_diagnostic(format_args!(
+                "error: cannot write this result to standard output: {error}\n{line}"
+            ));
+        }
     }
+}
+
+/// Returns whether a result of this process did not reach standard output.
+pub(crate) fn has_output_failed() -> bool {
+    HAS_OUTPUT_FAILED.load(Relaxed)
 }
 
 /// Prints a line to standard error. Unlike `eprintln!`, it does not panic if that fails.

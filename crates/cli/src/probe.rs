@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::{Serialize, de::DeserializeOwned};
-use vidalia_client::add_https_proxy;
+use vidalia_client::{add_https_proxy, escape_server_text};
 
 use crate::failure::UnavailableError;
 
@@ -58,9 +58,12 @@ async fn send_request<T: DeserializeOwned>(
     url: &str,
     request: reqwest::RequestBuilder,
 ) -> Result<T, UnavailableError> {
-    read_json(request)
-        .await
-        .map_err(|error| UnavailableError(format!("cannot read {url}: {}", error.root_cause())))
+    read_json(request).await.map_err(|error| {
+        UnavailableError(format!(
+            "cannot read {url}: {}",
+            escape_server_text(error.root_cause())
+        ))
+    })
 }
 
 async fn read_json<T: DeserializeOwned>(request: reqwest::RequestBuilder) -> anyhow::Result<T> {

@@ -4,6 +4,22 @@ use vidalia_types::{OperatorId, RequestId, api::ErrorResponse, limits::MAX_OPERA
 
 use crate::ClockOffset;
 
+/// Most characters of a server's text that an error message quotes.
+const MAX_QUOTED_CHARACTERS: usize = 500;
+
+/// Returns the start of `text`, which a server may have written, without characters that control a
+/// terminal.
+pub fn escape_server_text(text: impl ToString) -> String {
+    let mut escaped = String::new();
+    for character in text.to_string().chars().take(MAX_QUOTED_CHARACTERS) {
+        match character {
+            ' '..='~' => escaped.push(character),
+            _ => escaped.extend(character.escape_debug()),
+        }
+    }
+    escaped
+}
+
 /// A registry description from which no client can be built.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigurationError {
@@ -27,12 +43,12 @@ pub enum ConfigurationError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// More operators than can be faulty answered with this error code.
-    #[error("{0}")]
+    #[error("{}", escape_server_text(.0))]
     Refused(ErrorResponse),
-    #[error("no valid answer; last error: {last_error}")]
+    #[error("no valid answer; last error: {}", escape_server_text(.last_error))]
     Unavailable { last_error: String },
     /// A live read waits for the current period of the device, whose clock is fast.
-    #[error("{offset}; set it correctly; last error: {last_error}")]
+    #[error("{offset}; set it correctly; last error: {}", escape_server_text(.last_error))]
     WrongClock {
         offset: ClockOffset,
         last_error: String,
@@ -59,12 +75,12 @@ impl ReadError {
 pub enum SubmitError {
     /// The request can never apply: the client's own check confirms that it is malformed or that its
     /// signature is invalid.
-    #[error("the request was refused: {0}")]
+    #[error("the request was refused: {}", escape_server_text(.0))]
     Refused(ErrorResponse),
     /// The request may have applied, or may still apply until `expires_at_ms`.
     #[error(
         "the outcome of request {request_id}, which expires at Unix time {expires_at_ms} ms, \
-         is unknown; last error: {last_error}"
+         is unknown; last error: {}", escape_server_text(.last_error)
     )]
     Unknown {
         request_id: RequestId,

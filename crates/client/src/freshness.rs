@@ -14,7 +14,7 @@ use vidalia_verify::MAX_CLOCK_SKEW_MS;
 use crate::{
     Client, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
-    failover::driver::Verdict,
+    failover::{Traffic, driver::Verdict},
     read_exchange::Read,
     transport::{WAIT_MS, parse_json},
 };
@@ -193,6 +193,8 @@ impl Client {
         }
         let selector = self.resolve_target(target);
         let mut read = build_read(selector).with_period(selector.period);
+        read.needs_past_state =
+            matches!(target, ProofTarget::Period(_)) && read.traffic == Traffic::Proof;
         read.current_at = (target == ProofTarget::Current).then(Instant::now);
         let read = self.run_read(read, |_, body| verify_body(selector, body));
         let (value, period) = match is_live {

@@ -47,7 +47,7 @@ mod transport;
 pub use account_feed::Reconciliation;
 pub use client::{Client, ClientOptions, get_unix_ms};
 pub use clock::ClockOffset;
-pub use error::{ConfigurationError, ReadError, SubmitError};
+pub use error::{ConfigurationError, ReadError, SubmitError, escape_server_text};
 pub use failover::driver::Statistics;
 pub use freshness::ProofTarget;
 pub use listings::{HoldingsPage, ListingCursor};

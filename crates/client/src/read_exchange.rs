@@ -1,5 +1,7 @@
 //! One read, and its exchange with the operators.
 
+use std::collections::BTreeSet;
+
 use tokio::time::Instant;
 use vidalia_types::{
     Period,
@@ -27,6 +29,8 @@ pub(crate) struct Read {
     pub needs_agreement: bool,
     /// Whether the answer needs history or an index that only some operators keep.
     pub needs_optional_data: bool,
+    /// Whether the answer needs the state of exactly `period`.
+    pub needs_past_state: bool,
     /// Whether a later period is signed, so that waiting does not cure `NotSigned`.
     pub is_past: bool,
     /// Whether an honest operator can answer with a permanent error.
@@ -42,6 +46,7 @@ impl Read {
             current_at: None,
             needs_agreement: false,
             needs_optional_data: false,
+            needs_past_state: false,
             is_past: false,
             is_refusable: true,
         }
@@ -99,6 +104,8 @@ pub(crate) struct ReadExchange<T, F> {
     pub agreement_count: usize,
     pub quorum: usize,
     pub refusals: Tally<ErrorCode>,
+    /// The operators whose refusal says only that they lack the data.
+    pub lacking_operators: BTreeSet<usize>,
     /// An error that an honest operator gave.
     pub refusal: Option<ErrorResponse>,
     pub result: Option<Result<T, ErrorResponse>>,
@@ -134,16 +141,22 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
             _ if operator >= self.operator_count => Verdict::Pending(description),
             code => {
                 let count = self.refusals.add_answer(operator, code);
-                // Enough other operators may still keep the history or the index.
-                let is_local = self.read.needs_optional_data
-                    && matches!(
-                        code,
-                        ErrorCode::PeriodExpired | ErrorCode::Disabled | ErrorCode::NotSigned
-                    );
-                if count >= self.quorum || (count >= self.agreement_count && !is_local) {
-                    self.result = Some(Err(error));
-                } else if count >= self.agreement_count {
+                // Other operators may still keep the period, the history or the index.
+                let is_local = match code {
+                    ErrorCode::PeriodExpired => true,
+                    ErrorCode::Disabled | ErrorCode::NotSigned | ErrorCode::NotFound => {
+                        self.read.needs_optional_data
+                    }
+                    _ => false,
+                };
+                self.lacking_operators.extend(is_local.then_some(operator));
+                if count >= self.agreement_count {
                     self.refusal = Some(error);
+                }
+                if self.lacking_operators.len() >= self.quorum
+                    || (count >= self.agreement_count && !is_local)
+                {
+                    self.result = self.refusal.clone().map(Err);
                 }
                 Verdict::Unconfirmed(description)
             }

@@ -1,6 +1,6 @@
 //! Verified reads of checkpoints and proofs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
@@ -21,6 +21,9 @@ use crate::{
 
 /// Longest wait for the end of a requested period.
 const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);
+
+/// Operators keep the state of a period for 64 s. A slow mirror may use up this much of that time.
+const MAX_MIRROR_AGE_MS: u64 = 12_000;
 
 /// Number of HTTP calls of one `fetch_proofs` that are in flight together.
 const MAX_CONCURRENT_PAGES: usize = 4;
@@ -47,7 +50,8 @@ impl Client {
             prefers_mirrors: self.uses_mirrors
                 && read.period.is_some()
                 && read.current_at.is_none()
-                && !read.needs_agreement,
+                && !read.needs_agreement
+                && !(read.needs_past_state && now_ms.saturating_sub(end_ms) > MAX_MIRROR_AGE_MS),
         };
         let mut exchange = ReadExchange {
             read,
@@ -56,6 +60,7 @@ impl Client {
             agreement_count: self.get_agreement_count(),
             quorum: get_quorum(self.get_operator_count()),
             refusals: Tally::new(),
+            lacking_operators: BTreeSet::new(),
             refusal: None,
             result: None,
         };

@@ -6,6 +6,8 @@ use vidalia_types::{
     decode, limits::FORMAT_VERSION,
 };
 
+use crate::SubmitError;
+
 /// An encoded request. Submitting it any number of times has one outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedRequest {
@@ -22,6 +24,15 @@ impl SignedRequest {
             id,
             expires_at_ms: body.expires_at_ms,
             bytes,
+        }
+    }
+
+    /// Returns the error that reports the outcome of this request as unknown.
+    pub fn build_unknown_error(&self, last_error: String) -> SubmitError {
+        SubmitError::Unknown {
+            request_id: self.id,
+            expires_at_ms: self.expires_at_ms,
+            last_error,
         }
     }
 

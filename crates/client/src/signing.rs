@@ -1,6 +1,5 @@
 //! Signing of requests, and writes that find the version of their receipt.
 
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
@@ -130,20 +129,25 @@ impl Client {
         let version = current.receipt.version;
         // This proof needs no history, but misses a change in the period of `started_at_ms`.
         let earlier_period = Period(Period::from_timestamp(started_at_ms).0.checked_sub(1)?);
-        let check_earlier_proof = (self.fetch_proof(id, ProofTarget::Period(earlier_period)))
-            .map(|proof| proof.is_ok_and(|proof| proof.receipt.version == version));
-        let target = ProofTarget::Period(current.checkpoint.period);
-        let check_title = (self.fetch_title_page(id, TitleQuery::default(), target)).map(|page| {
+        let earlier_target = ProofTarget::Period(earlier_period);
+        let check_earlier_proof = async {
+            let proof = self.fetch_proof(id, earlier_target).await;
+            proof.is_ok_and(|proof| proof.receipt.version == version)
+        };
+        let check_title = async {
+            let target = ProofTarget::Period(current.checkpoint.period);
+            let page = self
+                .fetch_title_page(id, TitleQuery::default(), target)
+                .await;
             page.is_ok_and(|(title, _)| {
                 (title.requests.last())
                     .is_none_or(|entry| entry.request.block.timestamp_ms <= started_at_ms)
             })
-        });
-        let checks = [
-            check_earlier_proof.left_future(),
-            check_title.right_future(),
-        ];
-        let is_unchanged = FuturesUnordered::from_iter(checks).any(std::future::ready);
-        is_unchanged.await.then_some(version)
+        };
+        tokio::select! {
+            true = check_earlier_proof => Some(version),
+            true = check_title => Some(version),
+            else => None,
+        }
     }
 }

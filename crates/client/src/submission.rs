@@ -67,11 +67,7 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
     }
 
     fn report_unknown(&mut self, index: usize, last_error: String) {
-        let error = SubmitError::Unknown {
-            request_id: self.requests[index].id,
-            expires_at_ms: self.requests[index].expires_at_ms,
-            last_error,
-        };
+        let error = self.requests[index].build_unknown_error(last_error);
         (self.report_result)(index, Err(error));
     }
 
@@ -235,12 +231,33 @@ impl Client {
         report_result: impl FnMut(usize, SubmitResult),
     ) {
         let report_result = &Mutex::new(report_result);
+        let last_answer_at = &Mutex::new(Instant::now());
         let submit_page = |page: Range<usize>| async move {
-            let started_at = Instant::now();
-            self.submit_page(&requests[page.clone()], move |index, result| {
-                report_result.lock()(page.start + index, result);
-            })
-            .await;
+            let (started_at, first_index) = (Instant::now(), page.start);
+            let report_page_result = move |index, result: SubmitResult| {
+                if !matches!(result, Err(SubmitError::Unknown { .. })) {
+                    *last_answer_at.lock() = Instant::now();
+                }
+                report_result.lock()(first_index + index, result);
+            };
+            let (page_requests, silence) = (&requests[page], last_answer_at.lock().elapsed());
+            // Each further page would add its own timeout to that of the batch.
+            let timeout = self.compute_timeout(page_requests);
+            let is_expired = timeout <= EXPIRY_GRACE;
+            if silence
+                < if is_expired {
+                    timeout
+                } else {
+                    self.options.submit_timeout
+                }
+            {
+                self.submit_page(page_requests, report_page_result).await;
+            } else {
+                for (index, request) in page_requests.iter().enumerate() {
+                    let last_error = format!("not sent after {silence:.1?} without an answer");
+                    report_page_result(index, Err(request.build_unknown_error(last_error)));
+                }
+            }
             started_at.elapsed()
         };
         let (mut pages, window) = (
@@ -264,6 +281,14 @@ impl Client {
                 window.store(page_count.clamp(1, MAX_WINDOW_PAGES), Relaxed);
             }
         }
+    }
+
+    /// Returns the time from now after which a submission of `requests` ends.
+    fn compute_timeout(&self, requests: &[SignedRequest]) -> Duration {
+        let expiry_ms = requests.iter().map(|request| request.expires_at_ms).max();
+        let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
+        let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
+        (Duration::from_millis(lifetime_ms) + EXPIRY_GRACE).min(self.options.submit_timeout)
     }
 
     async fn submit_page(
@@ -326,10 +351,6 @@ impl Client {
         report_result: impl FnMut(usize, SubmitResult),
     ) {
         let _open_page = self.shared.coalescer.open_page(self.first_operator);
-        let expiry_ms = requests.iter().map(|request| request.expires_at_ms).max();
-        let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
-        let lifetime_ms = expiry_ms.unwrap_or(0).saturating_sub(now_ms);
-        let duration = Duration::from_millis(lifetime_ms) + EXPIRY_GRACE;
         let byte_count: usize = requests.iter().map(|request| request.bytes.len()).sum();
         let upload_ms = (byte_count / MIN_UPLOAD_BYTES_PER_MS) as u64;
         let plan = Plan {
@@ -352,11 +373,7 @@ impl Client {
             expiry_refusals: Vec::new(),
         };
         let last_error = self
-            .run_exchange(
-                &mut submission,
-                plan,
-                duration.min(self.options.submit_timeout),
-            )
+            .run_exchange(&mut submission, plan, self.compute_timeout(requests))
             .await;
         for index in 0..requests.len() {
             if !submission.is_resolved[index] {

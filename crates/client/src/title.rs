@@ -55,10 +55,19 @@ impl Client {
                     .map(|entry| entry.request.block.height),
             };
             let page;
-            (page, walk) = self
-                .fetch_title_page(reached.id, query, ProofTarget::Period(period))
+            // The pages of a long title outlast `period`, and a mirror could delay each of them.
+            (page, walk) = (self.without_mirrors())
+                .fetch_title_page(reached.id, query, ProofTarget::NotBefore(period))
                 .await?;
-            proof.requests.extend(page.requests.into_iter().rev());
+            for entry in page.requests.into_iter().rev() {
+                let block_count = proof.current.state.blocks.size;
+                let entry =
+                    (proof.requests.last()).and_then(|next| entry.rebase_entry(next, block_count));
+                let message = "a page of the title is not of the history of the first page";
+                proof
+                    .requests
+                    .push(entry.ok_or_else(|| ReadError::Inconsistent(message.to_owned()))?);
+            }
             proof.test_genesis = page.test_genesis;
         }
         proof.requests.reverse();

@@ -22,6 +22,29 @@ pub fn verify_multiproof(leaves: Vec<(u64, Hash)>, tree: &TreeHead, nodes: &[Has
     root == Some(tree.root) && nodes.next().is_none()
 }
 
+/// Returns the path of the leaf at `index` in the tree of `size` leaves. `path` proves that leaf in a
+/// larger tree with the same first leaves. `later_path` proves `later_hash` at `later_index`, which is
+/// not below `index`, in the tree of `size` leaves.
+pub(crate) fn rebase_path(
+    (index, path): (u64, &[Hash]),
+    (later_index, mut later_hash, later_path): (u64, Hash, &[Hash]),
+    size: u64,
+) -> Option<Vec<Hash>> {
+    let Some(level_count) = (index ^ later_index).checked_ilog2() else {
+        return Some(later_path.to_vec());
+    };
+    // Below this level the subtree of `index` is complete, and thus equal in both trees.
+    let (lower_path, mut siblings) = (path.get(..level_count as usize)?, later_path.iter());
+    for level in 0..level_count {
+        if (later_index >> level) % 2 == 1 {
+            later_hash = hash_node(siblings.next()?, &later_hash);
+        } else if later_index >> level < size.checked_sub(1)? >> level {
+            later_hash = hash_node(&later_hash, siblings.next()?);
+        }
+    }
+    Some([lower_path, &[later_hash], siblings.as_slice().get(1..)?].concat())
+}
+
 /// Returns the nodes of the multiproof that is equivalent to the valid `paths`, which are by
 /// strictly ascending index in a tree of `size` leaves.
 pub(crate) fn merge_paths<'a>(
@@ -69,4 +92,43 @@ fn fold_leaves<T: Copy>(
         last_index /= 2;
     }
     Some(level[0].1)
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::hash_leaf;
+
+    use super::*;
+
+    /// Returns the root of `leaves` and the path of `index`, by the definition of RFC 9162.
+    fn build_path(leaves: &[Hash], index: usize) -> (Hash, Vec<Hash>) {
+        if let [leaf] = leaves {
+            return (*leaf, Vec::new());
+        }
+        let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+        let (left_root, left_path) = build_path(left, index);
+        let (right_root, right_path) = build_path(right, index.saturating_sub(left.len()));
+        let path = match index < left.len() {
+            true => [left_path, vec![right_root]],
+            false => [right_path, vec![left_root]],
+        };
+        (hash_node(&left_root, &right_root), path.concat())
+    }
+
+    #[test]
+    fn rebase_each_path_into_each_smaller_tree() {
+        let leaves = Vec::from_iter((0..35).map(|index| hash_leaf(&[index])));
+        let get_path =
+            |size: u64, index: u64| build_path(&leaves[..size as usize], index as usize).1;
+        for (size, later) in (1..=19).flat_map(|size| (0..size).map(move |later| (size, later))) {
+            let later_leaf = (later, leaves[later as usize], &get_path(size, later)[..]);
+            for index in 0..=later {
+                for larger_size in [size, size + 1, 35] {
+                    let path =
+                        rebase_path((index, &get_path(larger_size, index)), later_leaf, size);
+                    assert_eq!(path, Some(get_path(size, index)), "{index} {later} {size}");
+                }
+            }
+        }
+    }
 }

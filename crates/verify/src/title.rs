@@ -6,13 +6,14 @@
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
     AccountId, ByteString, Genesis, Hash, Receipt, ReceiptProof, ReceiptStatus, RegistryId,
-    TestState, VersionedReceipt, encode, hash_parts,
+    TestState, VersionedReceipt, encode, hash_leaf, hash_parts,
     queries::{Change, ChangeKind},
 };
 
 use crate::{
     ExecutedRequest, Expectation, Freshness, Verifier, VerifyError,
-    changes::iterate_changed_receipts, check_receipt_accounts, statement::check_format_version,
+    changes::iterate_changed_receipts, check_receipt_accounts, merkle::rebase_path,
+    statement::check_format_version,
 };
 
 /// The encoding of an empty `Genesis::sites` and of the tag of a present `Genesis::test_state`.
@@ -66,6 +67,21 @@ impl TestGenesis {
             && self.test_state.account_count > 0
             && receipt.id.0 < self.test_state.receipt_count
             && receipt.version == 0
+    }
+}
+
+impl TitleEntry {
+    /// Moves `block_path`, which is of a later state, into the tree of `block_count` blocks. `next` is
+    /// an entry of the same or a later block, with its path in that tree.
+    pub fn rebase_entry(mut self, next: &Self, block_count: u64) -> Option<Self> {
+        let get_index = |entry: &Self| entry.request.block.height.0.checked_sub(1);
+        let next_hash = hash_leaf(&encode(&next.request.block));
+        self.block_path = rebase_path(
+            (get_index(&self)?, &self.block_path),
+            (get_index(next)?, next_hash, &next.block_path),
+            block_count,
+        )?;
+        Some(self)
     }
 }
 

@@ -8,6 +8,7 @@ use vidalia_client::SubmitError;
 use vidalia_types::PublicKey;
 
 use crate::{
+    clock::start_stepped_clock,
     create_request, limit_timeouts,
     mock::{Behavior, Cluster},
 };
@@ -42,13 +43,14 @@ async fn count_calls(cluster: &Cluster, count: u32) -> usize {
     cluster.get_call_count(0) - previous_count
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn share_calls_only_while_earlier_submissions_are_slow() {
+    start_stepped_clock();
     let cluster = Cluster::start(1, 0, Behavior::Honest).await;
     assert_eq!(count_calls(&cluster, 20).await, 20);
     *cluster.operators[0].behavior.lock() = Behavior::Dropping;
     start_slow_submissions(&cluster).await;
-    // The first goes at once, and the others fill two pages. A stalled test may need further ones.
+    // The first goes at once, and the others fill two pages.
     let call_count = count_calls(&cluster, 300).await;
     assert!((3..10).contains(&call_count), "{call_count}");
 }

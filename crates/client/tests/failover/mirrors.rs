@@ -5,14 +5,17 @@ use vidalia_client::ProofTarget;
 use vidalia_types::{Period, ReceiptId, api::ErrorCode};
 
 use crate::{
-    FAULTS, create_request,
+    FAULTS,
+    clock::start_stepped_clock,
+    create_request,
     mock::{Behavior, Cluster, build_receipt},
 };
 
 const TARGET: ProofTarget = ProofTarget::NotBefore(Period(1_000));
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn try_two_mirrors_before_an_operator() {
+    start_stepped_clock();
     let check_fault = async |fault| {
         let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[fault; 3]).await;
         let proof = cluster.client.fetch_proof(ReceiptId(0), TARGET).await;
@@ -54,4 +57,18 @@ async fn send_current_proofs_writes_and_unproved_reads_to_operators() {
         .await
         .unwrap();
     assert_eq!(cluster.get_call_count(4), 0);
+}
+
+#[tokio::test]
+async fn leave_mirrors_while_operators_still_keep_a_named_period() {
+    let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[Behavior::Honest]).await;
+    let client = cluster.client.with_options(vidalia_client::ClientOptions {
+        get_time_ms: || Period(1_000).get_end_ms(),
+        ..Default::default()
+    });
+    for (period, expected_count) in [(990, 0), (999, 1)] {
+        let target = ProofTarget::Period(Period(period));
+        client.fetch_proof(ReceiptId(0), target).await.unwrap();
+        assert_eq!(cluster.get_call_count(4), expected_count);
+    }
 }

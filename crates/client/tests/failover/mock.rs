@@ -177,7 +177,10 @@ async fn answer_call(
 
 fn build_refusal(code: ErrorCode) -> Response {
     let status = StatusCode::from_u16(code.get_http_status()).unwrap();
-    let error = Json(ErrorResponse::new(code, "mock refusal"));
+    let error = Json(ErrorResponse::new(
+        code,
+        "\r\x1b[2Kmock refusal\n".repeat(100),
+    ));
     (status, [(header::RETRY_AFTER, "2")], error).into_response()
 }
 

@@ -1,6 +1,6 @@
 //! `bundle` and `split`: operations that are built from proved records.
 
-use std::{collections::BTreeMap, str::FromStr};
+use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use vidalia_book::{Amount, get_issue_unit, parse_terms};
@@ -10,7 +10,8 @@ use vidalia_cli::{
 };
 use vidalia_client::ProofTarget;
 use vidalia_types::{
-    AccountId, Operation, Receipt, ReceiptId, Terms, VersionedReceipt, format_quantity,
+    AccountId, Operation, QuantityError, Receipt, ReceiptId, Terms, Unit, VersionedReceipt,
+    format_quantity,
     limits::{MAX_OPERATIONS, MAX_SPLIT_PARTS},
 };
 
@@ -114,10 +115,18 @@ fn compute_parts(receipt: &Receipt, terms: &Terms, amounts: &[Amount]) -> Result
     let issue_unit = get_issue_unit(receipt, &parse_terms(&terms.text.0).unwrap_or_default());
     for amount in amounts {
         let amount = amount.resolve_bushel(issue_unit, receipt.commodity);
-        let quantity = (amount
-            .to_mass(receipt.commodity)
-            .and_then(|mass| mass.to_quantity(receipt.unit)))
-        .map_err(|error| UsageError(format!("part {amount} of {whole}: {error}")))?;
+        let build_error =
+            |cause: &dyn Display| UsageError(format!("part {amount} of {whole}: {cause}"));
+        let mass = (amount.to_mass(receipt.commodity)).map_err(|error| build_error(&error))?;
+        let quantity = (mass.to_quantity(receipt.unit)).map_err(|error| match (error, receipt.unit) {
+            (QuantityError::Inexact, Unit::Gram) => {
+                build_error(&"expected a whole number of grams, the unit of the receipt; use kg or t")
+            }
+            (QuantityError::Inexact, Unit::Centipound) => build_error(
+                &"expected whole hundredths of a pound, the unit of the receipt; use lb, cwt or bu",
+            ),
+            (error, _) => build_error(&error),
+        })?;
         remainder = (remainder.checked_sub(quantity))
             .ok_or_else(|| UsageError(format!("the parts exceed {whole}")))?;
         quantities.push(quantity);

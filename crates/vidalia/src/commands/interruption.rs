@@ -34,9 +34,5 @@ pub async fn run_interruptible_write(
 
 /// Returns the result of `request`, which was open when a signal arrived.
 pub fn build_interruption_error(request: &SignedRequest) -> SubmitError {
-    SubmitError::Unknown {
-        request_id: request.id,
-        expires_at_ms: request.expires_at_ms,
-        last_error: "interrupted".to_owned(),
-    }
+    request.build_unknown_error("interrupted".to_owned())
 }

@@ -95,12 +95,11 @@ impl RequestProofFile {
     ) -> Result<T> {
         let result = submission.await;
         let proofs = self.unsaved_proofs.take();
-        let proof_count = proofs.len();
         if let Some(path) = &self.proof_path
             && let Err(error) = save_request_proofs(path, proofs, true)
         {
             let message = format!(
-                "{proof_count} requests have an outcome, but their proofs were not saved: {error}"
+                "the reported outcomes are final, but their proofs were not saved: {error}"
             );
             print_diagnostic(format_args!("error: {message}"));
             self.save_error.replace(Some(message));

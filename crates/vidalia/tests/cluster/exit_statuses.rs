@@ -1,4 +1,4 @@
-//! The exit status and the JSON of a command that fails before it reaches a registry.
+//! The exit status and the JSON of a command that needs no registry.
 
 use crate::harness::Workspace;
 
@@ -21,4 +21,25 @@ fn distinguish_io_failure_from_invalid_file() {
     workspace.check_failure("node --config .", 2, "directory");
     std::fs::write(workspace.get_path("binary.toml"), [0xff]).unwrap();
     workspace.check_failure("node --config binary.toml", 2, "UTF-8");
+}
+
+#[test]
+fn exit_with_4_if_standard_output_is_full() {
+    let workspace = Workspace::create();
+    let mut command = workspace.build_command("keygen --output key --json");
+    let full_device = std::fs::File::options()
+        .write(true)
+        .open("/dev/full")
+        .unwrap();
+    let output = command.stdout(full_device).output().unwrap();
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("public_key"));
+
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = workspace
+        .build_command("show-key --key key")
+        .stdout(writer)
+        .status();
+    assert!(status.unwrap().success());
 }

@@ -79,7 +79,7 @@ pub async fn replace_operator(cluster: &TestCluster, router: Router) -> Registry
 }
 
 /// Returns the URL of a new server of `router`.
-async fn start_server(router: Router) -> String {
+pub async fn start_server(router: Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use axum::http::{Method, StatusCode, Uri};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
@@ -13,7 +14,10 @@ use vidalia_types::{
 };
 use vidalia_verify::AccountTracker;
 
-use crate::harness::{Process, RECEIPT_COUNT, TestCluster, wait_for_success};
+use crate::{
+    faulty_operator::start_server,
+    harness::{Process, RECEIPT_COUNT, TestCluster, send_request, wait_for_success},
+};
 
 const ISSUE: &str = "issue --receipt-number A-1 --holder 7 --commodity rye --grade 2 --quantity 9t";
 
@@ -386,6 +390,38 @@ async fn assemble_title_and_portfolio_from_several_responses() {
         .workspace
         .check_failure(&command, 3, "within a minute");
     assert!(!cluster.workspace.get_path("old.json").exists());
+}
+
+/// Answers like the operator at `api_url` after a new block, but keeps no earlier period.
+async fn serve_only_new_period(client: Client, api_url: String, uri: Uri) -> (StatusCode, String) {
+    if uri
+        .query()
+        .is_some_and(|query| query.starts_with("period="))
+    {
+        let error = json!({"code": "period_expired", "message": "expired"});
+        return (StatusCode::GONE, error.to_string());
+    }
+    let (to, key) = (AccountId(8), derive_test_account_key(AccountId(8)));
+    let transfer = move |receipt| Operation::Transfer { receipt, to };
+    let write = client.write_receipt(&key, to, ReceiptId(8), transfer);
+    let target = ProofTarget::from_acknowledgment(&write.await.unwrap());
+    client.fetch_proof(ReceiptId(8), target).await.unwrap();
+    let reply = send_request(Method::GET, &format!("{api_url}{uri}"), "")
+        .await
+        .unwrap();
+    (reply.status, reply.text)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn assemble_title_after_its_period_has_expired() {
+    let cluster = TestCluster::start().await;
+    repeat_transfer(&cluster.create_client(), 0..130, 1).await;
+    let (client, api_url) = (cluster.create_client(), cluster.get_url(OperatorId(0), ""));
+    let forward_call = move |uri| serve_only_new_period(client.clone(), api_url.clone(), uri);
+    let url = start_server(axum::Router::new().fallback(forward_call)).await;
+    let client = Client::new(&cluster.registry.group_public_key, [url]).unwrap();
+    let title = client.fetch_title(ReceiptId(7), ProofTarget::Current).await;
+    assert_eq!(title.unwrap().changes.len(), 130);
 }
 
 #[tokio::test]

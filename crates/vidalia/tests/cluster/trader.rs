@@ -170,6 +170,13 @@ async fn page_holdings_at_one_checkpoint_across_split() {
 async fn find_request_before_and_after_result_window() {
     let cluster = TestCluster::start().await;
     let (workspace, client) = (&cluster.workspace, cluster.create_client());
+    let refusal = workspace.check_write(7, "split --receipt 7 --parts 100lb", 2);
+    assert!(
+        refusal["error"]
+            .as_str()
+            .unwrap()
+            .contains("whole number of grams, the unit")
+    );
     let written = workspace.check_write(7, "split --receipt 7 --parts 1t", 0);
     let id: RequestId = serde_json::from_value(written["request_id"].clone()).unwrap();
     assert_eq!(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::Value;
-use vidalia_client::Client;
+use vidalia_client::{Client, ClientOptions, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId};
 
@@ -45,10 +45,20 @@ async fn sign_again_for_version_that_was_acknowledged_just_before_the_call() {
         }
     };
     let registry = start_proxy(&cluster, |_, _| {}, falsify_version).await;
-    for holder in (1..5).map(AccountId) {
+    let clocks: [fn() -> u64; 4] = [
+        get_unix_ms,
+        || get_unix_ms() + 60_000,
+        || get_unix_ms() - 60_000,
+        get_unix_ms,
+    ];
+    for (holder, get_time_ms) in (1..).map(AccountId).zip(clocks) {
         let client = Client::from_registry(&registry)
             .unwrap()
-            .with_first_operator(0);
+            .with_first_operator(0)
+            .with_options(ClientOptions {
+                get_time_ms,
+                ..ClientOptions::default()
+            });
         let (key, to) = (derive_test_account_key(holder), holder.get_next());
         let transfer = |receipt| Operation::Transfer { receipt, to };
         let write = client.write_receipt(&key, holder, ReceiptId(1), transfer);

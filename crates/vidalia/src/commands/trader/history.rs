@@ -8,7 +8,7 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name, print_diagnostic},
 };
-use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
+use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup, escape_server_text};
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     api::ErrorCode,
@@ -219,7 +219,8 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
         return Ok(status);
     }
     print_diagnostic(format_args!(
-        "error: the request executed, but its proof was not saved: {refusal}{}",
+        "error: the request executed, but its proof was not saved: {}{}",
+        escape_server_text(&refusal),
         match refusal.code {
             ErrorCode::NotFound => "; run the command again",
             _ => "",
