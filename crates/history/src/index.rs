@@ -66,6 +66,23 @@ struct IndexState {
     is_verification_due: bool,
 }
 
+/// The heights that a lookup has covered.
+pub(crate) struct Searched {
+    pub(crate) heights: Range<Height>,
+    /// Whether the log has lower heights that are still to be indexed.
+    pub(crate) is_growing: bool,
+}
+
+impl Searched {
+    /// Returns the error for a query that needs `height`, which is below `heights`.
+    pub(crate) fn build_missing_error(&self, height: Height) -> HistoryError {
+        match self.is_growing {
+            true => HistoryError::Behind(Height(self.heights.start.0 - 1)),
+            false => HistoryError::Pruned(height),
+        }
+    }
+}
+
 /// Finds the blocks that name a receipt, an account or a request.
 pub struct HistoryIndex {
     pub(crate) log: LogReader,
@@ -192,16 +209,16 @@ impl HistoryIndex {
         &self,
         keys: &[Key],
         first: Height,
-    ) -> HistoryResult<(Vec<Height>, Range<Height>)> {
+    ) -> HistoryResult<(Vec<Height>, Searched)> {
         let mut state = self.state.lock();
         if state.is_verification_due || !self.add_blocks(&mut state)? {
             return Err(HistoryError::Behind(state.end));
         }
-        if let Some(heights) = self.find_unindexed_heights(&state) {
-            return Err(HistoryError::Behind(Height(heights.end.0 - 1)));
-        }
-        let searched = state.get_first_height().max(find_lowest_height(&self.log))..state.end;
-        let first = first.max(searched.start);
+        let searched = Searched {
+            heights: state.get_first_height().max(find_lowest_height(&self.log))..state.end,
+            is_growing: self.find_unindexed_heights(&state).is_some(),
+        };
+        let first = first.max(searched.heights.start);
         let mut heights = Vec::new();
         let mut sorted_keys = keys.to_vec();
         sorted_keys.sort_unstable_by_key(|key| key.to_entry(0));

@@ -12,6 +12,7 @@ use crate::{
     block::{ExecutedBlock, read_execution},
     entry::Key,
     feed::{fill_sparse_page, get_start_cursor, read_changes, select_end, start_page},
+    index::Searched,
 };
 
 impl HistoryIndex {
@@ -29,12 +30,12 @@ impl HistoryIndex {
         };
         let is_creation =
             |change: &Change| change.kind == ChangeKind::Issue || change.parts.contains(&id);
-        let (page, start) = (
+        let ((page, searched), start) = (
             read_page(query)?,
             get_cursor_height(get_start_cursor(query)),
         );
         if start < page.first_height && !page.changes.first().is_some_and(is_creation) {
-            return Err(HistoryError::Pruned(start));
+            return Err(searched.build_missing_error(start));
         }
         Ok(page)
     }
@@ -51,7 +52,7 @@ impl HistoryIndex {
         let start = get_cursor_height(get_start_cursor(query));
         if filter.account.is_some() && start >= self.get_indexed_range().start {
             let is_match = |change: &Change| filter.is_match(change);
-            let page = self.read_indexed_changes(&keys, query, last_height, is_match)?;
+            let (page, _) = self.read_indexed_changes(&keys, query, last_height, is_match)?;
             if start >= page.first_height {
                 return Ok(page);
             }
@@ -67,15 +68,15 @@ impl HistoryIndex {
         query: PageQuery,
         last_height: Option<Height>,
         is_match: impl Fn(&Change) -> bool,
-    ) -> HistoryResult<ChangePage> {
+    ) -> HistoryResult<(ChangePage, Searched)> {
         let first = get_cursor_height(get_start_cursor(query));
         let (mut heights, searched) = self.find_heights(keys, first)?;
-        let end = select_end(last_height, searched.end)?;
+        let end = select_end(last_height, searched.heights.end)?;
         heights.retain(|height| *height < end);
-        let mut page = start_page(query, searched.start);
+        let mut page = start_page(query, searched.heights.start);
         let blocks = (heights.into_iter()).map(|height| ExecutedBlock::read(&self.log, height));
         fill_sparse_page(&mut page, blocks, end, query, is_match)?;
-        Ok(page)
+        Ok((page, searched))
     }
 
     /// Returns the result of request `id`, and the block times that were searched for it.
@@ -88,6 +89,15 @@ impl HistoryIndex {
                 if result.is_none() && request.compute_id() == *id {
                     result = Some(request.to_result());
                 }
+            });
+        }
+        let (is_growing, searched) = (searched.is_growing, searched.heights);
+        // The request may be in the lower blocks.
+        if result.is_none() && searched.start > Height(1) && (is_growing || self.log.has_damage()) {
+            let height = Height(searched.start.0 - 1);
+            return Err(match is_growing {
+                true => HistoryError::Behind(height),
+                false => HistoryError::Repairing(height),
             });
         }
         if searched.is_empty() {

@@ -10,7 +10,7 @@ use crate::{
     block::{ExecutedBlock, ExecutedRequest},
     blocks_tree::BlocksTree,
     entry::Key,
-    index::MAX_HEIGHTS,
+    index::{MAX_HEIGHTS, Searched},
     rebuild_results,
     requests::iterate_executed_requests,
 };
@@ -90,8 +90,8 @@ impl HistoryIndex {
             }
         }
         match searched {
-            _ if searched.start > Height(1) => Err(HistoryError::Pruned(Height(1))),
-            _ if searched.end <= tree_height => Err(HistoryError::Behind(tree_height)),
+            _ if searched.heights.start > Height(1) => Err(searched.build_missing_error(Height(1))),
+            _ if searched.heights.end <= tree_height => Err(HistoryError::Behind(tree_height)),
             _ => Ok(None),
         }
     }
@@ -107,16 +107,20 @@ impl HistoryIndex {
     ) -> HistoryResult<Vec<TitleEntry>> {
         let mut tree = BlocksTree::new(&self.log, tree_height);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
-        let (mut listed_id, mut heights) = (None, Vec::new());
+        let mut listing = None;
         while let Some(reached) = walk.0
             && (reached.version > 0 || reached.id.0 >= generated_count)
             && byte_count < MAX_TITLE_PAGE_BYTES
         {
             let id = reached.id;
-            if listed_id.replace(id) != Some(id) {
-                heights = self.list_receipt_heights(id, last_height.min(tree_height))?;
-            }
-            let height = heights.pop().ok_or(HistoryError::Pruned(Height(1)));
+            let current = match listing.take() {
+                Some((listed_id, listed)) if listed_id == id => listed,
+                _ => self.list_receipt_heights(id, last_height.min(tree_height))?,
+            };
+            let (_, (heights, searched)) = listing.insert((id, current));
+            let height = heights
+                .pop()
+                .ok_or_else(|| searched.build_missing_error(Height(1)));
             let selection = height.and_then(|height| {
                 select_requests(&self.log, height, |request| {
                     let mut changes = request.changes.iter();
@@ -151,17 +155,17 @@ impl HistoryIndex {
         &self,
         id: ReceiptId,
         last_height: Height,
-    ) -> HistoryResult<Vec<Height>> {
+    ) -> HistoryResult<(Vec<Height>, Searched)> {
         let (mut heights, mut first) = (Vec::new(), Height(0));
         loop {
             let (page, searched) = self.find_heights(&[Key::from_receipt(id)], first)?;
-            if searched.end <= last_height {
+            if searched.heights.end <= last_height {
                 return Err(HistoryError::Behind(last_height));
             }
             heights.extend(page.iter().filter(|height| **height <= last_height));
             match page.get(MAX_HEIGHTS - 1) {
                 Some(last) if *last < last_height => first = last.get_next(),
-                _ => return Ok(heights),
+                _ => return Ok((heights, searched)),
             }
         }
     }

@@ -707,3 +707,53 @@ fn refuse_account_page_whose_scan_exceeds_its_limit() {
     let error = read_changes(&reader, PageQuery::default(), filter, last_height).unwrap_err();
     assert!(error.to_string().contains("last_height"), "{error}");
 }
+
+#[test]
+fn answer_from_indexed_heights_while_lower_ones_are_unavailable() {
+    let (mut harness, store) = build_archived_history(SETTINGS);
+    harness.directory = Arc::default();
+    store.lock_state().is_unavailable = true;
+    let index = harness.open_index(SETTINGS);
+    catch_up(&index);
+    harness.append_and_index(&index, 5);
+    let (old, new) = (&harness.model[0], harness.model.last().unwrap());
+    let result = index.find_request(&new.id).unwrap().result;
+    assert_eq!(result.map(|result| result.height), Some(new.height));
+    let (tree_height, query) = (harness.log.height, PageQuery::default());
+    let mut walk = vidalia_verify::TitleWalk(Some(VersionedReceipt {
+        id: ReceiptId(RECEIPT_COUNT),
+        version: 1,
+    }));
+    for error in [
+        index.find_request(&old.id).err(),
+        index.prove_request(&old.id, tree_height).err(),
+        index.read_receipt_changes(old.receipt, query, None).err(),
+        (index.prove_title_page(&mut walk, (tree_height, tree_height), 0)).err(),
+    ] {
+        assert!(matches!(error, Some(HistoryError::Behind(_))), "{error:?}");
+    }
+}
+
+#[test]
+fn refuse_to_call_request_absent_while_the_first_segment_is_overwritten() {
+    let files = Arc::new(MemoryFileSystem::new());
+    let mut harness = Harness {
+        log: TestLog::open(files.clone()),
+        ..Harness::new(15)
+    };
+    harness.log.log.set_segment_blocks(20);
+    harness.append_and_index(&harness.open_index(SETTINGS), 100);
+    let names = files.list_files().unwrap();
+    let second = files.open_file(&names[1]).unwrap().unwrap();
+    edit_file(&files, &names[0], |bytes| {
+        *bytes = second.read_all().unwrap()
+    });
+    harness.log = TestLog::open(files);
+    let index = harness.open_index(SETTINGS);
+    // The first lookup may find the damage.
+    for _ in 0..2 {
+        catch_up(&index);
+        let result = index.find_request(&harness.model[0].id);
+        assert!(result.is_err(), "{result:?}");
+    }
+}

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::{LedgerContext, LedgerResult, read_manifests};
 use vidalia_storage::{
-    LogMaintenance, MANIFEST_PREFIX, StorageResult, TERMS_PREFIX, move_file, replace_file,
+    LogMaintenance, MANIFEST_PREFIX, StorageError, StorageResult, TERMS_PREFIX, move_file,
+    replace_file,
 };
 
 use crate::{
@@ -40,6 +41,12 @@ pub(crate) fn prepare_directories(
         replace_file(&*context.bulk, RESERVE_FILE, |file| file.append(&content))?;
     }
     Ok(())
+}
+
+/// Also removes what an unfinished write of the reserve has left.
+fn remove_reserve(context: &LedgerContext) -> StorageResult<()> {
+    (context.bulk.list_files_with_prefix(RESERVE_FILE)?.iter())
+        .try_for_each(|name| context.bulk.remove_file(name))
 }
 
 fn get_free_bytes(context: &LedgerContext) -> StorageResult<u64> {
@@ -84,7 +91,6 @@ fn free_disk_space(
     let segments = LogMaintenance::open(context.data.clone(), context.bulk.clone(), height)?;
     if let Some(store) = archive {
         segments.set_archive_store(store.clone());
-        context.bulk.remove_file(RESERVE_FILE)?;
         let mut failure_count = 0;
         while get_free_bytes(context)? < TARGET_FREE_BYTES
             && store.get_outage().is_none()
@@ -96,6 +102,10 @@ fn free_disk_space(
                 Err(error) => {
                     tracing::warn!(%error, "cannot archive a log segment");
                     failure_count += 1;
+                    // Only the manifest file is written locally, after the upload has succeeded.
+                    if matches!(error, StorageError::Io { .. }) {
+                        remove_reserve(context)?;
+                    }
                 }
             }
         }

@@ -20,8 +20,8 @@ pub trait ArchiveStore: Debug + Send + Sync {
     /// Durably creates the object `key`. An existing one is left as it is.
     fn create_object(&self, key: &str, content: Vec<u8>) -> StorageResult<()>;
 
-    /// Returns the bytes `range` of the object `key`, as far as it has them. A missing object is a
-    /// `Corrupt` error.
+    /// Returns the bytes `range` of the object `key`, as far as it has them. A missing or unreadable
+    /// object is a `Corrupt` error.
     fn read_object(&self, key: &str, range: Range<u64>) -> StorageResult<Vec<u8>>;
 }
 

@@ -21,9 +21,10 @@ pub enum StorageError {
     /// Stored bytes are missing or differ from those written.
     #[error("{name} is corrupt: {reason}")]
     Corrupt { name: String, reason: String },
-    /// The archive does not answer, which says nothing about its content.
-    #[error("the archive is unavailable: {reason}")]
-    Unavailable { reason: String },
+    /// The archive does not answer, or the process lacks the resources to read a file. That says
+    /// nothing about the content.
+    #[error("{name} is unavailable: {reason}")]
+    Unavailable { name: String, reason: String },
     /// An intact file has a format version that this program does not read.
     #[error("{name} has format version {actual}, expected {expected}")]
     Version {
@@ -62,7 +63,20 @@ impl StorageError {
 
     pub fn from_unavailability(reason: impl ToString) -> Self {
         Self::Unavailable {
+            name: "the archive".to_owned(),
             reason: reason.to_string(),
+        }
+    }
+
+    /// Makes an `Io` error recoverable, for a read of old history, on which no vote depends.
+    pub(crate) fn into_recoverable(self) -> Self {
+        let Self::Io { name, cause, .. } = self else {
+            return self;
+        };
+        let reason = cause.to_string();
+        match Errno::from_io_error(&cause) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Self::Unavailable { name, reason },
+            _ => Self::Corrupt { name, reason },
         }
     }
 

@@ -191,3 +191,68 @@ fn list_signed_periods_across_segments() {
     assert_eq!(list_periods(10, 40, 5), [20, 10]);
     assert_eq!(list_periods(40, 10, 5), [0; 0]);
 }
+
+#[test]
+fn report_segment_that_cannot_be_opened_as_a_gap_until_it_can() {
+    let directory = tempfile::tempdir().unwrap();
+    let files = std::sync::Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+    let (mut log, _) = BlockLog::open(files.clone(), files.clone(), REGISTRY_ID).unwrap();
+    log.set_segment_bytes(6_000);
+    append_rounds(&mut log, 1..=20);
+    let name = files.list_files().unwrap().remove(0);
+    let [path, saved_path] = [&name, "saved"].map(|name| directory.path().join(name));
+    std::fs::rename(&path, &saved_path).unwrap();
+    // Each access to a link to itself fails.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let reader = log.get_reader();
+    let error = reader.read_block(Height(1)).unwrap_err();
+    assert!(error.is_corruption(), "{error}");
+    let gap = reader.find_last_gap().unwrap();
+    let bulk = tempfile::tempdir().unwrap();
+    let bulk_files = std::sync::Arc::new(DiskFileSystem::open(bulk.path()).unwrap());
+    let maintenance = LogMaintenance::open(files, bulk_files, Height(0)).unwrap();
+    maintenance.move_below(gap.end).unwrap();
+
+    std::fs::rename(&saved_path, &path).unwrap();
+    reader.recheck_gap(gap).unwrap();
+    assert_eq!(reader.find_last_gap(), None);
+}
+
+#[test]
+fn close_gap_of_records_that_are_readable_again() {
+    let (disks, name, length) = write_one_segment(20);
+    let (log, _) = disks.open_log().unwrap();
+    let reader = log.get_reader();
+    let flip_bits = || {
+        let offsets = (length / 2..length).step_by(50);
+        offsets.for_each(|offset| assert!(disks.data.flip_bit(&name, 8 * offset)));
+    };
+    flip_bits();
+    (1..=18).for_each(|height| _ = reader.check_height(Height(height)).unwrap());
+    let gap = reader.find_last_gap().unwrap();
+    assert!(gap.end.0 - gap.start.0 > 5, "{gap:?}");
+    reader.recheck_gap(gap.clone()).unwrap();
+    assert_eq!(reader.find_last_gap(), Some(gap.clone()));
+    flip_bits();
+    reader.recheck_gap(gap).unwrap();
+    assert_eq!(reader.find_last_gap(), None);
+}
+
+#[test]
+fn report_execution_record_of_another_registry_as_a_gap() {
+    let mut log = Disks::default().write_rounds(10);
+    let mut execution = build_execution(11);
+    execution.digest.registry_id = RegistryId([8; 32]);
+    log.append(&[build_commit(9), build_commit(10), build_commit(11)], true)
+        .unwrap();
+    let records = [build_execution(9), build_execution(10), execution].map(Record::Executed);
+    log.append(&records, true).unwrap();
+    let reader = log.get_reader();
+    assert!(
+        reader
+            .read_execution(Height(11))
+            .unwrap_err()
+            .is_corruption()
+    );
+    assert_eq!(reader.find_last_gap(), Some(Height(11)..Height(12)));
+}

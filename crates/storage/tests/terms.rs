@@ -227,3 +227,19 @@ fn keep_later_segments_for_reuse_until_appends_reach_them() {
     let reader = open_store(&directory).unwrap().get_reader();
     assert!(reader.read_terms(10..reader.get_count()).unwrap() == terms);
 }
+
+#[test]
+fn refuse_to_salvage_segment_of_unknown_version() {
+    let directory = build_directory(10);
+    let format = FileFormat {
+        magic: *b"VDLTERMS",
+        version: 99,
+    };
+    let file = directory.open_writable_file("terms-000000.tail").unwrap();
+    file.unwrap().write_at(0, &format.encode_header()).unwrap();
+    let error = salvage_terms_segment(&directory, 0, [0..5, 5..10]).err();
+    assert!(
+        matches!(error, Some(StorageError::Version { actual: 99, .. })),
+        "{error:?}"
+    );
+}

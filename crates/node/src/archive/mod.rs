@@ -68,7 +68,7 @@ impl Archiver {
         loop {
             let now = Instant::now();
             if (now >= next_check || self.store.get_outage().is_some())
-                && self.store.check_marker().is_err()
+                && self.store.prepare_upload().is_err()
             {
                 thread::sleep(POLL_INTERVAL);
                 next_upload = now;

@@ -1,11 +1,12 @@
 //! A directory or an S3 bucket as an [`ArchiveStore`].
 //!
-//! After a failed read, all reads fail at once until `check_marker` succeeds. An archive that hangs
+//! After a read that times out, or fails while the marker does, all reads fail at once until `check_marker` succeeds. An archive that hangs
 //! therefore delays each thread of the operator by one timeout at most.
 
 use std::{
-    env, io,
+    env, fs, io,
     ops::Range,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -52,6 +53,8 @@ pub enum ArchiveSetupError {
 #[derive(Debug)]
 pub struct ObjectArchive {
     store: Arc<dyn ObjectStore>,
+    /// The path of a `file://` archive.
+    directory: Option<PathBuf>,
     runtime: Handle,
     /// Whether the marker must exist already.
     is_in_use: AtomicBool,
@@ -75,6 +78,9 @@ fn open_bucket(bucket: &str) -> Result<Box<dyn ObjectStore>, ArchiveSetupError> 
             max_retries: 2,
             ..RetryConfig::default()
         });
+    if env::var_os("AWS_SESSION_TOKEN").is_some_and(|token| !token.is_empty()) {
+        builder = builder.with_token(read_variable("AWS_SESSION_TOKEN")?);
+    }
     if let Ok(region) = read_variable("AWS_REGION") {
         builder = builder.with_region(region);
     }
@@ -91,6 +97,36 @@ fn open_bucket(bucket: &str) -> Result<Box<dyn ObjectStore>, ArchiveSetupError> 
         builder = builder.with_endpoint(url);
     }
     Ok(Box::new(builder.with_client_options(options).build()?))
+}
+
+/// Runs `operation` on a thread that may block.
+async fn run_blocking(
+    operation: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> object_store::Result<()> {
+    (tokio::task::spawn_blocking(operation).await?).map_err(|error| object_store::Error::Generic {
+        store: "LocalFileSystem",
+        source: error.into(),
+    })
+}
+
+/// Durably creates the object `path` in `directory` unless it exists. The library's `PutMode::Create`
+/// needs hard links, and syncs no directory for an object that an interrupted upload has left.
+async fn put_file(
+    store: Arc<dyn ObjectStore>,
+    (directory, path): (PathBuf, Path),
+    content: Vec<u8>,
+) -> object_store::Result<()> {
+    match store.head(&path).await {
+        // A key determines its content, so a concurrent writer would store the same bytes.
+        Err(object_store::Error::NotFound { .. }) => _ = store.put(&path, content.into()).await?,
+        result => _ = result?,
+    }
+    run_blocking(move || {
+        let file = directory.join(path.as_ref());
+        (file.ancestors().skip(1).take(path.parts().count()))
+            .try_for_each(|parent| fs::File::open(parent)?.sync_all())
+    })
+    .await
 }
 
 impl ObjectArchive {
@@ -122,6 +158,7 @@ impl ObjectArchive {
             .build()?;
         Ok(Self {
             store: Arc::new(PrefixStore::new(store, prefix)),
+            directory: url.to_file_path().ok().filter(|_| url.scheme() == "file"),
             // Dropping it would wait for any call on a file system that hangs.
             runtime: Box::leak(Box::new(runtime)).handle().clone(),
             is_in_use: is_in_use.into(),
@@ -134,18 +171,60 @@ impl ObjectArchive {
         self.outage.lock().clone()
     }
 
-    /// Checks that the archive answers and has its marker, if it is in use.
-    /// Success ends an outage.
+    /// Checks that the marker can be read or, before the first use, that the directory or the
+    /// bucket exists. Success ends an outage.
     pub fn check_marker(&self) -> StorageResult<()> {
-        if self.fetch_length(MARKER_KEY)?.is_none() && self.is_in_use.load(Ordering::Relaxed) {
-            return Err(self.start_outage(format!(
+        let result = self.run_operation(MARKER_KEY, 0, async |store, path| {
+            match store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                result => result?.bytes().await.map(|_| true),
+            }
+        });
+        let result = result.and_then(|has_marker| match has_marker {
+            true => Ok(()),
+            false if self.is_in_use.load(Ordering::Relaxed) => Err(format!(
                 "it lacks the object {MARKER_KEY}; check archive_url and its mount"
-            )));
-        }
+            )),
+            false => self.check_location(),
+        });
+        result.map_err(|reason| self.start_outage(reason))?;
         if self.outage.lock().take().is_some() {
             tracing::info!("the archive is available again");
         }
         Ok(())
+    }
+
+    /// Like `check_marker`, after creating the marker at the first use. Some stores create a bucket
+    /// with its first object, but a missing directory may be a file system that is not mounted.
+    pub(super) fn prepare_upload(&self) -> StorageResult<()> {
+        if !self.is_in_use.load(Ordering::Relaxed) {
+            (self
+                .directory
+                .iter()
+                .try_for_each(|_| self.check_location()))
+            .and_then(|()| self.put_object(MARKER_KEY, MARKER_CONTENT.to_vec()))
+            .map_err(|reason| self.start_outage(reason))?;
+            self.is_in_use.store(true, Ordering::Relaxed);
+        }
+        self.check_marker()
+    }
+
+    /// Checks that the directory or the bucket exists.
+    fn check_location(&self) -> Result<(), String> {
+        let directory = self.directory.clone();
+        self.run_operation(MARKER_KEY, 0, async |store, path| {
+            let Some(directory) = directory else {
+                return store.list_with_delimiter(Some(&path)).await.map(drop);
+            };
+            run_blocking(move || match directory.is_dir() {
+                true => Ok(()),
+                false => Err(io::Error::other(format!(
+                    "{} is not a directory; mount it, or create it",
+                    directory.display()
+                ))),
+            })
+            .await
+        })
     }
 
     fn start_outage(&self, reason: String) -> StorageError {
@@ -178,7 +257,11 @@ impl ObjectArchive {
     }
 
     fn put_object(&self, key: &str, content: Vec<u8>) -> Result<(), String> {
+        let directory = self.directory.clone();
         self.run_operation(key, content.len() as u64, async |store, path| {
+            if let Some(directory) = directory {
+                return put_file(store, (directory, path), content).await;
+            }
             match store
                 .put_opts(&path, content.into(), PutMode::Create.into())
                 .await
@@ -189,49 +272,39 @@ impl ObjectArchive {
         })
     }
 
-    /// Returns the length of the object `key`, or `None` if it is missing.
-    fn fetch_length(&self, key: &str) -> StorageResult<Option<u64>> {
-        let result =
-            self.run_operation(key, 0, async |store, path| match store.head(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                result => result.map(|metadata| Some(metadata.size)),
-            });
+    /// Returns the bytes `range` of the object `key`, or the error with which the store answers.
+    fn fetch_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> StorageResult<object_store::Result<Vec<u8>>> {
+        let result = self.run_operation(key, range.end - range.start, async |store, path| {
+            Ok(store.get_range(&path, range).await.map(Vec::from))
+        });
         result.map_err(|reason| self.start_outage(reason))
     }
 }
 
 impl ArchiveStore for ObjectArchive {
     fn create_object(&self, key: &str, content: Vec<u8>) -> StorageResult<()> {
-        if !self.is_in_use.load(Ordering::Relaxed) {
-            (self.put_object(MARKER_KEY, MARKER_CONTENT.to_vec()))
-                .map_err(StorageError::from_unavailability)?;
-            self.is_in_use.store(true, Ordering::Relaxed);
-        }
-        self.check_marker()?;
+        self.prepare_upload()?;
         self.put_object(key, content)
             .map_err(StorageError::from_unavailability)
     }
 
+    /// An object is corrupt if it fails twice, and the marker is readable after each failure.
     fn read_object(&self, key: &str, range: Range<u64>) -> StorageResult<Vec<u8>> {
         if let Some(reason) = self.get_outage() {
             return Err(StorageError::from_unavailability(reason));
         }
-        let end = range.end;
-        let result = self.run_operation(key, end - range.start, async |store, path| {
-            Ok(store.get_range(&path, range).await)
-        });
-        let error = match result.map_err(|reason| self.start_outage(reason))? {
-            Ok(bytes) => return Ok(bytes.into()),
-            Err(error) => error,
-        };
-        // The library has no error kind for a range beyond the end of an object.
-        if self.fetch_length(key)? >= Some(end) {
-            return Err(self.start_outage(error.to_string()));
+        if let Ok(bytes) = self.fetch_range(key, range.clone())? {
+            return Ok(bytes);
         }
         self.check_marker()?;
-        Err(StorageError::from_corruption(
-            format!("archive object {key}"),
-            "it is missing or truncated",
-        ))
+        self.fetch_range(key, range)?.or_else(|error| {
+            self.check_marker()?;
+            let name = format!("archive object {key}");
+            Err(StorageError::from_corruption(name, error))
+        })
     }
 }

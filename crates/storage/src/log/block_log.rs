@@ -131,7 +131,7 @@ impl BlockLog {
         };
         catalog.active_file = Some(active.file.clone());
         let log = Self {
-            reader: LogReader::new(shared),
+            reader: LogReader::new(shared, registry_id),
             data,
             active,
             summary,

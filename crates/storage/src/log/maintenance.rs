@@ -104,6 +104,8 @@ impl LogMaintenance {
         for file_name in file_names {
             if let Some(name) = SealedName::parse(&file_name)
                 && name.get_end_height() <= height
+                // One that cannot be opened stays, and is a gap once a read needs it.
+                && data.open_file(&file_name).is_ok()
             {
                 move_file(data, bulk, &file_name)?;
                 self.shared

@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use vidalia_types::{Batch, Block, Checkpoint, ExecutionRecord, Height, Period, QuorumCertificate};
+use vidalia_types::{
+    Batch, Block, Checkpoint, ExecutionRecord, Height, Period, QuorumCertificate, RegistryId,
+};
 
 use super::{
     LogMaintenance,
@@ -16,17 +18,19 @@ use super::{
     record::Summary,
     sealed::Shared,
 };
-use crate::{File, StorageResult, ignore_corruption};
+use crate::{File, StorageError, StorageResult, ignore_corruption};
 
 /// Reads the log concurrently with appends. It also sees records that are not yet synced.
 #[derive(Clone)]
 pub struct LogReader {
     shared: Arc<Shared>,
+    registry_id: RegistryId,
 }
 
 impl LogReader {
-    pub(super) fn new(shared: Shared) -> Self {
+    pub(super) fn new(shared: Shared, registry_id: RegistryId) -> Self {
         Self {
+            registry_id,
             shared: Arc::new(shared),
         }
     }
@@ -81,19 +85,50 @@ impl LogReader {
     }
 
     pub fn read_execution(&self, height: Height) -> StorageResult<Option<ExecutionRecord>> {
-        self.read_record(Table::Executions, height.0, |_, record| Ok(record))
+        self.read_record(
+            Table::Executions,
+            height.0,
+            |file, record: ExecutionRecord| {
+                let actual = record.digest.registry_id;
+                if actual != self.registry_id {
+                    let reason = format!("the record of height {height} is of registry {actual}");
+                    return Err(StorageError::from_corruption(file.get_name(), reason));
+                }
+                Ok(record)
+            },
+        )
     }
 
     pub fn read_checkpoint(&self, period: Period) -> StorageResult<Option<Checkpoint>> {
         self.read_record(Table::Checkpoints, period.0, |_, record| Ok(record))
     }
 
-    /// Reads the records of `height`, so that damage to them becomes a gap. Returns the length of
-    /// the intact payloads.
+    /// Reads the records of `height`, so that damage to them becomes a gap, and ends that gap if
+    /// they are intact. Returns the length of the intact payloads.
     pub fn check_height(&self, height: Height) -> StorageResult<usize> {
-        ignore_corruption(self.read_execution(height))?;
+        let execution = ignore_corruption(self.read_execution(height))?.flatten();
         let batches = ignore_corruption(self.read_batches(height))?.flatten();
+        let keys = [Table::Commits, Table::Executions].map(|table| (table, height.0));
+        let is_lost = |key| self.shared.catalog.read().lost.contains(key);
+        if execution.is_some() && batches.is_some() && keys.iter().any(is_lost) {
+            let lost = &mut self.shared.catalog.write().lost;
+            keys.iter().for_each(|key| _ = lost.remove(key));
+        }
         Ok((batches.iter().flatten().map(|batch| batch.payload.len())).sum())
+    }
+
+    /// Reads `gap` from the top down, as far as records that once failed are readable again.
+    pub fn recheck_gap(&self, gap: Range<Height>) -> StorageResult<()> {
+        let mut end = gap.end;
+        while end > gap.start {
+            let height = Height(end.0 - 1);
+            self.check_height(height)?;
+            match self.list_gaps().into_iter().rfind(|rest| rest.start < end) {
+                Some(rest) if rest.end <= height => end = rest.end,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     /// Returns the highest `max_count` of `periods` that have a checkpoint, in descending order.
@@ -260,7 +295,12 @@ impl LogReader {
         copies.extend(Some(active).filter(|copy| copy.name.get_range(table).contains(&key)));
         let is_execution = table == Table::Executions;
         copies.retain(|copy| !(is_diverged && is_execution) || copy.name.is_backfilled());
-        copies.sort_by_key(|copy| (is_diverged || is_execution) && copy.name.is_backfilled());
+        // A segment without blocks has the copies that add a frontier to records of log format 1.
+        copies.sort_by_key(|copy| {
+            let is_preferred = (is_diverged || is_execution) && copy.name.is_backfilled();
+            let has_no_blocks = copy.name.get_range(Table::Commits).is_empty();
+            (is_preferred, is_preferred && has_no_blocks)
+        });
 
         let mut is_lost = false;
         for copy in copies.into_iter().rev() {
@@ -278,7 +318,14 @@ impl LogReader {
             };
             // The heights of a segment are consecutive, but not all of its periods were signed.
             is_lost |= span.is_some() || table != Table::Checkpoints;
-            match span.map(|span| read(&*file, read_indexed_entry(&*file, span, (table, key))?)) {
+            let mut result =
+                span.map(|span| read(&*file, read_indexed_entry(&*file, span, (table, key))?));
+            if copy != active && matches!(result, Some(Err(StorageError::Io { .. }))) {
+                // The handle may be stale.
+                self.shared.open_segments.remove(copy);
+                result = result.map(|result| result.map_err(StorageError::into_recoverable));
+            }
+            match result {
                 Some(Err(error)) if error.is_corruption() => corruption = Some(error),
                 Some(result) => return result.map(Some),
                 None => {}

@@ -215,6 +215,7 @@ impl Shared {
             }
             Ok(Arc::new(entries))
         });
+        let result = result.map_err(StorageError::into_recoverable);
         if let Err(error @ StorageError::Corrupt { .. }) = &result {
             tracing::warn!(%error, "cannot read a manifest file");
             let mut catalog = self.catalog.write();
@@ -263,6 +264,7 @@ impl Shared {
             let index = read_index(&*file, copy.name)?;
             Ok((file, Arc::new(index)))
         });
+        let result = result.map_err(StorageError::into_recoverable);
         let is_corrupt = result.as_ref().is_err_and(StorageError::is_corruption);
         if (is_corrupt || result.is_ok())
             && is_corrupt != self.catalog.read().corrupt.contains(&copy)

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::{
     File, FileSystem, MAX_TERMS_ENTRY_BYTES, StorageError, StorageResult, TermsChunk,
     header::{FileFormat, HEADER_BYTES},
-    replace_file, salvage_file,
+    ignore_corruption, replace_file, salvage_file,
 };
 
 /// Number of terms in a sealed segment.
@@ -165,7 +165,7 @@ pub struct SalvagedSegment {
 }
 
 /// Reads `ranges`, which are consecutive from the first index of `segment`, from a file that may
-/// be missing, short or corrupt.
+/// be missing, short or corrupt. Fails for a file of another format version.
 pub fn salvage_terms_segment(
     directory: &dyn FileSystem,
     segment: u64,
@@ -176,7 +176,11 @@ pub fn salvage_terms_segment(
     if !is_sealed {
         file = directory.open_file(&format_tail_name(segment))?;
     }
-    let bytes = file.map_or(Ok(Vec::new()), |file| salvage_file(&*file))?;
+    let mut bytes = Vec::new();
+    if let Some(file) = file {
+        bytes = salvage_file(&*file)?;
+        ignore_corruption(FORMAT.check_header(file.get_name(), &bytes))?;
+    }
     let mut rest = bytes.get(HEADER_BYTES..).unwrap_or(&[]);
     let chunks: Vec<_> = (ranges.into_iter())
         .map(|range| TermsChunk::search_entries(range, &mut rest))

@@ -245,10 +245,14 @@ impl BlockBackfill {
             if should_add_frontiers && add_missing_frontiers(&log)? {
                 return Ok(BlockEvent::Written);
             }
+            let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
+            // No member may hold what a transient fault has made a gap.
+            (log.list_gaps().into_iter())
+                .filter(|gap| (1..=now_ms).contains(&get_turn_ms(gap)))
+                .try_for_each(|gap| log.recheck_gap(gap))?;
             let mut gaps = log.list_gaps();
             gaps.retain(|gap| !is_pruning || gap.start > Height(1));
             let mut selected = None;
-            let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
             gaps.sort_by_key(|gap| (get_turn_ms(gap), Reverse(gap.start)));
             for gap in gaps.iter().filter(|gap| get_turn_ms(gap) <= now_ms) {
                 selected = Selection::read(&log, gap)?.map(Box::new);

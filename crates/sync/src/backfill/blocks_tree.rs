@@ -91,8 +91,10 @@ pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
         frontier.push(leaf);
         height = height.get_next();
     }
-    if !records.is_empty() {
-        log.get_maintenance().add_history(&records)?;
-    }
-    Ok(!records.is_empty())
+    let Some(Record::Executed(last)) = records.last() else {
+        return Ok(false);
+    };
+    log.get_maintenance().add_history(&records)?;
+    // Another call would write the same segment if reads do not return it.
+    Ok(read_intact_execution(log, last.digest.record.height)?.as_ref() == Some(last))
 }

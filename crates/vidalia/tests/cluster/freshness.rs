@@ -1,6 +1,6 @@
 //! Answers without a proof include what was acknowledged, and missing history is not an absence.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, time::Duration};
 
 use rustix::process::Signal;
 use vidalia_client::get_unix_ms;
@@ -40,11 +40,8 @@ async fn answer_from_a_block_that_no_leader_can_have_proposed_before_the_call() 
 #[tokio::test]
 async fn include_acknowledged_transfer_in_history_while_the_log_is_stalled() {
     let mut cluster = TestCluster::start().await;
-    let [library, stall_file] = ["stall.so", "stall"].map(|name| cluster.workspace.get_path(name));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stall_sync.c");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source, "-o"]);
-    assert!(compiler.arg(&library).status().unwrap().success());
+    let library = cluster.workspace.compile_library("stall_sync");
+    let stall_file = cluster.workspace.get_path("stall");
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     let mut command = (cluster.workspace).build_command("node --config net/operator-3/config.toml");
     command.envs([("LD_PRELOAD", &library), ("STALL_FILE", &stall_file)]);

@@ -159,6 +159,15 @@ impl Workspace {
         );
     }
 
+    /// Compiles the fixture `name.c` for `LD_PRELOAD`, and returns the path of the library.
+    pub fn compile_library(&self, name: &str) -> PathBuf {
+        let source = format!("{}/tests/fixtures/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let (library, mut compiler) = (self.get_path(format!("{name}.so")), Command::new("cc"));
+        compiler.args(["-shared", "-fPIC", &source, "-o"]);
+        assert!(compiler.arg(&library).status().unwrap().success());
+        library
+    }
+
     pub fn spawn_command(&self, arguments: &str) -> Process {
         Process(
             self.build_command(arguments)

@@ -470,3 +470,24 @@ fn repair_backfilled_segment_that_no_client_reads() {
     network.run_for(&mut client, 100_000);
     check_history(&log, &SOURCE.log.get_reader(), 1);
 }
+
+#[test]
+fn add_frontiers_to_backfilled_history_of_log_format_1() {
+    let (disk, log) = copy_disk(|height, record| {
+        convert_to_format_1(record);
+        height >= SYNCED_HEIGHT
+    });
+    let source_log = SOURCE.log.get_reader();
+    let heights = 1..SYNCED_HEIGHT;
+    let mut records = Vec::from_iter(heights.flat_map(|height| read_records(&source_log, height)));
+    records.iter_mut().for_each(convert_to_format_1);
+    log.get_maintenance().add_history(&records).unwrap();
+    let (_, mut client) = start_client(&disk, log.clone());
+    Network::new(&SOURCE, &[], 0).run_for(&mut client, 2_000);
+    for height in (1..=log.get_last_height().0).map(Height) {
+        let [actual, expected] =
+            [&log, &source_log].map(|log| log.read_execution(height).unwrap().unwrap().frontier);
+        assert_eq!(actual, expected, "height {height}");
+    }
+    assert!(client.is_history_complete());
+}

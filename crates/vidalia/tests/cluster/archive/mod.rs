@@ -1,5 +1,6 @@
 //! Old history in a directory or an S3 bucket.
 
+mod faults;
 mod full_disk;
 mod s3;
 
@@ -35,9 +36,10 @@ async fn start_cluster(operator_count: u16) -> (TestCluster, Value) {
     (cluster, transfer)
 }
 
-/// Configures the directory `archive` as the archive of the target, and returns its path.
+/// Creates and configures the directory `archive` as the archive of the target, and returns its path.
 pub fn set_directory_archive(cluster: &TestCluster) -> PathBuf {
     let directory = cluster.workspace.get_path("archive");
+    fs::create_dir_all(&directory).unwrap();
     cluster.edit_config(TARGET, |config| {
         config.archive_url = Some(format!("file://{}", directory.display()))
     });

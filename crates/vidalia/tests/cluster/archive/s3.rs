@@ -6,6 +6,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use axum::{
+    Router,
+    http::{HeaderMap, StatusCode},
+};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -113,4 +117,29 @@ async fn refuse_bucket_without_credentials_before_any_connection() {
         assert!(String::from_utf8(output.stderr).unwrap().contains(name));
     }
     endpoint.accept().unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_session_token_and_report_missing_bucket() {
+    let (cluster, _) = start_cluster(1).await;
+    cluster.edit_config(TARGET, |config| {
+        config.archive_url = Some(ARCHIVE_URL.to_owned())
+    });
+    let workspace = &cluster.workspace;
+    let answer_request = async |headers: HeaderMap| match headers.get("x-amz-security-token") {
+        Some(token) if token == "test-token" => (StatusCode::NOT_FOUND, "NoSuchBucket"),
+        _ => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
+    };
+    let address = ("127.0.0.1", workspace.ports.base_port + S3_PORT_OFFSET);
+    let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer_request)).into_future());
+    let mut node = build_node_command(workspace, SECRET_ACCESS_KEY);
+    node.env("AWS_SESSION_TOKEN", "test-token");
+    let mut doctor = workspace.build_command("doctor --config net/operator-0/config.toml");
+    doctor.envs((node.get_envs()).filter_map(|(name, value)| Some((name, value?))));
+    let report = String::from_utf8(doctor.output().unwrap().stdout).unwrap();
+    assert!(report.contains("NoSuchBucket"), "{report}");
+
+    let _operator = Process(node.spawn().unwrap());
+    wait_for_finding(&cluster, "NoSuchBucket").await;
 }
