@@ -40,6 +40,11 @@ struct Arguments {
     megabits_per_second: Option<u64>,
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=2_000))]
     loss_basis_points: Option<u32>,
+    #[arg(long)]
+    onset_ms: Option<u64>,
+    /// Makes the first this many leaders faulty.
+    #[arg(long)]
+    faulty_leader_count: Option<usize>,
     /// Adds a Byzantine fault of the fault file, such as `faulty_lane/flood_voters`.
     #[arg(long, value_name = "KIND/MODE", value_parser = parse_fault)]
     fault: Vec<FaultKind>,
@@ -67,6 +72,7 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
         (&mut test.seed, Some(seed)),
         (&mut test.requests_per_second, arguments.requests_per_second),
         (&mut test.request_weight, arguments.request_weight),
+        (&mut test.onset_ms, arguments.onset_ms),
         (&mut test.load_ms, arguments.load_ms),
         (&mut test.hardware.cpu_millicores, arguments.cpu_millicores),
         (
@@ -78,6 +84,7 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
     }
     test.faults
         .extend(arguments.fault.iter().cloned().map(LoadFault::Byzantine));
+    test.faulty_leader_count = arguments.faulty_leader_count;
     test.copy_count = arguments.copy_count.map_or(test.copy_count, usize::from);
     test.hardware.loss_basis_points = arguments
         .loss_basis_points

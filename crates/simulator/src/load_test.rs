@@ -18,6 +18,8 @@ pub enum LoadFault {
     },
     /// Accepts clients' requests and does not submit them.
     DroppedRequests,
+    /// Withholds votes, and asks the leader for the batches of the latest blocks in every tick.
+    RequestFlood,
     /// Sends conflicting messages to the two halves of the committee.
     Equivocation,
     Byzantine(FaultKind),
@@ -51,6 +53,9 @@ pub struct LoadTest {
     /// In this interval the rate is 1.5 times as high, and every request first goes to one of a few operators.
     pub burst_ms: Range<u64>,
     pub faults: Vec<LoadFault>,
+    /// Makes the first this many leaders faulty, and the following ones honest. By default the
+    /// faulty operators are random.
+    pub faulty_leader_count: Option<usize>,
     pub onset_ms: u64,
     pub load_ms: u64,
 }
@@ -93,6 +98,8 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
             Hardware::REFERENCE,
             vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
         ),
+        "request-flood" => (Hardware::DEGRADED, vec![RequestFlood]),
+        "stall" => (Hardware::REFERENCE, vec![stall]),
         "withheld-votes" => (
             Hardware::REFERENCE,
             vec![Byzantine(FaultKind::WithheldVotes(
@@ -131,7 +138,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 21] = [
+    pub const CASE_NAMES: [&str; 23] = [
         "healthy",
         "frozen",
         "degraded",
@@ -147,6 +154,8 @@ impl LoadTest {
         "overload-frozen",
         "partition",
         "flood",
+        "request-flood",
+        "stall",
         "withheld-votes",
         "subset-after-ban",
         "tunneled",
@@ -189,6 +198,7 @@ impl LoadTest {
                 "degraded-banned" | "degraded-hot" | "degraded-compound"
             ),
             faults,
+            faulty_leader_count: None,
             onset_ms,
             load_ms,
         })

@@ -33,9 +33,8 @@ impl Runs {
         values
     }
 
-    /// One seed may have several faulty leaders in a row, so latencies are judged by the median.
-    fn compute_median(&self, measure: impl Fn(&LoadReport) -> u64) -> u64 {
-        self.measure_runs(measure)[1]
+    fn compute_min(&self, measure: impl Fn(&LoadReport) -> u64) -> u64 {
+        self.measure_runs(measure)[0]
     }
 
     fn compute_max(&self, measure: impl Fn(&LoadReport) -> u64) -> u64 {
@@ -44,7 +43,7 @@ impl Runs {
 
     /// Asserts that every period is on time, and that every request has an outcome.
     fn assert_proof_latency(&self, max_proof_ms: u64) {
-        assert!(self.compute_median(|report| report.compute_proof_ms(.., 99)) <= max_proof_ms);
+        assert!(self.compute_max(|report| report.compute_proof_ms(.., 99)) <= max_proof_ms);
         assert!(self.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
         assert!(
             self.0
@@ -92,16 +91,14 @@ fn keep_rounds_short_under_packet_loss() {
     // A round has a sixth of the messages of 100 operators, so each must be lost more often.
     let runs = Runs::run_case("degraded", |test| test.hardware.loss_basis_points = 400);
     runs.assert_proof_latency(MAX_PROOF_MS);
-    assert!(
-        runs.compute_median(|report| report.compute_acknowledgment_ms(ONSET_MS.., 50)) <= 1_250
-    );
+    assert!(runs.compute_max(|report| report.compute_acknowledgment_ms(ONSET_MS.., 50)) <= 1_250);
 }
 
 #[test]
 fn keep_votes_ahead_of_batches_on_the_links_of_hot_operators() {
     let runs = Runs::run_case("degraded-hot", |_| ());
     runs.assert_proof_latency(MAX_PROOF_MS);
-    assert!(runs.compute_median(|report| report.compute_acknowledgment_ms(.., 99)) <= 2_400);
+    assert!(runs.compute_max(|report| report.compute_acknowledgment_ms(.., 99)) <= 2_400);
 }
 
 #[test]
@@ -115,15 +112,28 @@ fn keep_honest_successors_without_headroom() {
 fn spend_little_on_copies_of_requests() {
     let runs = Runs::run_case("copies", |test| test.hardware.cpu_millicores = 1_000);
     runs.assert_proof_latency(MAX_PROOF_MS);
-    assert!(runs.compute_median(|report| report.compute_acknowledgment_ms(.., 50)) <= 1_000);
+    assert!(runs.compute_max(|report| report.compute_acknowledgment_ms(.., 50)) <= 1_000);
 }
 
 #[test]
 fn replace_slow_leader_and_spend_little_on_slow_operators() {
     let runs = Runs::run_case("slow", |_| ());
-    runs.assert_proof_latency(MAX_PROOF_MS);
+    runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+    let proofs_ms = runs.measure_runs(|report| report.compute_proof_ms(.., 99));
+    assert!(proofs_ms[1] <= MAX_PROOF_MS);
     // The requests themselves take 33 Mbit/s.
     assert!(runs.compute_max(|report| report.sent_megabits_per_second) <= 50);
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow leaders in a row delay proofs")]
+fn prove_on_time_in_every_seed_with_slow_operators() {
+    let runs = Runs::run_case("slow", |_| ());
+    let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
+    assert!(
+        proof_ms <= MAX_PROOF_MS,
+        "known issue: slow leaders in a row delay proofs: {proof_ms} ms"
+    );
 }
 
 #[test]
@@ -134,7 +144,7 @@ fn sign_on_time_and_keep_the_rate_under_overload() {
         test.requests_per_second = 2 * capacity
     });
     assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
-    let rate = runs.compute_median(|report| report.compute_committed_rate(5_000, 15_000));
+    let rate = runs.compute_min(|report| report.compute_committed_rate(5_000, 15_000));
     assert!(rate >= capacity * 85 / 100);
 }
 
@@ -145,13 +155,25 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
     assert!(
         runs.compute_max(|report| report.compute_max_lag_ms(healed_ms..)) <= MAX_CHECKPOINT_LAG_MS
     );
-    let rate = runs.compute_median(|report| {
-        report.compute_committed_rate(healed_ms + 2_000, healed_ms + 8_000)
-    });
+    let rate = runs
+        .compute_min(|report| report.compute_committed_rate(healed_ms + 2_000, healed_ms + 8_000));
     assert!(rate >= 60_000);
     assert!(
-        runs.compute_median(|report| report.compute_proof_ms(healed_ms + 11_000.., 99))
+        runs.compute_max(|report| report.compute_proof_ms(healed_ms + 11_000.., 99))
             <= MAX_PROOF_MS
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: writes expire long after a partition has ended")]
+fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
+    let mut test = LoadTest::find_case("partition", OPERATOR_COUNT).unwrap();
+    // No write expires within 6 s of the end of the partition.
+    (test.seed, test.load_ms) = (1, ONSET_MS + 25_000);
+    let report = run_load_test(&test).unwrap();
+    assert!(
+        report.count_unknown_outcomes() == 0,
+        "known issue: writes expire long after a partition has ended: {report}"
     );
 }
 

@@ -85,3 +85,64 @@ fn fork_no_honest_lane_after_a_joint_restart() {
     let results = [3, 16].map(|step_count| measure_forks(step_count).unwrap());
     assert_eq!(results, [(0, 0); 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an owner that has lost its log forks its lane")]
+fn keep_lane_open_after_a_wipe_if_only_a_faulty_peer_has_the_last_batch() {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 0;
+    let (owner, versions) = (HONEST[0], &RefCell::new(Vec::new()));
+    let is_wiped = &Cell::new(false);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    cluster.mark_byzantine(FAULTY);
+    cluster.run_for(4_000).unwrap();
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Consensus(message) => match &message.body {
+            Body::Batch(batch) if batch.header.lane == owner => {
+                if (envelope.from, envelope.to) == (owner, FAULTY) {
+                    versions.borrow_mut().push((batch.header, batch.signature));
+                }
+                if is_wiped.get() {
+                    Delivery::Deliver
+                } else {
+                    Delivery::Drop
+                }
+            }
+            Body::Proposal(_) if envelope.from == owner && !is_wiped.get() => Delivery::Drop,
+            _ => Delivery::Deliver,
+        },
+        _ => Delivery::Deliver,
+    });
+    let governance = cluster.get_governance(owner).unwrap();
+    let epoch = governance.get_committee().epoch;
+    let operation = GovernanceOperation::RequestReshare { epoch: Epoch(0) };
+    let submit_request = |cluster: &mut Cluster| {
+        let is_admitted = cluster.submit_governance(owner, owner, &operation).unwrap();
+        cluster.run_for(STEP_MS).unwrap();
+        is_admitted
+    };
+    assert!(submit_request(&mut cluster));
+    cluster.stop_operator(owner);
+    cluster.get_disks(owner).wipe_data();
+    is_wiped.set(true);
+    cluster.start_operator(owner).unwrap();
+    let has_new_batch = |cluster: &mut Cluster| {
+        submit_request(cluster);
+        versions.borrow().len() > 1
+    };
+    cluster.run_until(60_000, has_new_batch).unwrap();
+    let evidence = ForkEvidence([0, 1].map(|index| versions.borrow()[index]));
+    let body = Body::ForkEvidence(Box::new(evidence));
+    let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+    (cluster.inject_message(FAULTY, Recipient::All, &message)).unwrap();
+    cluster.run_for(STEP_MS).unwrap();
+    for _ in 0..10_000 / STEP_MS {
+        submit_request(&mut cluster);
+    }
+    let status = cluster.get_frontend(owner).unwrap().get_status();
+    assert!(status.consensus.as_ref().unwrap().is_voting);
+    assert!(
+        submit_request(&mut cluster),
+        "known issue: an owner that has lost its log forks its lane: {evidence:?}"
+    );
+}

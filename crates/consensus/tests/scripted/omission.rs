@@ -59,3 +59,15 @@ fn bound_omission_by_quick_and_slow_leaders() {
         ]
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a faulty leader can omit a lane for over 5 s")]
+fn complain_about_every_omission_within_the_deadline_of_a_period() {
+    let offsets_ms = Vec::from_iter((0..PERIOD_MS).step_by(100));
+    let omissions_ms = [(true, true), (false, false), (false, true)]
+        .map(|(is_reported, is_busy)| measure_omission_ms(&offsets_ms, is_reported, is_busy));
+    assert!(
+        omissions_ms.iter().all(|omission_ms| *omission_ms <= 5_000),
+        "known issue: a faulty leader can omit a lane for over 5 s: {omissions_ms:?}"
+    );
+}

@@ -9,18 +9,22 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use vidalia_consensus::Body;
 use vidalia_replica::Message;
+use vidalia_sync::catch_up;
 use vidalia_types::{
-    AccountId, Height, Operation, OperatorId, Period, ReceiptId, VersionedReceipt, View,
+    AccountId, Height, Operation, OperatorId, Period, ReceiptId, Recipient, VersionedReceipt, View,
     get_fault_limit,
 };
 
 use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, image::LOAD_TEST_STATE};
 use crate::{
     BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
-    Setup, SimulationError, ViewSample, Violation, hardware::REFERENCE_OPERATOR_COUNT,
+    Setup, SimulationError, ViewSample, Violation, WithholdingMode,
+    hardware::REFERENCE_OPERATOR_COUNT,
 };
 
 const BURST_OPERATOR_PERCENT: usize = 8;
+/// The blocks for which each operator of a `LoadFault::RequestFlood` asks in one tick.
+const FLOOD_BLOCK_COUNT: u64 = 8;
 const EXPIRY_MS: u64 = 20_000;
 const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
 /// The mean round trip, in which a client fetches a proof.
@@ -76,9 +80,14 @@ fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
         ..Scenario::new(test.seed, setup)
     };
     let mut operators = Vec::from_iter((0..test.operator_count).map(OperatorId));
-    let attacks_leader =
-        |fault: &LoadFault| matches!(fault, LoadFault::Byzantine(kind) if !kind.needs_leader());
-    if test.faults.iter().any(attacks_leader) {
+    let attacks_leader = |fault: &LoadFault| match fault {
+        LoadFault::Byzantine(kind) => !kind.needs_leader(),
+        _ => *fault == LoadFault::RequestFlood,
+    };
+    if let Some(leader_count) = test.faulty_leader_count {
+        operators = Cluster::open(&scenario)?.report.initial_leaders;
+        operators.drain(leader_count..operators.len() - (faulty_count - leader_count));
+    } else if test.faults.iter().any(attacks_leader) {
         let leader = Cluster::open(&scenario)?.report.initial_leaders[0];
         operators.retain(|operator| *operator != leader);
     }
@@ -102,6 +111,7 @@ fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
             LoadFault::Equivocation => FaultKind::Equivocation {
                 recipients: split_committee(test),
             },
+            LoadFault::RequestFlood => FaultKind::WithheldVotes(WithholdingMode::AllPeers),
             LoadFault::Earlier {
                 kind,
                 at_ms,
@@ -175,6 +185,11 @@ impl LoadRun<'_> {
             if elapsed_ms < self.test.load_ms {
                 self.create_requests(client);
             }
+            if elapsed_ms >= self.test.onset_ms
+                && self.test.faults.contains(&LoadFault::RequestFlood)
+            {
+                self.send_flood_requests()?;
+            }
             self.cluster.run_until_tick()?;
             self.record_blocks();
             self.record_requests()?;
@@ -226,9 +241,31 @@ impl LoadRun<'_> {
                 LoadFault::Partition { duration_ms } => {
                     cluster.cut_links(&split_committee(self.test)[0], duration_ms)
                 }
-                LoadFault::Equivocation | LoadFault::Byzantine(_) | LoadFault::Earlier { .. } => {}
+                LoadFault::Equivocation
+                | LoadFault::RequestFlood
+                | LoadFault::Byzantine(_)
+                | LoadFault::Earlier { .. } => {}
             }
         }
+    }
+
+    /// Sends the requests of one tick of `LoadFault::RequestFlood`.
+    fn send_flood_requests(&mut self) -> Result<(), Violation> {
+        let Some(&[leader, ..]) = self.cluster.list_leaders().as_deref() else {
+            return Ok(());
+        };
+        let last_height = self.find_median_height().0;
+        for height in last_height.saturating_sub(FLOOD_BLOCK_COUNT)..last_height {
+            let message =
+                Message::CatchUp(catch_up::Message::Request(catch_up::Request::Batches {
+                    height: Height(height),
+                    indices: (0..self.test.operator_count).collect(),
+                }));
+            for operator in self.faulty.iter().filter(|operator| **operator != leader) {
+                (self.cluster).inject_message(*operator, Recipient::Operator(leader), &message)?;
+            }
+        }
+        Ok(())
     }
 
     /// Schedules the requests of the next tick at random times. Each transfers the next receipt.

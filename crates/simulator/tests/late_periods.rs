@@ -1,0 +1,131 @@
+//! Cases with at most `f` faulty members in which a period is signed late, or not at all.
+
+use vidalia_consensus::Body;
+use vidalia_replica::Message;
+use vidalia_simulator::{
+    Cluster, Delivery, FaultKind, LeaderMode, LoadReport, LoadTest, OperatorSet, Property,
+    Scenario, Setup, StallMode, WithholdingMode, run_load_test, run_scenario,
+};
+use vidalia_types::{
+    OperatorId,
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+};
+
+fn run_case(name: &str, operator_count: u16, adjust_test: impl Fn(&mut LoadTest)) -> LoadReport {
+    let mut test = LoadTest::find_case(name, operator_count).unwrap();
+    adjust_test(&mut test);
+    let report = run_load_test(&test).unwrap_or_else(|error| panic!("{error}"));
+    println!("{name}: {report}");
+    report
+}
+
+#[test]
+#[should_panic(expected = "known issue: seven faulty leaders in a row make a period late")]
+fn sign_on_time_despite_seven_stalling_leaders_in_a_row() {
+    let mut scenario = Scenario {
+        load_ms: 2_000,
+        ..Scenario::new(0, Setup::new(22))
+    };
+    let rehearsal = run_scenario(&scenario).unwrap();
+    scenario.faulty = rehearsal.initial_leaders[..7].iter().copied().collect();
+    let onset_ms = 2 * PERIOD_MS - 100 - rehearsal.start_unix_ms % PERIOD_MS;
+    for kind in [
+        FaultKind::SilentLeader(LeaderMode::Stall(StallMode::PublicOpening)),
+        FaultKind::WithheldShares(WithholdingMode::AllPeers),
+    ] {
+        scenario.add_fault(&scenario.faulty.clone(), onset_ms, None, kind);
+    }
+    if let Err(error) = run_scenario(&scenario) {
+        assert_eq!(error.violation.property, Property::Promise5, "{error}");
+        panic!("known issue: seven faulty leaders in a row make a period late: {error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a saturated CPU makes a period late")]
+fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
+    let report = run_case("healthy", 7, |test| test.hardware.cpu_millicores = 300);
+    assert!(
+        report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
+        "known issue: a saturated CPU makes a period late: {report}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: requests of faulty peers delay votes")]
+fn keep_leader_and_latency_while_faulty_peers_flood_it_with_requests() {
+    let report = run_case("request-flood", 16, |test| test.load_ms = 10_000);
+    assert!(
+        report.count_replaced_honest_leaders() == 0
+            && report.compute_acknowledgment_ms(6_000.., 50) <= 1_000,
+        "known issue: requests of faulty peers delay votes: {report}"
+    );
+}
+
+/// Returns the time from the end of an outage until a checkpoint. Messages for which `is_delayed` holds
+/// take 4 s, until the timeout is 9.6 s and a faulty member leads, which stalls.
+fn measure_recovery_ms(is_delayed: fn(&Message) -> bool) -> u64 {
+    let (faulty, honest) = (OperatorId(3), OperatorSet::from([0, 1, 2].map(OperatorId)));
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    (scenario.load_ms, scenario.faulty) = (0, [faulty].into());
+    let kind = FaultKind::SilentLeader(LeaderMode::Stall(StallMode::PublicOpening));
+    scenario.add_fault(&[faulty].into(), 0, None, kind);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    cluster.set_filter(move |envelope| Delivery::Delay {
+        delay_ms: 4_000 * u64::from(is_delayed(envelope.message)),
+    });
+    let has_faulty_leader_and_long_timeout = |cluster: &mut Cluster| {
+        let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+        let status = status.consensus.as_ref().unwrap();
+        status.leader == faulty && status.leader_timeout_ms >= 9_600
+    };
+    (cluster.run_until(300_000, has_faulty_leader_and_long_timeout)).unwrap();
+    cluster.set_filter(|_| Delivery::Deliver);
+    let healed_ms = cluster.get_unix_ms();
+    cluster.run_until_checkpoint(&honest, 60_000).unwrap();
+    cluster.get_unix_ms() - healed_ms
+}
+
+#[test]
+#[should_panic(expected = "known issue: a faulty leader uses an increased timeout")]
+fn replace_faulty_leader_on_time_after_slow_votes() {
+    let recovery_ms = measure_recovery_ms(
+        |message| matches!(message, Message::Consensus(message) if matches!(message.body, Body::Vote { .. })),
+    );
+    assert!(
+        recovery_ms <= PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
+        "known issue: a faulty leader uses an increased timeout: {recovery_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a faulty leader uses an increased timeout")]
+fn replace_faulty_leader_on_time_after_a_slow_network() {
+    let recovery_ms = measure_recovery_ms(|_| true);
+    assert!(
+        recovery_ms <= PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
+        "known issue: a faulty leader uses an increased timeout: {recovery_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late newcomer cannot vote")]
+fn sign_with_newcomer_that_starts_after_the_switch_while_one_member_is_down() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let newcomer = cluster.create_newcomer();
+    cluster.get_disks(newcomer).wipe_data();
+    cluster.stop_operator(newcomer);
+    cluster.propose_membership(&[newcomer].into(), &[OperatorId(3)].into());
+    (cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(0)))).unwrap();
+    let members = OperatorSet::from([0, 1].map(OperatorId));
+    cluster.run_until_checkpoint(&members, 5_000).unwrap();
+    cluster.stop_operator(OperatorId(2));
+    cluster.start_operator(newcomer).unwrap();
+    cluster.run_for(PERIOD_MS).unwrap();
+    if let Err(violation) = cluster.run_until_checkpoint(&members, 60_000) {
+        let status = cluster.get_frontend(newcomer).unwrap().get_status();
+        assert!(status.consensus.as_ref().unwrap().is_vote_log_incomplete);
+        panic!("known issue: a late newcomer cannot vote: {violation}");
+    }
+}
