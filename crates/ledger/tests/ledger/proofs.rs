@@ -152,9 +152,9 @@ fn verify_site_and_account_proofs_only_for_their_id_content_and_period() {
     }
 }
 
-/// At 1,000 requests a second, views keep 280,000 previous receipts: those of 27 such periods.
-#[test]
-fn evict_oldest_views_when_requests_change_many_receipts() {
+/// Returns the checkpoints of 30 periods that each change 10,200 receipts. At 1,000 requests a
+/// second, views keep 280,000 previous receipts: those of 27 such periods.
+fn change_many_receipts() -> (Harness, Vec<Checkpoint>) {
     let mut genesis = crate::blocks::build_test_genesis(10_200, 1, 0);
     genesis.parameters.max_requests_per_second = 1_000;
     let mut harness = Harness::from_genesis(genesis);
@@ -168,6 +168,23 @@ fn evict_oldest_views_when_requests_change_many_receipts() {
         harness.execute_block(&requests);
         checkpoints.push(harness.end_period());
     }
+    (harness, checkpoints)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a flood shortens the proof window")]
+fn prove_each_recent_period_when_requests_change_many_receipts() {
+    let (harness, checkpoints) = change_many_receipts();
+    let oldest = harness.reader.prove_receipt(&checkpoints[0], ReceiptId(0));
+    assert!(
+        !matches!(oldest, Err(LedgerError::ViewUnavailable(_))),
+        "known issue: a flood shortens the proof window"
+    );
+}
+
+#[test]
+fn evict_oldest_views_when_requests_change_many_receipts() {
+    let (harness, checkpoints) = change_many_receipts();
     assert_eq!(harness.prove_receipt(&checkpoints[2], 0).receipt.version, 3);
     let evicted = harness.reader.prove_receipt(&checkpoints[1], ReceiptId(0));
     assert!(matches!(evicted, Err(LedgerError::ViewUnavailable(_))));

@@ -252,6 +252,23 @@ mod tests {
         assert!(send_request("192.0.2.2"));
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the limits add up over many addresses")]
+    async fn limit_calls_of_many_addresses_together() {
+        let mut limits = AddressLimits::new(5_000, 1);
+        let mut call_count = 0;
+        for prefix in 0..100 {
+            let budget = admit_text(&mut limits, &format!("2001:db8:0:{prefix}::1")).unwrap();
+            while budget.check_rate().await.is_ok() {
+                call_count += 1;
+            }
+        }
+        assert!(
+            call_count < 100 * 5_000,
+            "known issue: the limits add up over many addresses"
+        );
+    }
+
     #[test]
     fn forget_addresses_without_connections() {
         let mut limits = AddressLimits::new(1, 1);

@@ -228,3 +228,16 @@ async fn export_version_proposals_disk_and_memory() {
     assert_eq!((version, proposal_count), (2, 1));
     assert!(free_bytes > 0 && (1 << 20..1 << 32).contains(&resident_bytes));
 }
+
+/// `status` and `doctor` of release 0.1.0 require this field.
+#[tokio::test]
+#[should_panic(expected = "known issue: administration commands of 0.1.0 fail")]
+async fn keep_status_fields_of_release_0_1_0() {
+    let cluster = TestCluster::start().await;
+    let status = cluster.get_path(OperatorId(0), "/v1/status").await.json;
+    assert!(status["consensus"]["is_voting"].is_boolean(), "{status}");
+    assert!(
+        status["consensus"]["has_amnesia"].is_boolean(),
+        "known issue: administration commands of 0.1.0 fail"
+    );
+}

@@ -1,4 +1,4 @@
-//! Operators of this build on the directories of release 0.1.0.
+//! Operators of this build on the directories of a release.
 
 use std::{
     net::{Ipv4Addr, TcpListener},
@@ -103,7 +103,7 @@ impl UpgradedCluster {
         .await
     }
 
-    /// Checks that `operator` gives the answers of release 0.1.0.
+    /// Checks that `operator` gives the answers of the release.
     pub async fn check_recorded_answers(&self, operator: OperatorId) {
         let expected = &self.release.expected;
         let fetch_json = async |path: String| self.fetch_json(operator, &path).await;
@@ -120,12 +120,14 @@ impl UpgradedCluster {
             crate::formats::select_released_fields(&page),
             json!(expected.changes)
         );
-        let lock = &expected.operators[&operator].lock;
-        let block = fetch_json(format!("blocks/{}", lock.height)).await;
-        assert_eq!(
-            block["digest"]["record"]["block_hash"],
-            json!(lock.block_hash)
-        );
+        if !expected.operators.is_empty() {
+            let lock = &expected.operators[&operator].lock;
+            let block = fetch_json(format!("blocks/{}", lock.height)).await;
+            assert_eq!(
+                block["digest"]["record"]["block_hash"],
+                json!(lock.block_hash)
+            );
+        }
         for id in &expected.acknowledged_receipts {
             let receipt = fetch_json(format!("receipts/{id}")).await;
             assert_eq!(receipt["holder"], expected.recipient.0, "receipt {id}");

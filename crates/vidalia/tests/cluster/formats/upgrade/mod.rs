@@ -1,4 +1,4 @@
-//! A registry that release 0.1.0 founded, on this build (`docs/formats.md`).
+//! Registries that earlier releases founded, on this build (`docs/formats.md`).
 
 mod activation;
 mod cluster;

@@ -1,4 +1,4 @@
-//! The files of four operators of release 0.1.0 that got SIGKILL together, under load.
+//! The files of four operators of a release that got SIGKILL together, under load.
 
 use std::{
     collections::BTreeMap,
@@ -49,10 +49,12 @@ pub struct RecordedLog {
     pub lock: RecordedVote,
 }
 
-/// What release 0.1.0 answered and stored.
+/// What the release answered and stored.
 #[derive(Deserialize)]
 pub struct Expected {
     pub group_public_key: BlsPublicKey,
+    /// Recorded only for release 0.1.0.
+    #[serde(default)]
     pub operators: BTreeMap<OperatorId, RecordedLog>,
     /// Transferred to `recipient` in the last second.
     pub acknowledged_receipts: Vec<ReceiptId>,
@@ -71,9 +73,13 @@ pub struct ReleasedRegistry {
 
 impl ReleasedRegistry {
     pub fn copy_files() -> Self {
+        Self::copy_release("release-0.1.0")
+    }
+
+    pub fn copy_release(fixture: &str) -> Self {
         Self {
-            workspace: copy_fixture("release-0.1.0/net"),
-            expected: read_json(&get_fixture_path("release-0.1.0/expected.json")).unwrap(),
+            workspace: copy_fixture(&format!("{fixture}/net")),
+            expected: read_json(&get_fixture_path(&format!("{fixture}/expected.json"))).unwrap(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The registry continues with the same key, roots, history and checkpoints.
 
-use vidalia_types::Height;
+use vidalia_types::{Height, OperatorId};
 
 use super::{
     cluster::{MEMBERS, UpgradedCluster},
@@ -63,4 +63,23 @@ async fn backfill_history_of_release_to_empty_disk() {
     std::fs::remove_dir_all(release.get_data_directory(MEMBERS[0])).unwrap();
     let cluster = UpgradedCluster::start(release, &MEMBERS).await;
     cluster.check_recorded_answers(MEMBERS[0]).await;
+}
+
+#[tokio::test]
+async fn resume_killed_release_d8fc6ec_and_backfill_its_history() {
+    let operators = [0, 1, 2, 3].map(OperatorId);
+    let release = ReleasedRegistry::copy_release("release-d8fc6ec");
+    let wiped_directory = release.get_data_directory(operators[0]);
+    let mut cluster = UpgradedCluster::start(release, &operators).await;
+    for operator in operators {
+        cluster.check_recorded_answers(operator).await;
+    }
+    let workspace = &cluster.release.workspace;
+    workspace.check_receipt(5, "--holder 5 --pledgee 6");
+    workspace.check_write(6, "release --receipt 5", 0);
+
+    cluster.processes.kill_operators(&operators[..1]).unwrap();
+    std::fs::remove_dir_all(wiped_directory).unwrap();
+    cluster.processes.start_operator(operators[0]).unwrap();
+    cluster.check_recorded_answers(operators[0]).await;
 }

@@ -1,0 +1,25 @@
+# Documented limits that stay
+
+A model listed the limits that the journal and the documents recorded. These have no fix. None loses data or
+gives a wrong answer. No fix was built for any of them; the reasons are from reading.
+
+## Open bugs, each with a test that is expected to fail
+
+| Bug | Why it stays | Test |
+|---|---|---|
+| Many addresses together saturate the HTTP threads | A total rate would let the same addresses take all of it. Partial headers now hold a quarter of the memory, because the read buffer is 16 KiB. | `limit_calls_of_many_addresses_together` |
+| A flood of multi-receipt requests shortens the proof window | All 32 periods would take another gigabyte, which the reference machine does not have. One account can [no longer sustain](one-account-fills-the-log.md) that flood. | `prove_each_recent_period_when_requests_change_many_receipts` |
+| A holder of many truckloads can end a site's splits | The quota is overcommitted by design. A share for each holder is a new execution rule, and a holder can pass receipts to other accounts. | `split_after_one_holder_has_split_many_truckloads` |
+| Many accounts can get another's key rotation skipped | The bound on key checks protects the deadline of every block. The rotation can be sent again through another operator. | `execute_other_rotation_after_flood_from_many_accounts` |
+| `status`, `doctor` and `governance propose` of release 0.1.0 fail against an upgraded operator | A model that tested the operator's tools found it. A proposal must name its roster, which closed a security hole. The renamed status field would be code only for old programs, and these commands run beside the operator's own binary. | `keep_status_fields_of_release_0_1_0` |
+
+## Not bugs
+
+| Limit | Reason |
+|---|---|
+| Faulty members can complete a proposal that 34 honest ones approved | That is a quorum of approvals. An approval can be withdrawn. |
+| A minority can delay a change of members | Each delay is bounded, and transfers and signing continue. |
+| Retired receipts stay in memory | `receipt_capacity` bounds them, and a request beyond it is rejected. Only a quorum can raise it. |
+| A failed write or a full disk ends the process | The operator cannot promise durability then, and counts as faulty until it restarts. |
+| The dealing has no security proof, and nothing has an outside audit | It is an assumption, stated in the README. |
+| A lying operator's machine vanished once, and memory grew by 0.5 MB a minute | Neither was reproduced or rerun. |
