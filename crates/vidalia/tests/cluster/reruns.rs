@@ -215,6 +215,27 @@ async fn repeat_transfer_file_with_pruned_titles() {
     check_text(report, "is pruned");
 }
 
+#[tokio::test]
+async fn name_row_whose_sale_no_operator_has_indexed() {
+    let plan = ClusterPlan {
+        operators: Some(1),
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |processes| {
+        let (layout, operator) = (processes.get_layout(), OperatorId(0));
+        let mut config = layout.load_config(operator).unwrap();
+        config.queries.history_index_mib = Some(0);
+        config.save_file(&layout.get_config_file(operator)).unwrap();
+    })
+    .await;
+    let workspace = &cluster.workspace;
+    transfer_rows(workspace, "receipt_id,to\n14,9", "", 0);
+    workspace.check_write(9, "split --receipt 14 --parts 1kg", 0);
+    let report = transfer_rows(workspace, "receipt_id,to\n14,9\n64,9", "", 1);
+    assert_eq!(report["errors"][0]["line"], 2, "{report}");
+    check_text(report, "delete the row");
+}
+
 /// The content of `KEY_FILE.issued`, whose first 32 bytes identify the registry and the site.
 struct CacheBytes(Vec<u8>);
 

@@ -156,9 +156,9 @@ impl Planner<'_> {
                     match buyer {
                         Ok(Some(buyer)) if buyer == row.value.to => self.existing_count += 1,
                         Ok(_) => self.add_error(row, error),
-                        Err(ReadError::Refused(refusal)) if refusal.code == ErrorCode::PeriodExpired => self.add_error(
+                        Err(ReadError::Refused(refusal)) if matches!(refusal.code, ErrorCode::PeriodExpired | ErrorCode::Disabled) => self.add_error(
                             row,
-                            format!("{error}, and the history that shows whether you transferred it is pruned; delete the row"),
+                            format!("{error}, and the history that shows whether you transferred it is pruned or not indexed; delete the row"),
                         ),
                         Err(failure) => return Err(failure.into()),
                     }
