@@ -11,7 +11,8 @@
 That left 160 KiB for each call in the buffers of its connection, so the read buffer is now 16 KiB instead of
 64 KiB. 4,000 waiting calls then added 197 MiB.
 
-**Cost.** A request header is limited to 16 KiB.
+**Cost.** A request header is limited to 16 KiB, so `truncate_input_that_an_error_repeats` now sends a path of
+15,000 characters instead of 30,000.
 
 **Test.** `release_the_body_of_a_submission_before_its_wait` in
 crates/vidalia/tests/cluster/address_limits.rs, whose 500 calls added 217 MiB before the fix.

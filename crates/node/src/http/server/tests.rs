@@ -213,7 +213,7 @@ async fn deliver_refusal_to_client_that_first_sends_its_whole_oversized_body() {
 #[tokio::test]
 async fn truncate_input_that_an_error_repeats() {
     let address = start_server(crate::http::finish_router(Router::new()), 4).await;
-    let (mut socket, status) = start_request(address, &format!("/{}", "x".repeat(30_000))).await;
+    let (mut socket, status) = start_request(address, &format!("/{}", "x".repeat(15_000))).await;
     assert_eq!(&status, b"404");
     let byte_count = socket.read_to_end(&mut Vec::new()).await.unwrap();
     assert!(byte_count < 1_000, "{byte_count}");
