@@ -9,7 +9,10 @@ signed periods.
 jumped to the last ended period.
 
 **Fix.** The replica reports each checkpoint, and streams read a queue of 256 events. The mirror reads the periods of a gap,
-in seven attempts over 2 minutes.
+in eight attempts over 2 minutes.
+
+One of 22 runs without a pause, on an overloaded machine, still found a period missing at the moment of its check. That did not
+repeat, and its cause is not established. The mirror then waited 1 s before it read a gap; it now starts at once.
 
 **Cost.** Periods in a stream are no longer ascending after an outage. Of a gap of more than 300 periods, a mirror reads
 only the first and last 150.

@@ -39,8 +39,8 @@ const MAX_CHECKPOINT_READS: usize = 16;
 /// One client address gets this fraction of either.
 const ADDRESS_SHARE_DIVISOR: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The delay doubles before each attempt to fill a gap, so the last one is after about 2 minutes.
-const GAP_ATTEMPT_COUNT: u32 = 7;
+/// The first attempt to fill a gap is immediate. The delay then doubles, for 2 minutes in total.
+const GAP_ATTEMPT_COUNT: u32 = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct MirrorArguments {
@@ -118,7 +118,7 @@ impl Mirror {
         let last_periods = middle.max(next.0.saturating_sub(MAX_BACKLOG_PERIODS))..next.0;
         let mut missing = Vec::from_iter((previous.0 + 1..middle).chain(last_periods).map(Period));
         for attempt in 0..GAP_ATTEMPT_COUNT {
-            tokio::time::sleep(RETRY_DELAY * (1 << attempt)).await;
+            tokio::time::sleep(RETRY_DELAY * ((1 << attempt) / 2)).await;
             for period in std::mem::take(&mut missing) {
                 let read = self.client.fetch_past_checkpoint(period);
                 match self.checkpoints.get_or_insert_async(&period, read).await {
