@@ -22,6 +22,7 @@ use crate::{
         driver::{Driver, Exchange},
     },
     membership::CommitteeCache,
+    operator_time::FloorCache,
     transport::Transport,
 };
 
@@ -67,6 +68,7 @@ pub(crate) struct Shared {
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
     pub committee: CommitteeCache,
+    pub time_floor: FloorCache,
     pub clock_offset: OffsetCache,
     /// Held while `clock_offset` is measured.
     pub clock_measurement: Mutex<()>,
@@ -102,6 +104,7 @@ impl Client {
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
             committee: CommitteeCache::default(),
+            time_floor: FloorCache::default(),
             clock_offset: OffsetCache::default(),
             clock_measurement: Mutex::default(),
         };

@@ -6,7 +6,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
-    Acknowledgment, Period, get_quorum,
+    Acknowledgment, Period,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
@@ -15,6 +15,7 @@ use crate::{
     Client, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::{Traffic, driver::Verdict},
+    operator_time::{TimeFloor, TimeSamples},
     read_exchange::Read,
     transport::{WAIT_MS, parse_json},
 };
@@ -24,14 +25,16 @@ const MAX_LATEST_AGE_PERIODS: u64 = 3;
 /// With a correct clock and periods that are signed on time, a live read ends within this time.
 pub(crate) const MAX_LIVE_READ_DURATION: Duration =
     Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
+/// One faulty operator can advance the time floor of a correct clock by this much.
+const MAX_UNCONFIRMED_LEAD_MS: u64 = 200;
 const STATUS_PATH: &str = "/v1/status";
 
 /// The checkpoint against which a proof is made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum ProofTarget {
-    /// A checkpoint that includes every request that was acknowledged before the read began, unless
-    /// the device's clock is slow and the operator is faulty too. It is that of the later of their
-    /// current periods, so each read waits for the end of a period.
+    /// A checkpoint that includes every request that was acknowledged before the read began. It is
+    /// that of the current period of the device or of the operators, whichever is later, so each read
+    /// waits for the end of a period.
     #[default]
     Current,
     /// A checkpoint of the last seconds, and no older than any that this client has verified.
@@ -143,29 +146,60 @@ impl Client {
     }
 
     /// Returns a time that an honest operator's clock had reached at `instant`, which is in the past.
-    /// The device's wall clock has no part in it.
-    pub(crate) async fn fetch_operator_time(&self, instant: Instant) -> Result<u64, ReadError> {
-        let (quorum, mut samples) = (get_quorum(self.get_operator_count()), BTreeMap::new());
+    /// Faulty operators can raise it to `plausible_ms`, below which it needs fewer calls.
+    pub(crate) async fn fetch_operator_time(
+        &self,
+        instant: Instant,
+        plausible_ms: u64,
+    ) -> Result<u64, ReadError> {
+        let mut samples = TimeSamples::new(self.get_operator_count());
         let read = Read::from_path(STATUS_PATH)
             .with_agreement()
             .without_refusals();
         self.run_read(read, |operator, body| {
             let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
-            let elapsed_ms = instant.elapsed().as_millis() as u64;
-            samples.insert(operator, time.unix_ms.saturating_sub(elapsed_ms));
-            if samples.len() < quorum {
-                return Err(Verdict::Unconfirmed("the time is unconfirmed".to_owned()));
-            }
-            let mut times_ms = Vec::from_iter(samples.values().copied());
-            times_ms.sort_unstable();
-            Ok(times_ms[times_ms.len() - self.get_agreement_count()])
+            let time_ms = time
+                .unix_ms
+                .saturating_sub(instant.elapsed().as_millis() as u64);
+            (samples.add_sample(operator, time_ms, plausible_ms))
+                .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
         })
         .await
     }
 
-    fn resolve_target(&self, target: ProofTarget) -> PeriodSelector {
-        let now_ms = self.get_device_ms();
-        let now_ms = now_ms.max(self.get_clock_offset().correct_time(now_ms));
+    /// Measures the time floor unless it is known. One faulty operator could otherwise confirm a slow
+    /// clock, and pass an old proof as current.
+    async fn check_time_floor(&self) {
+        let (cache, device_ms) = (&self.shared.time_floor, self.get_device_ms());
+        // A list of under 4 operators tolerates no fault.
+        if self.get_agreement_count() == 1 || cache.get_floor_ms(device_ms).is_some() {
+            return;
+        }
+        let Ok(_guard) = cache.measurement.try_lock() else {
+            // Concurrent calls share one measurement.
+            return drop(cache.measurement.lock().await);
+        };
+        let instant = Instant::now();
+        let measurement = self.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
+        if let Ok(Ok(operator_ms)) = timeout(MEASUREMENT_TIMEOUT, measurement).await {
+            cache.set_floor(TimeFloor {
+                operator_ms,
+                device_ms,
+                instant,
+            });
+        }
+    }
+
+    /// Returns the operators' time by the offset, or the time floor if that is later.
+    pub(crate) fn get_corrected_ms(&self) -> u64 {
+        let device_ms = self.get_device_ms();
+        let floor_ms = self.shared.time_floor.get_floor_ms(device_ms).unwrap_or(0);
+        floor_ms.max(self.get_clock_offset().correct_time(device_ms))
+    }
+
+    fn resolve_target(&self, target: ProofTarget, started_at: Instant) -> PeriodSelector {
+        let now_ms = self.get_device_ms().max(self.get_corrected_ms());
+        let now_ms = now_ms.saturating_sub(started_at.elapsed().as_millis() as u64);
         let known_period = Period(self.shared.signed_period.load(Relaxed));
         let period = match target {
             ProofTarget::Current => Period::bound_committed_blocks(now_ms).max(known_period),
@@ -186,26 +220,31 @@ impl Client {
         build_read: impl FnOnce(PeriodSelector) -> Read,
         verify_body: impl Fn(PeriodSelector, &[u8]) -> Result<(T, Period), Verdict>,
     ) -> Result<T, ReadError> {
+        let started_at = Instant::now();
         let is_live = matches!(target, ProofTarget::Current | ProofTarget::Latest);
         if is_live && self.get_clock_offset() != ClockOffset(0) {
             // The clock may have been set since the measurement.
             self.check_clock().await;
         }
-        let selector = self.resolve_target(target);
+        if target == ProofTarget::Current {
+            self.check_time_floor().await;
+        }
+        let selector = self.resolve_target(target, started_at);
         let mut read = build_read(selector).with_period(selector.period);
         read.needs_past_state =
             matches!(target, ProofTarget::Period(_)) && read.traffic == Traffic::Proof;
-        read.current_at = (target == ProofTarget::Current).then(Instant::now);
+        read.current_at = (target == ProofTarget::Current).then_some(started_at);
         let read = self.run_read(read, |_, body| verify_body(selector, body));
         let (value, period) = match is_live {
             true => self.diagnose_clock(read).await?,
             false => read.await?,
         };
-        if self.is_future_period(period, self.get_clock_offset()) {
+        if self.is_future_period(period) {
             if matches!(target, ProofTarget::Period(_)) {
                 return Ok(value);
             }
-            if self.is_future_period(period, self.check_clock().await) {
+            self.check_clock().await;
+            if self.is_future_period(period) {
                 let lead_ms = period.get_end_ms().saturating_sub(self.get_device_ms());
                 let error = vidalia_verify::VerifyError::FutureCheckpoint { period, lead_ms };
                 let last_error = error.to_string();
@@ -216,10 +255,8 @@ impl Client {
         Ok(value)
     }
 
-    fn is_future_period(&self, period: Period, offset: ClockOffset) -> bool {
-        let now_ms = offset
-            .max(ClockOffset(0))
-            .correct_time(self.get_device_ms());
+    fn is_future_period(&self, period: Period) -> bool {
+        let now_ms = self.get_device_ms().max(self.get_corrected_ms());
         period.get_end_ms() > now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
     }
 

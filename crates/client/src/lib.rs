@@ -31,6 +31,7 @@ pub mod failover;
 mod freshness;
 mod listings;
 mod membership;
+mod operator_time;
 mod portfolios;
 mod read_exchange;
 mod reads;

@@ -37,7 +37,7 @@ impl Client {
         verify_body: impl FnMut(usize, &[u8]) -> Result<T, Verdict>,
     ) -> Result<T, ReadError> {
         let end_ms = read.period.map_or(0, Period::get_end_ms);
-        let now_ms = self.get_clock_offset().correct_time(self.get_device_ms());
+        let now_ms = self.get_corrected_ms();
         let wait = Duration::from_millis(end_ms.saturating_sub(now_ms));
         let wait = wait.min(MAX_PERIOD_WAIT);
         let plan = Plan {

@@ -122,7 +122,7 @@ impl Client {
         conflict: &Acknowledgment,
     ) -> Option<u32> {
         let (started_at_ms, current) = tokio::try_join!(
-            self.fetch_operator_time(started_at),
+            self.fetch_operator_time(started_at, 0),
             self.fetch_proof(id, ProofTarget::from_acknowledgment(conflict)),
         )
         .ok()?;

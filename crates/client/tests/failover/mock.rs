@@ -44,6 +44,8 @@ pub enum Behavior {
     Stale,
     /// States that its complete history has no result for any request.
     Denying,
+    /// Reports a time that is 60 s in the past.
+    Backdating,
 }
 
 pub struct Operator {
@@ -151,13 +153,20 @@ async fn answer_call(
             last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
         })
         .into_response(),
-        (_, ["status"]) => Json(json!({"unix_ms": get_unix_ms()})).into_response(),
+        (_, ["status"]) => {
+            let error_ms = 60_000 * u64::from(matches!(behavior, Behavior::Backdating));
+            Json(json!({"unix_ms": get_unix_ms() - error_ms})).into_response()
+        }
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
             if receipts.iter().any(|id| id.0 > 1) {
                 return build_refusal(ErrorCode::NotFound);
             }
             let period = query.period.or(query.min_period).unwrap();
+            if query.max_age_ms.is_some() {
+                let wait_ms = period.get_end_ms().saturating_sub(get_unix_ms());
+                tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+            }
             let prove = |id| build_proof(behavior, id, period);
             let proofs = receipts.into_iter().map(prove).collect();
             encode(&ProofsResponse { proofs }).into_response()

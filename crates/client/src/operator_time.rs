@@ -1,0 +1,93 @@
+//! The time of an honest operator, measured so that no faulty operator can lower it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vidalia_types::get_quorum;
+
+/// Time after which a floor is measured again.
+const FLOOR_LIFETIME: Duration = Duration::from_secs(60);
+/// A larger difference between the device's two clocks is a step or a suspension, which ends a floor.
+const MAX_DRIFT_MS: u64 = 500;
+
+/// The times that the clocks of some operators had reached at one instant.
+pub(crate) struct TimeSamples {
+    operator_count: usize,
+    times_ms: BTreeMap<usize, u64>,
+}
+
+impl TimeSamples {
+    pub fn new(operator_count: usize) -> Self {
+        Self {
+            operator_count,
+            times_ms: BTreeMap::new(),
+        }
+    }
+
+    /// Adds a sample. Returns a time that is no earlier than an honest operator's, and no later than
+    /// either an honest operator's or `plausible_ms`, once enough operators have answered.
+    pub fn add_sample(&mut self, operator: usize, time_ms: u64, plausible_ms: u64) -> Option<u64> {
+        self.times_ms.insert(operator, time_ms);
+        let mut times_ms = Vec::from_iter(self.times_ms.values().copied());
+        times_ms.sort_unstable();
+        let quorum = get_quorum(self.operator_count);
+        let fault_limit = self.operator_count - quorum;
+        if times_ms.len() >= quorum {
+            return Some(times_ms[times_ms.len() - 1 - fault_limit]);
+        }
+        (times_ms.get(fault_limit).copied()).filter(|time_ms| *time_ms <= plausible_ms)
+    }
+}
+
+/// A time of the operators, with the device's two clocks at that moment.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeFloor {
+    pub operator_ms: u64,
+    pub device_ms: u64,
+    pub instant: Instant,
+}
+
+/// The last measured floor.
+#[derive(Default)]
+pub(crate) struct FloorCache {
+    floor: Mutex<Option<TimeFloor>>,
+    /// Held during a measurement.
+    pub measurement: tokio::sync::Mutex<()>,
+}
+
+impl FloorCache {
+    /// Returns the time that an honest operator's clock has reached, if the measurement still holds.
+    pub fn get_floor_ms(&self, device_ms: u64) -> Option<u64> {
+        let floor = (*self.floor.lock())?;
+        let elapsed = floor.instant.elapsed();
+        let elapsed_ms = elapsed.as_millis() as u64;
+        let drift_ms = (floor.device_ms + elapsed_ms).abs_diff(device_ms);
+        (elapsed < FLOOR_LIFETIME && drift_ms <= MAX_DRIFT_MS)
+            .then(|| floor.operator_ms.saturating_add(elapsed_ms))
+    }
+
+    pub fn set_floor(&self, floor: TimeFloor) {
+        *self.floor.lock() = Some(floor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the result for the samples `times_ms` of 7 operators, and the number that it needed.
+    fn find_time(times_ms: [u64; 5]) -> Option<(u64, usize)> {
+        let mut samples = TimeSamples::new(7);
+        (times_ms.into_iter().enumerate()).find_map(|(index, time_ms)| {
+            Some((samples.add_sample(index, time_ms, 100)?, index + 1))
+        })
+    }
+
+    #[test]
+    fn let_no_faulty_operators_move_the_time() {
+        assert_eq!(find_time([1, 2, 99, 99, 99]), Some((99, 3)));
+        assert_eq!(find_time([1, 2, 500, 501, 502]), Some((500, 5)));
+        assert_eq!(find_time([u64::MAX, 900, 97, 98, 99]), Some((99, 5)));
+    }
+}

@@ -1,0 +1,28 @@
+# A slow clock and one faulty operator gave an old live proof in Rust
+
+Found by a model that compared the documents.
+
+## Symptom
+
+With a device clock 60 s slow, a mock operator passed a proof of 60 s ago as current.
+
+## Cause
+
+The earliest acceptable period came from the device's clock. Only the answering operator compared it with
+a correct one.
+
+## Fix
+
+Before a live proof, the client takes a lower bound of the time from enough operators to include an
+honest one ([rule](../docs/protocol/clients.md#freshness)). The bound only ever raises the period. If the
+client cannot reach enough operators within 3 s, it proceeds as before, so a client with one reachable
+operator still gets proofs.
+
+## Test
+
+`require_current_period_although_faulty_operators_confirm_a_slow_clock` in
+`crates/client/tests/failover`.
+
+## Cost
+
+A client that reads live proofs makes `f + 1` status calls a minute, and `n - f` with a slow clock.
