@@ -151,7 +151,7 @@ impl<C: Core> Driver<C> {
 
     fn notify_clients(&self) {
         if let Some(checkpoint) = self.handle.frontend.get_latest_checkpoint() {
-            self.handle.feed.publish_checkpoint(checkpoint);
+            self.handle.feed.replace_latest(checkpoint);
         }
         self.handle.notifications.send_replace(());
     }

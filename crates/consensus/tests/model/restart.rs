@@ -59,6 +59,8 @@ enum Mutation {
     DeferFinalBlock,
     /// Shares are released before any block after the restart block has committed.
     SignAtRestartBlock,
+    /// A final block becomes an operator's signed block before the vote that commits it.
+    RecordFinalVote,
 }
 
 #[derive(Debug, PartialEq)]
@@ -100,6 +102,17 @@ fn ends_with_restart(chain: &[Block]) -> bool {
 
 fn extend_chain(chain: &[Block], block: Block) -> Chain {
     [chain, &[block]].concat()
+}
+
+fn extend_by_final_block(chain: &[Block]) -> Chain {
+    let parent = get_last_block(chain);
+    let block = Block {
+        period: parent.period,
+        restart_number: parent.restart_number,
+        is_final: true,
+        ..Block::default()
+    };
+    extend_chain(chain, block)
 }
 
 fn build_document(height: usize, block: Block) -> RestartDocument {
@@ -228,7 +241,9 @@ impl Model {
             Some(Mutation::RefuseEarlierDocument) if number < operator.recorded_number => false,
             _ => number > signed.restart_number,
         };
-        (ends_with_restart(chain) && is_accepted && !signed.is_final).then(|| Operator {
+        // With that mutation, a complete document shows that the final block has not committed.
+        let has_left_epoch = signed.is_final && !self.has_mutation(Mutation::RecordFinalVote);
+        (ends_with_restart(chain) && is_accepted && !has_left_epoch).then(|| Operator {
             signed: chain.to_vec(),
             recorded_number: match self.mutation {
                 Some(Mutation::ForgetLaterEndorsement) => number,
@@ -252,6 +267,12 @@ impl Model {
                 ..operator.clone()
             });
         }
+        if self.has_mutation(Mutation::RecordFinalVote) && self.may_vote(operator, chain) {
+            results.push(Operator {
+                signed: extend_by_final_block(chain),
+                ..operator.clone()
+            });
+        }
         for block in self.list_restart_blocks(chain) {
             if self.may_endorse(operator, chain, block) {
                 let mut endorser = operator.clone();
@@ -266,7 +287,11 @@ impl Model {
 
     fn list_successors(&self, state: &State) -> Vec<State> {
         let mut successors = Vec::new();
+        let is_final_recorded = self.has_mutation(Mutation::RecordFinalVote);
         for chain in &state.committed {
+            if is_final_recorded {
+                successors.extend(commit_recorded_final_block(state, chain));
+            }
             let voters = state
                 .operators
                 .iter()
@@ -277,7 +302,8 @@ impl Model {
                     restart_number,
                     ..
                 } = get_last_block(chain);
-                let final_block = self.has_final_blocks.then_some((period, true));
+                let final_block =
+                    (self.has_final_blocks && !is_final_recorded).then_some((period, true));
                 let blocks = (period..self.period_count).map(|period| (period, false));
                 for (period, is_final) in blocks.chain(final_block) {
                     let (mut next, block) = (
@@ -329,6 +355,13 @@ impl Model {
         }
         (!has_halt).then_some(visited.len()).ok_or(Violation::Halt)
     }
+}
+
+/// Returns `state` with the final child of `chain` committed, if a quorum has recorded that block.
+fn commit_recorded_final_block(state: &State, chain: &[Block]) -> Option<State> {
+    let (mut next, chain) = (state.clone(), extend_by_final_block(chain));
+    let voters = (state.operators.iter()).filter(|operator| operator.signed == chain);
+    (voters.count() >= HONEST_QUORUM && next.committed.insert(chain)).then_some(next)
 }
 
 fn count_operators(
@@ -476,22 +509,42 @@ fn check_third_document_after_two_competing_ones() {
     );
 }
 
+const SWITCH_MODEL: Model = Model {
+    document_count: 1,
+    has_final_blocks: true,
+    ..SUPERSEDING_MODEL
+};
+
+#[test]
+#[should_panic(expected = "known issue: a withheld final commit can halt the registry")]
+fn check_that_withheld_final_commit_never_halts() {
+    let result = SWITCH_MODEL.search_states();
+    assert!(matches!(result, Ok(_) | Err(Violation::Halt)), "{result:?}");
+    assert!(
+        result.is_ok(),
+        "known issue: a withheld final commit can halt the registry"
+    );
+}
+
 #[test]
 fn check_that_withheld_final_commit_halts_only_in_an_epoch_conflict() {
-    let mut model = Model {
-        has_final_blocks: true,
-        ..SUPERSEDING_MODEL
+    let model = Model {
+        document_count: 2,
+        allows_epoch_conflict: true,
+        ..SWITCH_MODEL
     };
-    assert_eq!(
-        Model {
-            document_count: 1,
-            ..model
-        }
-        .search_states(),
-        Err(Violation::Halt)
-    );
-    model.allows_epoch_conflict = true;
     check_model(model, &[(Mutation::DeferFinalBlock, Violation::Halt)]);
+}
+
+/// Under this rule one operator can record the block while another endorses.
+#[test]
+fn check_that_recording_final_votes_halts_without_an_epoch_conflict() {
+    let model = Model {
+        allows_epoch_conflict: true,
+        mutation: Some(Mutation::RecordFinalVote),
+        ..SWITCH_MODEL
+    };
+    assert_eq!(model.search_states(), Err(Violation::Halt));
 }
 
 /// Three documents alternate between two forks, and one operator signs after each. This needs more

@@ -78,6 +78,16 @@ impl CheckpointFeed {
         self.events.send(event).ok();
     }
 
+    /// Like `publish_checkpoint`, and forgets all later periods, as a reset of block time requires.
+    pub fn replace_latest(&self, checkpoint: Checkpoint) {
+        let mut periods = self.published_periods.lock();
+        if periods.last() > Some(&checkpoint.period) {
+            periods.retain(|period| *period < checkpoint.period);
+        }
+        drop(periods);
+        self.publish_checkpoint(checkpoint);
+    }
+
     pub fn get_latest(&self) -> Option<Checkpoint> {
         self.latest
             .borrow()
@@ -155,5 +165,24 @@ impl CheckpointFeed {
         Sse::new(events)
             .keep_alive(KeepAlive::new())
             .into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn return_to_an_earlier_period_after_a_reset() {
+        let feed = CheckpointFeed::default();
+        let build_checkpoint = |period| Checkpoint {
+            period: Period(period),
+            root: Default::default(),
+            signature: Default::default(),
+        };
+        feed.publish_checkpoint(build_checkpoint(1_000));
+        feed.replace_latest(build_checkpoint(5));
+        feed.publish_checkpoint(build_checkpoint(6));
+        assert_eq!(feed.get_latest(), Some(build_checkpoint(6)));
     }
 }

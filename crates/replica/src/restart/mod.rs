@@ -11,6 +11,8 @@ mod stopped_operator;
 pub use draft::draft_restart;
 pub(crate) use endorsement::verify_certificate;
 pub use error::RestartError;
-pub use files::{BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset};
+pub use files::{
+    BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset, UNKNOWN_HEIGHT,
+};
 pub use record::read_restart_record;
 pub use stopped_operator::StoppedOperator;

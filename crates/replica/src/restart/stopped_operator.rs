@@ -14,7 +14,7 @@ use vidalia_types::{
 use super::{
     endorsement::{combine_endorsements, sign_endorsement, verify_certificate},
     error::{RestartError, RestartResult},
-    files::{Endorsement, OperatorReport, RestartFile},
+    files::{Endorsement, OperatorReport, RestartFile, UNKNOWN_HEIGHT},
     local_chain::LocalChain,
     record::{read_restart_record, write_restart_record},
 };
@@ -110,7 +110,12 @@ impl StoppedOperator {
     /// Reports what the operator holds at Unix time `now_ms`.
     pub fn build_report(mut self, now_ms: u64) -> RestartResult<OperatorReport> {
         self.chain.add_voted_blocks(&self.recovered);
-        let (id, signed) = (self.get_latest_id(), self.signed_block_file.get_block());
+        let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
+        // The file that the copy has replaced may have named any block until now.
+        if self.signed_block_file.is_copied() {
+            signed.height = UNKNOWN_HEIGHT;
+            signed.period = signed.period.max(Period::from_timestamp(now_ms));
+        }
         Ok(OperatorReport {
             format_version: FileVersion,
             registry_id: self.registry_id,
@@ -213,7 +218,9 @@ impl StoppedOperator {
             signed.height,
             signed.period,
         );
-        if (is_kept || is_lost) && signed.get_restart_id() <= base.get_restart_id() {
+        let is_declared =
+            !self.signed_block_file.is_copied() || document.lost_height == UNKNOWN_HEIGHT;
+        if (is_kept || is_lost) && is_declared && signed.get_restart_id() <= base.get_restart_id() {
             return Ok(());
         }
         Err(RestartError::OmittedBlock {

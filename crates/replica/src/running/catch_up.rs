@@ -113,6 +113,8 @@ impl Running {
         from: OperatorId,
         message: catch_up::Message,
     ) {
+        let is_unconfirmed_restart = matches!(&message, catch_up::Message::Blocks { page, .. }
+            if page.blocks.last().is_some_and(|block| block.round.is_restart() && !self.may_follow_restart(host, block)));
         let Some(consensus) = &mut self.consensus else {
             return;
         };
@@ -125,15 +127,8 @@ impl Running {
                     return (self.catch_up)
                         .require_block(anchor.known.height, anchor.known.block_hash);
                 }
-                let (claims, committee) = (
-                    &self.signed_chain.restart_claims,
-                    self.governance.get_committee(),
-                );
                 // A page with `last` ends at a hash that is already trusted.
-                if let (None, Some(block)) = (last, page.blocks.last())
-                    && block.round.is_restart()
-                    && !claims.is_block_confirmed(committee, block)
-                {
+                if last.is_none() && is_unconfirmed_restart {
                     return;
                 }
                 // A certificate from before a restart may commit a block that the restart abandoned.

@@ -1,26 +1,25 @@
 //! Makes sure that the next committee obtains the last blocks of the previous one.
 
-use vidalia_types::{Height, Now, OperatorId};
+use vidalia_types::{Committee, Height, Now, OperatorId};
 
 use super::Running;
 use crate::host::Host;
 
 impl Running {
+    /// Returns the next committee, if it has other members and the switch to it is ready.
+    pub(super) fn find_ready_successor(&self) -> Option<&Committee> {
+        let ceremony = self.governance.get_running_ceremony()?;
+        (ceremony.is_switch_ready && self.governance.is_membership_change(ceremony))
+            .then_some(&*ceremony.committee)
+    }
+
     /// Returns whether a change of the members is ready, but too few of the next committee follow
     /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
     pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
-        self.governance
-            .get_running_ceremony()
-            .is_some_and(|ceremony| {
-                let followers =
-                    (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
-                ceremony.is_switch_ready
-                    && self.governance.is_membership_change(ceremony)
-                    && !(ceremony
-                        .committee
-                        .count_members(followers.chain([host.local.id])))
-                    .has_quorum()
-            })
+        let followers = (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
+        self.find_ready_successor().is_some_and(|committee| {
+            !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
+        })
     }
 
     /// Records the report of `peer`, which regards this operator as a former one, of its `height`.

@@ -114,11 +114,11 @@ impl Running {
             host.rng.random(),
         );
         let identity_key = host.local.identity_key.clone();
-        let mut signed_chain = signed_chain_state::SignedChain::new(
+        let signed_chain = signed_chain_state::SignedChain::new(
             host.signed_block_file.get_block(),
-            summary.height,
+            &ledger.get_position(),
+            governance.get_exclusions(),
         );
-        signed_chain.check_state(&ledger.get_position(), governance.get_exclusions());
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,

@@ -1,6 +1,6 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_types::{Now, RestartId};
+use vidalia_types::{Block, Height, Now, RestartId};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan};
@@ -13,6 +13,30 @@ impl Running {
             (document.get_id(), document.base_height)
                 >= (self.signed_chain.restart_id, self.summary.height)
         }) || !self.signed_chain.has_recorded_restart(view_id)
+    }
+
+    /// Returns whether a switch is ready after a restart that no quorum of the next committee has
+    /// committed. The restart may have abandoned a final block from which that committee signs.
+    pub(super) fn is_restart_unconfirmed(&self, host: &Host) -> bool {
+        let (id, claims) = (
+            self.signed_chain.restart_id,
+            &self.signed_chain.restart_claims,
+        );
+        let followers = claims
+            .iterate_followers(id, Height(0))
+            .chain([host.local.id]);
+        id.number > 0
+            && (self.find_ready_successor())
+                .is_some_and(|committee| !committee.count_members(followers).has_quorum())
+    }
+
+    /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
+    /// members can complete those of a superseded document.
+    pub(super) fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
+        let id = block.get_restart_id();
+        let followers = (self.signed_chain.restart_claims).iterate_followers(id, block.height);
+        (host.restart_record.as_ref()).is_none_or(|document| document.get_id() <= id)
+            && (self.governance.get_committee().count_members(followers)).has_honest_member()
     }
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,

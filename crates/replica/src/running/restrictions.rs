@@ -64,6 +64,7 @@ impl Running {
         #[rustfmt::skip]
         let observations = [
             (Restriction::RestartPending, self.is_restart_pending(host, RestartId::from_view(committee.epoch, consensus.get_view()))),
+            (Restriction::RestartUnconfirmed, is_member && self.is_restart_unconfirmed(host)),
             (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use vidalia_consensus::Progress;
 use vidalia_types::{
-    Block, BlockHash, ChainPosition, Committee, Epoch, Exclusions, Height, OperatorId, Period,
-    RestartId,
+    Block, BlockHash, ChainPosition, Epoch, Exclusions, Height, OperatorId, Period, RestartId,
 };
 
 use crate::signed_block::SignedBlock;
@@ -32,17 +31,22 @@ pub(super) struct SignedChain {
 
 impl SignedChain {
     /// A snapshot at or above `durable` contains it if the group signed it: a quorum signed both.
-    pub fn new(durable: SignedBlock, snapshot_height: Height) -> Self {
-        Self {
+    /// The exception is one of the blocks that a restart before `durable` has declared lost.
+    pub fn new(durable: SignedBlock, position: &ChainPosition, exclusions: &Exclusions) -> Self {
+        let has_reached_signed_block = position.height >= durable.height;
+        let id = RestartId::from_view(position.epoch, position.round.view);
+        let mut chain = Self {
             durable,
             latest: SignedBlock::default(),
             restart_id: RestartId::default(),
             restart_claims: RestartClaims::default(),
-            has_reached_signed_block: snapshot_height >= durable.height,
+            has_reached_signed_block,
             is_durable_lost: false,
-            has_conflict: false,
+            has_conflict: has_reached_signed_block && id < durable.get_restart_id(),
             uncertified_height: None,
-        }
+        };
+        chain.check_exclusions(id, exclusions);
+        chain
     }
 
     /// Records a replayed or committed block, and returns false if it is not the signed one.
@@ -127,11 +131,14 @@ impl RestartClaims {
         self.0.insert(peer, (id, progress.committed_height));
     }
 
-    /// Returns whether an honest member has committed the restart `block`. Its endorsements do not
-    /// show that, because faulty members can complete those of a superseded document.
-    pub fn is_block_confirmed(&self, committee: &Committee, block: &Block) -> bool {
-        let holders = (self.0.iter())
-            .filter(|(_, (id, height))| *id == block.get_restart_id() && *height >= block.height);
-        (committee.count_members(holders.map(|(peer, _)| *peer))).has_honest_member()
+    /// Returns the peers whose last committed block is in consensus epoch `id`, from `min_height` on.
+    pub fn iterate_followers(
+        &self,
+        id: RestartId,
+        min_height: Height,
+    ) -> impl Iterator<Item = OperatorId> {
+        (self.0.iter())
+            .filter(move |(_, claim)| claim.0 == id && claim.1 >= min_height)
+            .map(|(peer, _)| *peer)
     }
 }

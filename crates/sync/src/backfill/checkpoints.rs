@@ -13,6 +13,7 @@ use vidalia_types::{Checkpoint, Exclusions, OperatorId, Period};
 use super::{
     checkpoint_survey::CheckpointSurvey,
     event::{BackfillEvent, CheckpointEvent},
+    lost_checkpoints::is_checkpoint_lost,
     source::{MAX_LIST_LENGTH, decode_list},
     survey::Context,
 };
@@ -87,7 +88,7 @@ pub(crate) struct CheckpointBackfill {
     /// When the members were last asked for a new gap.
     last_new_gap_ms: u64,
     /// Verified checkpoints that are not yet written.
-    records: Vec<Record>,
+    records: Vec<Checkpoint>,
     /// Whether one of `records` arrived before the deadline of its gap.
     has_required_records: bool,
     has_required_history: bool,
@@ -256,15 +257,20 @@ impl CheckpointBackfill {
             1
         };
         if self.records.len() >= min_record_count {
-            let (maintenance, records) = (
-                self.log.get_maintenance(),
-                std::mem::take(&mut self.records),
-            );
+            let (log, exclusions) = (self.log.clone(), self.exclusions.clone());
+            let fetched = std::mem::take(&mut self.records);
             (self.step, self.has_required_records) = (Step::Working, false);
             run_job(context, "write_checkpoints", move || {
-                maintenance
-                    .add_history(&records)
-                    .map(|()| CheckpointEvent::Written)
+                let mut records = Vec::new();
+                for checkpoint in fetched {
+                    if !is_checkpoint_lost(&log, &exclusions, &checkpoint)? {
+                        records.push(Record::Checkpoint(checkpoint));
+                    }
+                }
+                if !records.is_empty() {
+                    log.get_maintenance().add_history(&records)?;
+                }
+                Ok(CheckpointEvent::Written)
             });
         } else if let Some((periods, deadline_ms)) = self.new_gaps.pop() {
             self.gap_deadline_ms = deadline_ms;
@@ -417,8 +423,7 @@ impl CheckpointBackfill {
         }
         let is_required = context.now_ms < self.gap_deadline_ms;
         self.has_required_records |= is_required && !checkpoints.is_empty();
-        self.records
-            .extend(checkpoints.into_iter().map(Record::Checkpoint));
+        self.records.extend(checkpoints);
         match periods.start..start {
             rest if rest.is_empty() => {}
             rest if is_required => self.new_gaps.push((rest, self.gap_deadline_ms)),

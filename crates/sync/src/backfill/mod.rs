@@ -6,6 +6,7 @@ mod blocks_tree;
 mod checkpoint_survey;
 mod checkpoints;
 mod event;
+mod lost_checkpoints;
 mod page;
 mod requirement;
 mod source;

@@ -20,7 +20,7 @@ use vidalia_node::{
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
     shutdown::listen_for_shutdown,
 };
-use vidalia_replica::ServingState;
+use vidalia_replica::{Restriction, ServingState};
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, ProofsResponse},
@@ -90,7 +90,15 @@ impl Mirror {
                     if let Some(previous) = self.feed.get_latest()
                         && previous.period.get_next() < checkpoint.period
                     {
+                        // A restart that declares signed blocks lost always leaves such a gap.
+                        self.checkpoints.clear();
+                        self.proofs.clear();
                         tokio::spawn(self.clone().fill_gap(previous.period, checkpoint.period));
+                    }
+                    if self.get_serving_state().get_restrictions()
+                        == [Restriction::CheckpointInFuture]
+                    {
+                        self.feed.replace_latest(checkpoint);
                     }
                     self.checkpoints.insert(checkpoint.period, checkpoint);
                     self.feed.publish_checkpoint(checkpoint);

@@ -1,6 +1,7 @@
 //! `restart`: the commands with which administrators restart a halted registry.
 
 use std::{
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -19,8 +20,10 @@ use vidalia_node::{
     files::{FileError, read_json, read_limited_text},
     load_secrets, prepare_storage,
 };
-use vidalia_replica::{OperatorReport, RestartError, RestartFile, StoppedOperator, draft_restart};
-use vidalia_types::{Genesis, Period, RestartDocument, limits::PERIOD_MS};
+use vidalia_replica::{
+    OperatorReport, RestartError, RestartFile, StoppedOperator, UNKNOWN_HEIGHT, draft_restart,
+};
+use vidalia_types::{Genesis, Height, Period, RestartDocument, limits::PERIOD_MS};
 
 use super::{
     documents::{files::write_document, reports::format_time},
@@ -87,6 +90,18 @@ fn convert_error(error: RestartError) -> anyhow::Error {
     }
 }
 
+/// Fails if the node has written `path` as another user than `user_id`. It could not open the files
+/// that this process would replace.
+fn check_file_owner(path: &Path, user_id: u32) -> anyhow::Result<()> {
+    match path.metadata().map(|metadata| metadata.uid()) {
+        Ok(owner_id) if owner_id != user_id => Err(RejectedError(format!(
+            "{} belongs to user {owner_id}; run this command as that user instead of user {user_id}",
+            path.display()
+        )).into()),
+        _ => Ok(()),
+    }
+}
+
 /// Calls `run_step` while the directories of the operator are locked.
 fn run_on_operator<T>(
     arguments: &ConfigArguments,
@@ -94,6 +109,10 @@ fn run_on_operator<T>(
 ) -> anyhow::Result<T> {
     let config = arguments.load_config()?;
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
+    check_file_owner(
+        &config.secrets_directory.join("committee.public"),
+        rustix::process::geteuid().as_raw(),
+    )?;
     let locked = Directories::open_locked(&config)?;
     load_secrets(&config, &genesis, &*locked.secrets)?;
     let archive = prepare_storage(&config, genesis.clone(), &locked)?;
@@ -108,6 +127,13 @@ fn run_on_operator<T>(
         .map_err(convert_error)
 }
 
+fn format_height(height: Height) -> String {
+    match height {
+        UNKNOWN_HEIGHT => "unknown (secrets_directory is a copy)".to_owned(),
+        height => height.to_string(),
+    }
+}
+
 fn describe_report(report: &OperatorReport) -> String {
     format!(
         "operator {}: epoch {}, committed height {} at {}, certified height {}, signed height {}, vote log {}",
@@ -116,7 +142,7 @@ fn describe_report(report: &OperatorReport) -> String {
         report.committed.height,
         format_time(report.committed.timestamp_ms),
         report.certified.height,
-        report.signed_height,
+        format_height(report.signed_height),
         if report.is_vote_log_incomplete {
             "lost"
         } else {
@@ -137,7 +163,7 @@ fn describe_document(document: &RestartDocument) -> String {
         text += &format!(
             "\nLOST: heights {} to {}; their requests are undone, even if acknowledged",
             document.base_height.get_next(),
-            document.lost_height
+            format_height(document.lost_height)
         );
     }
     let periods = &document.excluded_periods;
@@ -223,4 +249,18 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
     };
     format.print_result(&json, text);
     Ok(ExitStatus::Success)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_to_run_as_another_user_than_the_node() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let owner_id = rustix::process::geteuid().as_raw();
+        check_file_owner(file.path(), owner_id).unwrap();
+        let error = check_file_owner(file.path(), owner_id + 1).unwrap_err();
+        assert!(error.to_string().contains("run this command as that user"));
+    }
 }

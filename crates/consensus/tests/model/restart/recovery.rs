@@ -18,10 +18,14 @@ fn is_chain_confirmed(operators: &[Operator], chain: &[Block]) -> bool {
     holders.count() >= CONFIRMING_COUNT
 }
 
+fn is_committed_final(state: &State, chain: &[Block]) -> bool {
+    get_last_block(chain).is_final && state.committed.contains(chain)
+}
+
 /// Returns whether one operator has followed a final block whose chain lacks another's signed block.
 pub(super) fn has_epoch_conflict(state: &State) -> bool {
     list_known_chains(&state.operators).any(|chain| {
-        get_last_block(chain).is_final
+        is_committed_final(state, chain)
             && (state.operators.iter()).any(|operator| !chain.starts_with(&operator.signed))
     })
 }
@@ -32,7 +36,7 @@ impl Model {
     pub(super) fn can_resume(&self, state: &State) -> bool {
         let operators = &state.operators;
         if let Some(chain) =
-            list_known_chains(operators).find(|chain| get_last_block(chain).is_final)
+            list_known_chains(operators).find(|chain| is_committed_final(state, chain))
         {
             return operators.iter().all(|operator| {
                 let is_deferred = self.has_mutation(Mutation::DeferFinalBlock)
@@ -41,6 +45,16 @@ impl Model {
                     && !is_chain_confirmed(operators, chain);
                 chain.starts_with(&operator.signed) && !is_deferred
             });
+        }
+        let can_commit = |chain: &[Block]| {
+            (operators.iter()).all(|operator| {
+                operator.signed == chain || self.may_sign(operator, &chain[..chain.len() - 1])
+            })
+        };
+        if list_known_chains(operators)
+            .any(|chain| get_last_block(chain).is_final && can_commit(chain))
+        {
+            return true;
         }
         let latest_restart = list_known_chains(operators)
             .filter(|chain| ends_with_restart(chain))

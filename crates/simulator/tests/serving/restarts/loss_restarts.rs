@@ -1,5 +1,7 @@
 //! Restart documents that declare signed blocks lost.
 
+use vidalia_verify::{GroupKey, verify_acknowledgment};
+
 use super::*;
 
 fn build_signature_message(acknowledgment: &Acknowledgment) -> Message {
@@ -285,4 +287,129 @@ fn resume_signer_of_lost_blocks_from_an_empty_disk_after_a_switch() -> Result<()
         cluster.stop_operator(absent);
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the acknowledgment of a lost transfer still verifies")]
+fn invalidate_acknowledgment_of_a_transfer_that_is_declared_lost() {
+    let mut scenario = build_idle_scenario(0, 4);
+    scenario.setup.has_real_signatures = true;
+    let (mut cluster, restored) = (Cluster::open(&scenario).unwrap(), list_operators(0..3));
+    let backups = copy_disks(&mut cluster, &restored);
+    let id = submit_transfer(&mut cluster, OBSERVER, 1).unwrap().unwrap();
+    cluster.run_for(5_000).unwrap();
+    let lookup = cluster
+        .get_frontend(OBSERVER)
+        .unwrap()
+        .get_acknowledgment(&id);
+    let AcknowledgmentLookup::Ready(acknowledgment) = lookup else {
+        panic!("request {id} has no acknowledgment");
+    };
+    halt_by_restoring(&mut cluster, backups).unwrap();
+    cluster.restart_registry(&restored).unwrap();
+    start_operators(&mut cluster, &restored).unwrap();
+    run_until_signing(&mut cluster, &restored).unwrap();
+    let group_key = cluster.get_governance(OBSERVER).unwrap().get_group_key();
+    let group_key = GroupKey::parse(&group_key.unwrap()).unwrap();
+    let is_valid = verify_acknowledgment(&group_key, &acknowledgment, &id).is_ok();
+    assert!(
+        !is_valid || get_receipt_version(&cluster, OBSERVER, 1) == 1,
+        "known issue: the acknowledgment of a lost transfer still verifies"
+    );
+}
+
+#[test]
+fn backfill_no_checkpoint_of_lost_blocks_below_the_base() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    // The checker cannot follow two chains of unsigned blocks from one backup.
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    let snapshots = copy_disks(&mut cluster, &all);
+    let period = Period::from_timestamp(cluster.get_unix_ms()).get_next();
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(6_000)?;
+    let backups = copy_disks(&mut cluster, &list_operators(0..3));
+    stop_operators(&mut cluster, &all);
+    for (operator, snapshot) in all.iter().zip(snapshots) {
+        *cluster.get_disks(*operator) = snapshot;
+    }
+    cluster.set_filter(|_| Delivery::Deliver);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(15_000)?;
+    let find_checkpoint = |cluster: &Cluster| {
+        let log = cluster.get_frontend(OBSERVER).unwrap().get_log();
+        log.read_checkpoint(period).unwrap()
+    };
+    let lost_checkpoint = find_checkpoint(&cluster).unwrap();
+
+    // The restored operators lack the shares to sign the period again.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    halt_by_restoring(&mut cluster, backups)?;
+    let (file, _) = cluster.restart_registry(&list_operators(0..3))?;
+    assert!(period < file.document.excluded_periods.start);
+    cluster.set_filter(|_| Delivery::Deliver);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(30_000)?;
+    assert_ne!(find_checkpoint(&cluster), Some(lost_checkpoint));
+    Ok(())
+}
+
+#[test]
+fn halt_at_a_snapshot_of_lost_blocks_after_endorsing_a_later_document() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, holder) = (list_operators(0..3), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(15_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    let file = cluster.draft_restart(&restored)?;
+    let endorsements = [0, 1, 2].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    endorse_document(&cluster, OBSERVER.0, &cluster.draft_restart(&restored)?)?;
+    cluster.get_disks(OBSERVER).wipe_data();
+    (cluster.open_stopped_operator(OBSERVER)?).apply_document(&file, &endorsements)?;
+    start_operators(&mut cluster, &[OBSERVER, holder].into())?;
+    cluster.run_for(15_000)?;
+    let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+    assert!(status.height > file.document.base_height);
+    assert_eq!(
+        status.restrictions.get_restrictions(),
+        [Restriction::ConflictingChain]
+    );
+    Ok(())
+}
+
+#[test]
+fn declare_loss_if_the_signed_block_files_were_deleted() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.run_for(3_000)?;
+    let backups = copy_disks(&mut cluster, &all);
+    cluster.run_for(5_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let lost_period = frontend.get_latest_checkpoint().unwrap().period;
+    stop_operators(&mut cluster, &all);
+    for operator in &all {
+        let secrets = &cluster.get_disks(*operator).secrets;
+        secrets.remove_file("signed-block.public").unwrap();
+    }
+    halt_after_restore(&mut cluster, &all, backups)?;
+    let mut undeclared = cluster.draft_restart(&all)?;
+    assert!(undeclared.document.excluded_periods.contains(&lost_period));
+    (
+        undeclared.document.lost_height,
+        undeclared.document.excluded_periods,
+    ) = Default::default();
+    assert_refusal(
+        endorse_document(&cluster, 0, &undeclared),
+        "neither keeps nor declares lost",
+    );
+    cluster.restart_registry(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)
 }

@@ -1,5 +1,6 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
+mod abandoned_switches;
 mod corrupt_files;
 mod incomplete_copies;
 mod loss_restarts;
@@ -331,12 +332,23 @@ fn keep_abstaining_if_a_document_is_applied_again_after_another_lost_disk() -> R
 
 /// Stops all four operators, and restores the first three, which then hold the same blocks.
 fn halt_by_restoring(cluster: &mut Cluster, backups: Vec<Disks>) -> Result<(), Violation> {
-    let restored = list_operators(0..3);
     cluster.stop_operator(OperatorId(3));
-    restore_disks(cluster, &restored, backups);
-    start_operators(cluster, &restored)?;
-    cluster.run_until_halted(&restored)?;
-    stop_operators(cluster, &restored);
+    stop_operators(cluster, &list_operators(0..3));
+    halt_after_restore(cluster, &list_operators(0..3), backups)
+}
+
+/// Restores the stopped `operators`, runs them until they hold the same blocks, and stops them.
+fn halt_after_restore(
+    cluster: &mut Cluster,
+    operators: &OperatorSet,
+    backups: Vec<Disks>,
+) -> Result<(), Violation> {
+    for (operator, backup) in operators.iter().zip(backups) {
+        cluster.restore_data(*operator, backup);
+    }
+    start_operators(cluster, operators)?;
+    cluster.run_until_halted(operators)?;
+    stop_operators(cluster, operators);
     Ok(())
 }
 

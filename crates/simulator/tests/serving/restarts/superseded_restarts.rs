@@ -87,3 +87,42 @@ fn replace_applied_document_with_its_complete_successor() -> Result<(), Violatio
     discard_lost_blocks(&mut cluster, OBSERVER, &second, &endorsements)?;
     run_until_signing(&mut cluster, &list_operators(0..3))
 }
+
+/// Seven operators, of which 5 and 6 are faulty, endorse two documents; operator 4 is absent. Returns
+/// whether `follower` commits the first one after operator 0 and the faulty ones have applied it.
+fn has_followed_superseded_document(follower: OperatorId) -> Result<bool, Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
+    halt_by_wiping(&mut cluster, &all, 3)?;
+    let [(first, endorsements), _] = [[0, 1, 2, 5, 6], [1, 2, 3, 5, 6]].map(|endorsers| {
+        let file = cluster.draft_restart(&all).unwrap();
+        let endorsements = endorsers.map(|id| endorse_document(&cluster, id, &file).unwrap());
+        (file, endorsements)
+    });
+    let appliers = OperatorSet::from([0, 5, 6].map(OperatorId));
+    for operator in &appliers {
+        (cluster.open_stopped_operator(*operator)?).apply_document(&first, &endorsements)?;
+    }
+    start_operators(&mut cluster, &(&appliers | &[follower].into()))?;
+    cluster.run_for(5_000)?;
+    let log = cluster.get_frontend(follower).unwrap().get_log();
+    let entry = log
+        .read_block(first.document.base_height.get_next())
+        .unwrap();
+    Ok(entry.is_some_and(|(block, _)| block == first.document.build_block()))
+}
+
+#[test]
+fn follow_no_document_after_endorsing_its_successor() -> Result<(), Violation> {
+    assert!(!has_followed_superseded_document(OperatorId(1))?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: an absent operator follows a superseded document")]
+fn follow_no_superseded_document_after_an_absence() {
+    assert!(
+        !has_followed_superseded_document(OperatorId(4)).unwrap(),
+        "known issue: an absent operator follows a superseded document"
+    );
+}

@@ -2,6 +2,7 @@
 
 use std::{fs, ops::Range};
 
+use reqwest::Method;
 use serde_json::Value;
 use vidalia_client::get_unix_ms;
 use vidalia_devnet::ClusterPlan;
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     archive::{list_objects, set_directory_archive},
-    harness::{TestCluster, wait_for_success, wait_until},
+    harness::{TestCluster, send_request, wait_for_success, wait_until},
     proofs::start_mirror,
 };
 
@@ -187,6 +188,14 @@ async fn restart_from_backups_with_a_declared_loss() {
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
     wait_for_archived_segments(&cluster).await;
+    let mirror = start_mirror(&cluster).await;
+    let mirror_url = format!(
+        "http://127.0.0.1:{}",
+        cluster.workspace.ports.base_port + 12
+    );
+    let latest = wait_for_success(&format!("{mirror_url}/v1/checkpoints/latest")).await;
+    let lost_url = format!("{mirror_url}/v1/checkpoints/{}", latest.json["period"]);
+    wait_for_success(&lost_url).await;
     kill_operators(&mut cluster, 0..4);
     for [data, backup] in &directories {
         fs::remove_dir_all(data).unwrap();
@@ -199,6 +208,15 @@ async fn restart_from_backups_with_a_declared_loss() {
     endorse_and_apply(&cluster, 0..4, " --accept-loss");
     start_and_wait_until_healthy(&mut cluster, 0..4).await;
     cluster.workspace.check_receipt(1, "--holder 1");
+    wait_until(
+        "the running mirror drops the checkpoint of a lost block",
+        async || {
+            let reply = send_request(Method::GET, &lost_url, "").await?;
+            reply.json["root"].is_null().then_some(())
+        },
+    )
+    .await;
+    drop(mirror);
     check_history(&cluster, 0, 1).await;
 }
 

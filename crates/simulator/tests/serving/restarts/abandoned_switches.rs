@@ -1,0 +1,87 @@
+//! Restart documents that abandon a final block whose commit a faulty leader has withheld.
+
+use vidalia_simulator::Property;
+
+use super::*;
+
+/// Replaces all four members, of which only the leader sees the final commit, and restarts the other
+/// three. With `has_loss`, their data is from before the proposal. Returns whether a period then has
+/// two signed roots.
+fn restart_beside_next_committee(has_loss: bool) -> Result<bool, Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, members) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let mut backups = copy_disks(&mut cluster, &members);
+    let newcomers = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    // The checker allows one block at each height.
+    (&members | &newcomers)
+        .into_iter()
+        .for_each(|id| cluster.mark_byzantine(id));
+    cluster.propose_membership(&newcomers, &members);
+    let leader = withhold_final_commit(&mut cluster)?;
+    let endorsers = &members - &[leader].into();
+    stop_operators(&mut cluster, &endorsers);
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_signing(&mut cluster, &newcomers)?;
+    cluster.stop_operator(leader);
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    cluster.set_filter(
+        |envelope| match (envelope.from.0 < 4) == (envelope.to.0 < 4) {
+            true => Delivery::Deliver,
+            false => Delivery::Drop,
+        },
+    );
+    if has_loss {
+        backups.remove(leader.0.into());
+        halt_after_restore(&mut cluster, &endorsers, backups)?;
+    }
+    cluster.restart_registry(&endorsers)?;
+    start_operators(&mut cluster, &endorsers)?;
+    match cluster.run_for(15_000) {
+        Err(violation) if violation.property == Property::Promise3 => Ok(true),
+        result => result.map(|()| false),
+    }
+}
+
+#[test]
+fn sign_nothing_after_a_restart_if_the_next_committee_has_taken_over() -> Result<(), Violation> {
+    assert!(!restart_beside_next_committee(false)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: two committees sign after a restart")]
+fn sign_nothing_after_a_loss_if_the_next_committee_has_taken_over() {
+    let has_two_roots = restart_beside_next_committee(true).unwrap();
+    assert!(
+        !has_two_roots,
+        "known issue: two committees sign after a restart"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withheld final commit divides the endorsers")]
+fn resume_after_one_endorser_applies_and_the_others_follow_a_final_block() {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 4).unwrap();
+    (&honest | &[faulty].into())
+        .into_iter()
+        .for_each(|id| cluster.mark_byzantine(id));
+    let file = cluster.draft_restart(&members).unwrap();
+    let endorse = |id: &OperatorId| endorse_document(&cluster, id.0, &file).unwrap();
+    let (endorsements, applier) = (
+        Vec::from_iter(members.iter().map(endorse)),
+        *members.last().unwrap(),
+    );
+    let operator = cluster.open_stopped_operator(applier).unwrap();
+    operator.apply_document(&file, &endorsements).unwrap();
+    start_operators(&mut cluster, &(&honest - &[applier].into())).unwrap();
+    cluster.run_for(5_000).unwrap();
+    cluster.stop_operator(faulty);
+    cluster.start_operator(applier).unwrap();
+    let result = run_until_signing(&mut cluster, &honest);
+    assert!(
+        result.is_ok(),
+        "known issue: a withheld final commit divides the endorsers"
+    );
+}
