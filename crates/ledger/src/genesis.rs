@@ -80,13 +80,13 @@ pub fn compute_genesis_summary(genesis: &Arc<Genesis>) -> LedgerResult<StateSumm
     Ok(build_system_state(genesis)?.build_summary(&tables, 0))
 }
 
-/// Writes the snapshot of height 0 and removes any stored terms. If the genesis names generated
+/// Writes the snapshot of height 0 and keeps any stored terms. If the genesis names generated
 /// records, it returns `GeneratedRecords` and changes nothing.
 pub fn write_genesis_state(context: &LedgerContext) -> LedgerResult<()> {
     let tables = build_tables(&context.genesis)?;
     let system = build_system_state(&context.genesis)?;
     let mut terms_store = TermsStore::open(context.bulk.clone())?;
-    terms_store.truncate(0)?;
+    terms_store.rewind(0)?;
     write_snapshot(context, system, tables, terms_store)
 }
 

@@ -6,7 +6,7 @@ use axum::{Json, Router, http::header, routing::get};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde::{Deserialize, Serialize};
 use vidalia_replica::Status;
-use vidalia_types::{BlsPublicKey, OperatorId};
+use vidalia_types::{BlsPublicKey, OperatorId, RegistryId};
 
 use crate::{
     archive::ArchiveStatus,
@@ -22,6 +22,9 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Diagnostics {
     pub version: String,
+    /// Earlier releases omit it.
+    #[serde(default)]
+    pub registry_id: Option<RegistryId>,
     pub group_public_key: Option<BlsPublicKey>,
     pub status: Arc<Status>,
     pub peers: BTreeMap<OperatorId, PeerStatus>,
@@ -40,7 +43,11 @@ pub(crate) fn build_metrics_route(metrics: Registry) -> Router {
     Router::new().route("/metrics", get(get_metrics))
 }
 
-pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> Router {
+pub(crate) fn build_admin_router(
+    registry_id: RegistryId,
+    node: NodeCollector,
+    mut metrics: Registry,
+) -> Router {
     metrics.register_collector(Box::new(node.clone()));
     let get_diagnostics = async move || {
         let version = env!("CARGO_PKG_VERSION").to_owned();
@@ -50,6 +57,7 @@ pub(crate) fn build_admin_router(node: NodeCollector, mut metrics: Registry) -> 
             .and_then(|governance| governance.get_group_key());
         Json(Diagnostics {
             version,
+            registry_id: Some(registry_id),
             group_public_key,
             status: node.frontend.get_status(),
             peers: node.transport.get_peers(),

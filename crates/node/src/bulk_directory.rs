@@ -1,8 +1,13 @@
-//! The two files that tie a separate bulk directory to its registry and to the data directory.
+//! The adoption of a separate bulk directory: the files that move there, and the two that tie it
+//! to its registry and to the data directory.
 
+use std::cmp::Ordering;
+
+use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{
-    FileSystem, MANIFEST_PREFIX, StorageResult, TERMS_PREFIX, ignore_corruption, read_atomic_file,
+    FileSystem, MANIFEST_PREFIX, StorageResult, TEMPORARY_SUFFIX, TERMS_PREFIX,
+    format_manifest_name, ignore_corruption, move_file, parse_file_number, read_atomic_file,
     salvage_file, write_atomic_file,
 };
 use vidalia_types::RegistryId;
@@ -39,17 +44,66 @@ pub(crate) fn find_missing_bulk_path(context: &LedgerContext) -> StorageResult<O
     read_bulk_path(&*context.data)
 }
 
-/// Returns the name of a terms file that both directories have, with different content.
+/// Compares the content of the files `name` in the data and the bulk directory. Returns
+/// `None` unless one is a prefix of the other.
+fn compare_copies(context: &LedgerContext, name: &str) -> StorageResult<Option<Ordering>> {
+    let [own, other] = [&context.data, &context.bulk].map(|directory| {
+        (directory.open_file(name)?).map_or(Ok(Vec::new()), |file| salvage_file(&*file))
+    });
+    let (own, other) = (own?, other?);
+    Ok((own.starts_with(&other) || other.starts_with(&own)).then(|| own.len().cmp(&other.len())))
+}
+
+/// Returns the names that start with `prefix` in a separate data directory, except temporary ones.
+fn list_misplaced_files(context: &LedgerContext, prefix: &str) -> StorageResult<Vec<String>> {
+    let mut names = context.data.list_files_with_prefix(prefix)?;
+    names.retain(|name| is_bulk_separate(context) && !name.ends_with(TEMPORARY_SUFFIX));
+    Ok(names)
+}
+
+/// Returns the name of a terms file of which the two directories have conflicting copies.
 pub(crate) fn find_ambiguous_terms(context: &LedgerContext) -> StorageResult<Option<String>> {
-    for name in context.data.list_files_with_prefix(TERMS_PREFIX)? {
-        let files = (context.data.open_file(&name)?).zip(context.bulk.open_file(&name)?);
-        if let Some((own, other)) = files
-            && salvage_file(&*own)? != salvage_file(&*other)?
-        {
+    for name in list_misplaced_files(context, TERMS_PREFIX)? {
+        if context.bulk.open_file(&name)?.is_some() && compare_copies(context, &name)?.is_none() {
             return Ok(Some(name));
         }
     }
     Ok(None)
+}
+
+/// Gives the manifest file `name` of the data directory a number that neither directory uses.
+fn renumber_manifest(context: &LedgerContext, name: &str) -> StorageResult<String> {
+    let mut names = context.data.list_files_with_prefix(MANIFEST_PREFIX)?;
+    names.extend(context.bulk.list_files_with_prefix(MANIFEST_PREFIX)?);
+    let numbers = (names.iter()).filter_map(|name| parse_file_number(name, MANIFEST_PREFIX, ""));
+    let new_name = format_manifest_name(numbers.max().unwrap_or(0) + 1);
+    context.data.rename_file(name, &new_name)?;
+    Ok(new_name)
+}
+
+/// Moves the files that were written before `bulk_directory` was set. Either directory may have
+/// the older of two copies, so the longer terms file and both manifest files are kept.
+/// `find_ambiguous_terms` must have found nothing.
+pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<()> {
+    let (data, bulk) = (&*context.data, &*context.bulk);
+    for prefix in [TERMS_PREFIX, MANIFEST_PREFIX, INDEX_PREFIX] {
+        for name in list_misplaced_files(context, prefix)? {
+            tracing::info!(name, "moving a file to bulk_directory");
+            let order = match bulk.open_file(&name)? {
+                None => Some(Ordering::Greater),
+                Some(_) if prefix == INDEX_PREFIX => Some(Ordering::Equal),
+                Some(_) => compare_copies(context, &name)?,
+            };
+            match order {
+                Some(Ordering::Greater) => move_file(data, bulk, &name)?,
+                Some(_) => bulk
+                    .sync_directory()
+                    .and_then(|()| data.remove_file(&name))?,
+                None => move_file(data, bulk, &renumber_manifest(context, &name)?)?,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Writes both files if the bulk directory is separate, and otherwise removes the path.

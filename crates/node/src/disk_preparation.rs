@@ -2,16 +2,12 @@
 
 use std::sync::Arc;
 
-use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::{LedgerContext, LedgerResult, read_manifests};
-use vidalia_storage::{
-    LogMaintenance, MANIFEST_PREFIX, StorageError, StorageResult, TERMS_PREFIX, move_file,
-    replace_file,
-};
+use vidalia_storage::{LogMaintenance, StorageError, StorageResult, replace_file};
 
 use crate::{
     archive::ObjectArchive,
-    bulk_directory::{is_bulk_separate, write_markers},
+    bulk_directory::{move_to_bulk_directory, write_markers},
     config::Config,
     disk_usage::MIN_FREE_BYTES,
 };
@@ -54,27 +50,6 @@ fn get_free_bytes(context: &LedgerContext) -> StorageResult<u64> {
         .data
         .get_free_bytes()?
         .min(context.bulk.get_free_bytes()?))
-}
-
-/// Moves the files that were written before `bulk_directory` was set. A file that the bulk
-/// directory has already is at least as new.
-fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<()> {
-    let (data, bulk) = (&*context.data, &*context.bulk);
-    if !is_bulk_separate(context) {
-        return Ok(());
-    }
-    for prefix in [TERMS_PREFIX, MANIFEST_PREFIX, INDEX_PREFIX] {
-        for name in data.list_files_with_prefix(prefix)? {
-            tracing::info!(name, "moving a file to bulk_directory");
-            match bulk.open_file(&name)? {
-                Some(_) => bulk
-                    .sync_directory()
-                    .and_then(|()| data.remove_file(&name))?,
-                None => move_file(data, bulk, &name)?,
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Does at once what the running operator does after each snapshot, for which it needs free space.

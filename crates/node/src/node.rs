@@ -98,6 +98,7 @@ pub fn run_node<C: Core>(
     clock_file.spawn_writer(handle.clock.clone())?;
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(
+        genesis.compute_registry_id(),
         start_monitors(&handle, statistics, &directories, archive)?,
         metrics,
     );

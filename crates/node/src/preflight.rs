@@ -76,8 +76,7 @@ pub fn check_stored_data(
         data_ids = sample_history(config, &context.data)?;
     }
     let mut bulk_ids = BTreeSet::from_iter(read_registry_marker(&*context.bulk)?);
-    let is_bulk_unmarked = bulk_ids.is_empty() && is_bulk_separate(context);
-    if is_bulk_unmarked {
+    if bulk_ids.is_empty() && is_bulk_separate(context) {
         bulk_ids = sample_history(config, &context.bulk)?;
         bulk_ids.extend(inspect_log(&*context.bulk)?.registry_id);
     }
@@ -98,9 +97,9 @@ pub fn check_stored_data(
         );
         return Err(FileError::new(directory, message).into());
     }
-    if is_bulk_unmarked && let Some(name) = find_ambiguous_terms(context)? {
+    if let Some(name) = find_ambiguous_terms(context)? {
         let message = format!(
-            "its file {name} differs from the one in {}, so it may be of another registry; \
+            "its file {name} differs from the one in {}, and neither continues the other; \
              correct bulk_directory, or move the files terms-* of one directory away",
             config.data_directory.display()
         );

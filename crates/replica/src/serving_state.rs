@@ -95,6 +95,10 @@ pub enum Restriction {
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
     NoShare,
+    #[error(
+        "the operator releases no share, because a write of signed-block.public has not succeeded for {MAX_CHECKPOINT_LAG_MS} ms; check the disk of secrets_directory"
+    )]
+    SecretsStalled,
     #[error("the operator fetches the history before it reports ready for a change of the members")]
     HistoryIncomplete,
     #[error("the operator has executed no current block since it loaded its state")]
@@ -153,6 +157,8 @@ impl Restriction {
                 Vote | Sign | AdmitClients | AdmitGovernance | ReportReady
             ),
             Self::HistoryIncomplete => capability == ReportReady,
+            // The write is repeated only while the operator may sign.
+            Self::SecretsStalled => capability == PassHealthCheck,
             Self::NoShare => capability == Sign,
             Self::NoCheckpoint => {
                 matches!(capability, AdmitClients | AdmitGovernance | PassHealthCheck)

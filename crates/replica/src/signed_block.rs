@@ -76,6 +76,8 @@ pub struct SignedBlockFile {
     is_corrupt: bool,
     /// Whether the directory was copied or restored, so that `block` may be an earlier one.
     is_copied: bool,
+    /// When the running write, or the first of the failed ones before it, started.
+    pub(crate) pending_since_ms: Option<u64>,
     pub(crate) retry: WriteRetry,
 }
 
@@ -130,6 +132,7 @@ impl SignedBlockFile {
             slot_index,
             replaced_block: None,
             is_corrupt,
+            pending_since_ms: None,
             retry: WriteRetry::default(),
         })
     }
@@ -201,6 +204,7 @@ impl SignedBlockFile {
     /// write goes to the same slot.
     pub(crate) fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) -> SignedBlock {
         let replaced_block = self.replaced_block.take().expect("a write has started");
+        self.pending_since_ms.take_if(|_| result.is_ok());
         match self.retry.record_result(now_ms, result) {
             Some(()) => (self.is_corrupt, self.is_copied) = (false, false),
             None => (self.block, self.slot_index) = (replaced_block, 1 - self.slot_index),

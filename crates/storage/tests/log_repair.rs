@@ -256,3 +256,16 @@ fn report_execution_record_of_another_registry_as_a_gap() {
     );
     assert_eq!(reader.find_last_gap(), Some(Height(11)..Height(12)));
 }
+
+#[test]
+fn report_missing_execution_records_below_a_jump_before_any_read() {
+    let (mut log, _) = Disks::default().open_log().unwrap();
+    log.set_segment_bytes(DEFAULT_SEGMENT_BYTES);
+    let execute = |height| Record::Executed(build_execution(height));
+    log.set_segment_blocks(5);
+    log.append(&[1, 2, 3, 4, 5].map(build_commit), true)
+        .unwrap();
+    log.append(&[1, 2, 3].map(execute), true).unwrap();
+    log.append(&[build_commit(20), execute(20)], true).unwrap();
+    assert_eq!(log.get_reader().list_gaps(), [Height(4)..Height(20)]);
+}

@@ -243,3 +243,29 @@ fn refuse_to_salvage_segment_of_unknown_version() {
         "{error:?}"
     );
 }
+
+#[test]
+fn keep_rewound_terms_until_an_append_differs() {
+    let stored_count = SEGMENT_TERMS + 100;
+    let directory = build_directory(stored_count);
+    for differing_index in [stored_count + 5, SEGMENT_TERMS + 50, SEGMENT_TERMS - 5, 10] {
+        let copy = directory.copy_files();
+        let mut store = open_store(&copy).unwrap();
+        store.rewind(10).unwrap();
+        assert!(store.get_reader().read_terms(10..11).is_err());
+        store.append(&build_terms(10..differing_index)).unwrap();
+        assert_eq!(store.get_count(), differing_index);
+        let actual_count = open_store(&copy.copy_files()).unwrap().get_count();
+        assert_eq!(actual_count, stored_count.max(differing_index));
+
+        let mut terms = build_terms(differing_index..differing_index + 2);
+        terms[1].serial += 1;
+        store.append(&terms).unwrap();
+        store.sync().unwrap();
+        copy.lose_power(differing_index);
+        let store = open_store(&copy).unwrap();
+        check_range(&store, 0..differing_index);
+        let range = differing_index..store.get_count();
+        assert!(store.get_reader().read_terms(range).unwrap() == terms);
+    }
+}

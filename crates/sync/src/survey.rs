@@ -19,14 +19,20 @@ const MAX_POLL_GAP_MS: u64 = 100;
 const SELECTION_INTERVAL_MS: u64 = 250;
 /// Snapshot intervals by which a snapshot must be ahead to be quicker than blocks that do arrive.
 const MIN_LEAD_INTERVALS: u64 = 3;
+/// Number of consecutive stalled intervals after which an operator that should keep all blocks
+/// takes a snapshot all the same, because its peers may have pruned them.
+const MAX_STALLED_INTERVALS: u64 = 10;
 
 /// Asks the peers that are ahead for their snapshots.
 pub struct SnapshotSurvey {
     offers: OfferTable,
     /// The executed height at the start of the current interval, and the time since then.
     interval: (Height, u64),
-    /// Whether the previous interval executed fewer blocks than a chain commits in that time.
-    is_stalled: bool,
+    /// The number of consecutive intervals, up to the previous one, that executed fewer blocks
+    /// than a chain commits in that time.
+    stalled_count: u64,
+    /// Whether the blocks that a snapshot skips could not be backfilled later.
+    pub should_keep_all_blocks: bool,
     last_poll_ms: u64,
     next_request_ms: u64,
     next_selection_ms: u64,
@@ -37,7 +43,8 @@ impl SnapshotSurvey {
         Self {
             offers: OfferTable::new(genesis, scheme, Height(u64::MAX)),
             interval: (Height(0), 0),
-            is_stalled: false,
+            stalled_count: 0,
+            should_keep_all_blocks: false,
             last_poll_ms: 0,
             next_request_ms: 0,
             next_selection_ms: 0,
@@ -60,13 +67,18 @@ impl SnapshotSurvey {
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_poll_ms, now_ms);
         self.interval.1 += elapsed_ms.min(MAX_POLL_GAP_MS);
         if (claims.iterate_holders(now_ms, executed.get_next()).next()).is_none() {
-            (self.interval, self.is_stalled) = ((executed, 0), false);
+            (self.interval, self.stalled_count) = ((executed, 0), 0);
         } else if self.interval.1 >= SURVEY_INTERVAL_MS {
             let min_block_count = (SURVEY_INTERVAL_MS / parameters.round_interval_ms).max(1);
-            self.is_stalled = executed.0 < self.interval.0.0 + min_block_count;
+            let is_stalled = executed.0 < self.interval.0.0 + min_block_count;
+            self.stalled_count = if is_stalled {
+                self.stalled_count + 1
+            } else {
+                0
+            };
             self.interval = (executed, 0);
         }
-        let lead_intervals = if self.is_stalled {
+        let lead_intervals = if self.stalled_count > 0 {
             0
         } else {
             MIN_LEAD_INTERVALS
@@ -74,6 +86,11 @@ impl SnapshotSurvey {
         let lead_blocks =
             (parameters.get_snapshot_interval_blocks()).saturating_mul(lead_intervals);
         let min_height = min_height.max(Height(executed.0.saturating_add(lead_blocks)).get_next());
+        let min_height =
+            match self.should_keep_all_blocks && self.stalled_count < MAX_STALLED_INTERVALS {
+                true => Height(u64::MAX),
+                false => min_height,
+            };
         self.offers.min_height = min_height;
         if now_ms < self.next_request_ms {
             return Vec::new();

@@ -266,8 +266,13 @@ impl TermsTransfer {
     fn write_if_complete(&mut self, worker: &mut Worker, segment: u64) {
         let chunks = self.open.entry(segment).or_default();
         if (chunks.iter()).all(|chunk| get_missing_range(&self.manifest, chunk).is_empty()) {
-            let (bulk, chunks) = (self.bulk.clone(), std::mem::take(chunks));
+            let (bulk, mut chunks) = (self.bulk.clone(), std::mem::take(chunks));
+            let later = self.manifest.summary.terms.size..(segment + 1) * SEGMENT_TERMS;
             worker.run_job("write_terms", move || {
+                // A newer state than that of the manifest may need the later terms of the file.
+                if !later.is_empty() {
+                    chunks.extend(salvage_terms_segment(&*bulk, segment, [later])?.chunks);
+                }
                 write_terms_segment(&*bulk, segment, &chunks)?;
                 Ok(Event::Terms(TermsEvent::Written { segment }))
             });

@@ -159,7 +159,7 @@ impl<'a> Loader<'a> {
         )?;
         check_snapshot_part("the sites tree", tables.sites.get_head() == summary.sites)?;
         terms_store
-            .truncate(summary.terms.size)
+            .rewind(summary.terms.size)
             .map_err(|error| match error.is_corruption() {
                 true => LedgerError::CorruptTerms {
                     index: summary.terms.size,

@@ -37,11 +37,24 @@ impl Running {
         }
     }
 
+    /// Returns whether a change of the members may rely on the history of this operator. Its report
+    /// counts until the switch, after which the holders of skipped blocks may all have left.
+    fn has_promised_history(&self, host: &Host) -> bool {
+        !host.settings.should_prune_history
+            && (self.governance.get_running_ceremony()).is_some_and(|ceremony| {
+                self.governance.is_membership_change(ceremony)
+                    && ceremony.committee.find_index(host.local.id).is_some()
+                    && (ceremony.reports.contains_key(&host.local.id)
+                        || self.repair.has_required_history())
+            })
+    }
+
     fn poll_survey(&mut self, host: &mut Host, now: Now, min_height: Height) {
         // That client, like a snapshot that is being written, would remove the files of a download.
         if host.sync_client.is_some() {
             return;
         }
+        self.survey.should_keep_all_blocks = self.has_promised_history(host);
         for peer in self.survey.poll_requests(
             now.monotonic_ms,
             self.catch_up.get_claims(),

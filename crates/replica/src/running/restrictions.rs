@@ -1,6 +1,6 @@
 //! Computes the serving state of a running operator, once at the start of each poll.
 
-use vidalia_types::{Now, Period, RestartId};
+use vidalia_types::{Now, Period, RestartId, limits::MAX_CHECKPOINT_LAG_MS};
 
 use super::Running;
 use crate::{
@@ -73,6 +73,7 @@ impl Running {
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
+            (Restriction::SecretsStalled, host.signed_block_file.pending_since_ms.is_some_and(|since_ms| now.monotonic_ms > since_ms + MAX_CHECKPOINT_LAG_MS)),
             (Restriction::HistoryIncomplete, is_changing_members && !self.repair.has_required_history()),
             (Restriction::Recovering, !self.recovery.has_caught_up),
         ];

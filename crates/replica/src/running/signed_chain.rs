@@ -34,6 +34,7 @@ impl Running {
                 || (is_durable_lost && latest.get_restart_id() > durable.get_restart_id()))
         {
             let job = host.signed_block_file.start_write(latest);
+            (host.signed_block_file.pending_since_ms).get_or_insert(now.monotonic_ms);
             self.run_job(host, job, RunningCompletion::SignedBlock);
         }
         // The period of a block before a reset of block time covers none after it.

@@ -86,3 +86,31 @@ fn report_pending_handover_until_next_committee_has_the_final_block() -> Result<
     stop_operators(&mut cluster, &list_operators(0..MEMBER_COUNT));
     cluster.run_until_checkpoint(&newcomers, 10_000)
 }
+
+#[test]
+fn keep_history_of_newcomers_that_fall_behind_after_their_reports() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 6_000;
+        genesis.parameters.snapshot_interval_periods = 1;
+    })?;
+    let newcomers = prepare_switch(&mut cluster)?;
+    cluster.set_filter(|envelope| match crosses_committees(envelope) {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    cluster.run_for(30_000)?;
+    // A snapshot arrives before the blocks.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Delay { delay_ms: 300 },
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(30_000, |cluster| cluster.has_switched(OBSERVER))?;
+    cluster.run_until_checkpoint(&newcomers, 30_000)?;
+    cluster.run_for(10_000)?;
+    for newcomer in newcomers {
+        let log = cluster.get_frontend(newcomer).unwrap().get_log();
+        assert_eq!(log.list_gaps(), [], "operator {newcomer}");
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! Opening the log and appending to it.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use vidalia_types::{Height, RegistryId};
 
@@ -28,6 +28,8 @@ struct ActiveSegment {
     length: u32,
     synced_length: u32,
     commit_count: u64,
+    /// The heights of its execution records.
+    executed_heights: Range<u64>,
     has_old_format: bool,
     uncommitted: Uncommitted,
 }
@@ -59,6 +61,7 @@ impl ActiveSegment {
             length,
             synced_length: length,
             commit_count: 0,
+            executed_heights: 0..0,
             has_old_format: false,
             uncommitted,
         })
@@ -75,6 +78,7 @@ impl ActiveSegment {
             length: scanned.length,
             synced_length: scanned.length,
             commit_count: name.get_range(Table::Commits).count() as u64,
+            executed_heights: name.get_range(Table::Executions),
             has_old_format: scanned.version != Some(FORMAT.version),
             uncommitted,
         };
@@ -203,7 +207,12 @@ impl BlockLog {
     fn needs_new_segment(&self, record: &Record, end_offset: u32) -> bool {
         let is_jump = matches!(record, Record::Committed { block, .. }
             if block.height > self.summary.last_height.get_next());
+        // The name of a segment claims every height between its first and its last record.
+        let Range { start, end } = self.active.executed_heights;
+        let is_execution_jump = matches!(record, Record::Executed(execution)
+            if start < end && execution.digest.record.height.0 > end);
         (is_jump && self.active.commit_count > 0)
+            || is_execution_jump
             || self.active.has_old_format
             || self.active.commit_count >= self.segment_blocks
             || end_offset - self.active.initial_length >= self.segment_bytes
@@ -243,6 +252,11 @@ impl BlockLog {
                         .is_some_and(|stored| stored.as_ref() == Some(execution));
                 if !is_replayed {
                     summary.add_execution(execution);
+                    let heights = &mut self.active.executed_heights;
+                    *heights = match heights.start < heights.end {
+                        true => heights.start.min(height.0)..heights.end.max(height.0 + 1),
+                        false => height.0..height.0 + 1,
+                    };
                     frames.push_entry(&Entry::Executed(execution.clone()));
                 }
             }

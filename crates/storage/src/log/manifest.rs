@@ -53,6 +53,11 @@ impl fmt::Display for ManifestId {
     }
 }
 
+/// Returns the name of the manifest file `number` of the archive.
+pub fn format_manifest_name(number: u64) -> String {
+    ManifestId::Archive(number).to_string()
+}
+
 /// A segment in the archive or in a shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ManifestEntry {

@@ -24,7 +24,7 @@ pub use block_log::*;
 pub use index::PREFIX as LOG_PREFIX;
 pub use inspection::sample_registry_ids;
 pub use maintenance::LogMaintenance;
-pub use manifest::MANIFEST_PREFIX;
+pub use manifest::{MANIFEST_PREFIX, format_manifest_name};
 pub use reader::LogReader;
 pub use record::{MAX_OWN_BATCHES, Record, Recovered};
 pub use recovery::{LogInspection, inspect_log};

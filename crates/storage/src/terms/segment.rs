@@ -19,7 +19,7 @@ pub const SEALED_TERMS_SUFFIX: &str = ".sealed";
 const TAIL_SUFFIX: &str = ".tail";
 /// The start of the name of every terms file.
 pub const TERMS_PREFIX: &str = "terms-";
-const GROUP_TERMS: u64 = 16;
+pub(super) const GROUP_TERMS: u64 = 16;
 const TABLE_BYTES: u64 = 4 * (SEGMENT_TERMS / GROUP_TERMS + 1);
 pub(super) const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLTERMS",

@@ -26,17 +26,18 @@ impl StagedTerms {
     /// must be closed, and removes all other staged files.
     pub fn install_segments(&self, terms_count: u64) -> StorageResult<()> {
         for segment in 0..terms_count.div_ceil(SEGMENT_TERMS) {
-            let mut names = [format_sealed_name(segment), format_tail_name(segment)];
-            if segment == terms_count / SEGMENT_TERMS {
-                names.reverse();
-            }
-            let [name, other_name] = names;
-            let staged_name = format_staged_name(&name);
-            if self.directory.open_file(&staged_name)?.is_some() {
-                self.directory.rename_file(&staged_name, &name)?;
-                self.directory.sync_directory()?;
-                self.directory.remove_file(&other_name)?;
-                self.directory.sync_directory()?;
+            let names = [format_sealed_name(segment), format_tail_name(segment)];
+            // The last segment is sealed too if it has kept later terms of the store.
+            let is_last = segment == terms_count / SEGMENT_TERMS;
+            for index in 0..=usize::from(is_last) {
+                let staged_name = format_staged_name(&names[index]);
+                if self.directory.open_file(&staged_name)?.is_some() {
+                    self.directory.rename_file(&staged_name, &names[index])?;
+                    self.directory.sync_directory()?;
+                    self.directory.remove_file(&names[1 - index])?;
+                    self.directory.sync_directory()?;
+                    break;
+                }
             }
         }
         self.remove_segments()

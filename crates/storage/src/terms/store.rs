@@ -1,13 +1,20 @@
 //! Appending to and reading from the segments.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use parking_lot::{Mutex, RwLock};
 use vidalia_types::Terms;
 
 use super::segment::{
-    FORMAT, OffsetTable, TERMS_PREFIX, format_sealed_name, format_tail_name, read_entries,
-    read_group_offset,
+    FORMAT, GROUP_TERMS, OffsetTable, TERMS_PREFIX, format_sealed_name, format_tail_name,
+    read_entries, read_group_offset,
 };
 use crate::{
     File, FileSystem, SEGMENT_TERMS, StorageError, StorageResult, TermsChunk, cache::SegmentCache,
@@ -32,6 +39,8 @@ struct Tail {
 struct Shared {
     directory: Arc<dyn FileSystem>,
     tail: RwLock<Arc<Tail>>,
+    /// After `TermsStore::rewind`, the stored entries from this index on are not visible.
+    visible_end: AtomicU64,
     /// Each file with its length.
     sealed_files: SegmentCache<u64, (Arc<dyn File>, u64)>,
     corrupt_segments: Mutex<BTreeSet<u64>>,
@@ -50,6 +59,11 @@ impl TermsReader {
 
     /// Returns the number of terms, which is also the next index.
     pub fn get_count(&self) -> u64 {
+        let visible_end = self.shared.visible_end.load(Ordering::Acquire);
+        visible_end.min(self.get_stored_count())
+    }
+
+    fn get_stored_count(&self) -> u64 {
         let tail = self.get_tail();
         tail.segment * SEGMENT_TERMS + tail.table.entry_count
     }
@@ -146,6 +160,7 @@ impl TermsStore {
         }
         let shared = Arc::new(Shared {
             tail: RwLock::new(Arc::new(open_tail(&*directory, segment)?)),
+            visible_end: u64::MAX.into(),
             directory,
             sealed_files: SegmentCache::new(MAX_OPEN_SEGMENTS),
             corrupt_segments: Mutex::default(),
@@ -175,26 +190,77 @@ impl TermsStore {
             let free_count = SEGMENT_TERMS - self.get_count() % SEGMENT_TERMS;
             let (appended, rest) = terms.split_at(terms.len().min(free_count as usize));
             appended.iter().for_each(|terms| chunk.push(terms));
+            let reused_count = self.reuse_hidden_entries(&chunk)?;
+            if reused_count > 0 {
+                terms = &terms[reused_count..];
+                continue;
+            }
             self.update_tail(|directory, tail| append_chunk(directory, tail, &chunk))?;
             terms = rest;
         }
         Ok(())
     }
 
-    /// Durably removes the terms from index `count` on. A sealed file is replaced, not modified.
-    /// Later segments stay on disk until appends reach them, because state sync may reuse them.
-    pub fn truncate(&mut self, count: u64) -> StorageResult<()> {
+    /// Makes the hidden entries in the range of `chunk` visible and returns their number, if they
+    /// start `chunk`. Otherwise removes all hidden entries.
+    fn reuse_hidden_entries(&mut self, chunk: &TermsChunk) -> StorageResult<usize> {
+        let Range { start, end } = chunk.get_range();
+        let range = start..end.min(self.reader.get_stored_count());
+        if !range.is_empty()
+            && let Some(stored) = ignore_corruption(self.reader.read_within_segment(range.clone()))?
+        {
+            let mut hidden = TermsChunk::new(start);
+            hidden.extend_from(stored);
+            if chunk.get_bytes().starts_with(hidden.get_bytes()) {
+                self.set_visible_end(range.end);
+                return Ok(range.count());
+            }
+        }
+        self.truncate(start).map(|()| 0)
+    }
+
+    fn set_visible_end(&self, end: u64) {
+        self.reader.shared.visible_end.store(end, Ordering::Release);
+    }
+
+    /// Hides the terms from index `count` on. They stay on disk until an append differs from them,
+    /// because a newer snapshot or log than the one that is being loaded may need them.
+    pub fn rewind(&mut self, count: u64) -> StorageResult<()> {
         if count >= self.get_count() {
             return Ok(());
         }
-        let segment = count / SEGMENT_TERMS;
-        let kept = self.reader.read_chunk(segment * SEGMENT_TERMS..count)?;
-        let shared = self.reader.shared.clone();
-        self.update_tail(|directory, _| {
-            write_terms_segment(directory, segment, &[kept])?;
-            shared.sealed_files.clear();
-            open_tail(directory, segment)
-        })
+        // A later truncation needs these entries.
+        (self.reader).read_chunk(count - count % SEGMENT_TERMS..count)?;
+        self.update_tail(|_, tail| {
+            // After a failed sync, Linux may keep pages in its cache that it will never write back.
+            if let Some(file) = &tail.file {
+                let group = count.saturating_sub(tail.segment * SEGMENT_TERMS) / GROUP_TERMS;
+                let start = tail.table.get_group_offset(group);
+                let length = u64::from(tail.table.get_end_offset()) - start;
+                file.write_at(start, &file.read_bytes(start, length as usize)?)?;
+            }
+            Ok(tail)
+        })?;
+        self.set_visible_end(count);
+        Ok(())
+    }
+
+    /// Durably removes the terms from index `count` on. A sealed file is replaced, not modified.
+    /// Later segments stay on disk until appends reach them, because state sync may reuse them.
+    pub fn truncate(&mut self, count: u64) -> StorageResult<()> {
+        let count = count.min(self.get_count());
+        if count < self.reader.get_stored_count() {
+            let segment = count / SEGMENT_TERMS;
+            let kept = self.reader.read_chunk(segment * SEGMENT_TERMS..count)?;
+            let shared = self.reader.shared.clone();
+            self.update_tail(|directory, _| {
+                write_terms_segment(directory, segment, &[kept])?;
+                shared.sealed_files.clear();
+                open_tail(directory, segment)
+            })?;
+        }
+        self.set_visible_end(u64::MAX);
+        Ok(())
     }
 
     /// Makes all appended terms durable.

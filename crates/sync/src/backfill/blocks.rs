@@ -10,7 +10,7 @@ use std::{
 };
 
 use vidalia_peers::Verdict;
-use vidalia_storage::{LogReader, Record, StorageResult};
+use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{Block, Hash, Height, OperatorId};
 
 use super::{
@@ -242,7 +242,11 @@ impl BlockBackfill {
             let Some(compared_heights) = compare_blocks(&log, &expected_blocks)? else {
                 return Ok(BlockEvent::Conflict);
             };
-            if should_add_frontiers && add_missing_frontiers(&log)? {
+            let has_added_frontiers = match should_add_frontiers {
+                true => ignore_corruption(add_missing_frontiers(&log))?,
+                false => Some(false),
+            };
+            if has_added_frontiers == Some(true) {
                 return Ok(BlockEvent::Written);
             }
             let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
@@ -264,6 +268,7 @@ impl BlockBackfill {
                 gaps,
                 selected,
                 compared_heights,
+                should_add_frontiers: has_added_frontiers.is_none(),
             })
         });
     }
@@ -328,9 +333,10 @@ impl BlockBackfill {
                 gaps,
                 selected,
                 compared_heights,
+                should_add_frontiers,
             } => {
                 (self.expected_blocks).retain(|height, _| !compared_heights.contains(height));
-                self.should_add_frontiers = false;
+                self.should_add_frontiers = should_add_frontiers;
                 self.update_gaps(context, gaps);
                 self.start_turn(context, selected);
             }

@@ -59,15 +59,26 @@ fn has_format_1(execution: &ExecutionRecord) -> bool {
     matches!(execution.details, ResultDetails::FirstIds { .. })
 }
 
+/// Like `read_intact_execution`, but fails if the archive is unavailable.
+fn read_available_execution(
+    log: &LogReader,
+    height: Height,
+) -> StorageResult<Option<ExecutionRecord>> {
+    match log.read_execution(height) {
+        Err(error) if error.is_corruption() => Ok(None),
+        result => result,
+    }
+}
+
 /// Gives the lowest records of log format 1 that lack a frontier a copy with one. Returns false if
-/// none is left that consecutive records connect to height 1.
+/// none is left that consecutive records connect to height 1. Fails while the archive is unavailable.
 pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
     let get_height = |index: u64| Height(index * FRONTIER_INTERVAL + 1);
     // The records that earlier calls have copied are the lowest ones.
     let (mut low, mut high) = (0, log.get_executed_height().0.div_ceil(FRONTIER_INTERVAL));
     while low < high {
         let middle = low.midpoint(high);
-        match read_intact_execution(log, get_height(middle))? {
+        match read_available_execution(log, get_height(middle))? {
             Some(execution) if has_format_1(&execution) && execution.frontier.is_some() => {
                 low = middle + 1
             }
@@ -75,12 +86,14 @@ pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
         }
     }
     let mut height = get_height(low.saturating_sub(1));
-    let Some(mut frontier) = compute_frontier(log, height)? else {
-        return Ok(false);
+    let mut frontier = match read_frontier(log, height) {
+        Ok(Some(frontier)) => frontier,
+        Err(error) if !error.is_corruption() => return Err(error),
+        _ => return Ok(false),
     };
     let (mut records, mut byte_count) = (Vec::new(), 0);
     while byte_count < MIGRATION_STEP_BYTES
-        && let Some(mut execution) = read_intact_execution(log, height)?.filter(has_format_1)
+        && let Some(mut execution) = read_available_execution(log, height)?.filter(has_format_1)
     {
         byte_count += borsh::object_length(&execution).unwrap_or(MIGRATION_STEP_BYTES);
         let leaf = hash_record(&execution);
@@ -96,5 +109,5 @@ pub(super) fn add_missing_frontiers(log: &LogReader) -> StorageResult<bool> {
     };
     log.get_maintenance().add_history(&records)?;
     // Another call would write the same segment if reads do not return it.
-    Ok(read_intact_execution(log, last.digest.record.height)?.as_ref() == Some(last))
+    Ok(read_available_execution(log, last.digest.record.height)?.as_ref() == Some(last))
 }

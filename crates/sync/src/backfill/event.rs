@@ -19,6 +19,8 @@ pub(crate) enum BlockEvent {
         selected: Option<Box<Selection>>,
         /// The heights at which the log has the expected block, or none.
         compared_heights: Vec<Height>,
+        /// Whether an unavailable archive has kept records from getting their frontiers.
+        should_add_frontiers: bool,
     },
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod network;
+mod newer_terms;
 mod rebuild;
 mod repair;
 mod server;

@@ -41,7 +41,7 @@ use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse};
 use super::{
     capacity::CpuCosts,
     node::ConfigArguments,
-    status::{build_local_url, describe_duplicate, join_items},
+    status::{build_local_url, check_operator, describe_duplicate, join_items},
 };
 
 /// The growth of the log and its index in one day at 30,000 requests per second.
@@ -94,7 +94,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         .await;
     let diagnostics = diagnostics
         .ok()
-        .filter(|diagnostics| diagnostics.status.operator == config.operator);
+        .filter(|diagnostics| check_operator(&config, &genesis, diagnostics).is_ok());
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
     let get_usage = |name| Some(*diagnostics.as_ref()?.disks.get(name)?);

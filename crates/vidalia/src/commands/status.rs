@@ -7,6 +7,7 @@ use std::{
     path::PathBuf,
 };
 
+use anyhow::{Result, ensure};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name},
@@ -16,10 +17,11 @@ use vidalia_client::get_unix_ms;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
+    files::read_json,
     transport::PEER_VERSIONS,
 };
 use vidalia_replica::{ProtocolStatus, Status};
-use vidalia_types::{ProtocolVersion, get_fault_limit};
+use vidalia_types::{Genesis, ProtocolVersion, get_fault_limit};
 
 use super::governance::text::format_waits;
 
@@ -45,17 +47,37 @@ pub fn build_local_url(mut address: SocketAddr) -> String {
     format!("http://{address}")
 }
 
+/// Checks that `diagnostics` are those of the operator of `config`.
+pub fn check_operator(config: &Config, genesis: &Genesis, diagnostics: &Diagnostics) -> Result<()> {
+    let (address, actual) = (config.admin.listen_address, diagnostics.status.operator);
+    ensure!(
+        actual == config.operator,
+        "expected operator {} at {address}, got operator {actual}; each needs its own admin.listen_address",
+        config.operator
+    );
+    let expected = genesis.compute_registry_id();
+    let actual = diagnostics.registry_id.unwrap_or(expected);
+    ensure!(
+        actual == expected,
+        "expected registry {expected} at {address}, got registry {actual}; each operator needs its own admin.listen_address"
+    );
+    Ok(())
+}
+
 pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandResult {
     let config = arguments
         .config
         .as_deref()
         .map(Config::load_file)
         .transpose()?;
-    let admin = config.map_or_else(AdminConfig::default, |config| config.admin);
+    let admin = (config.as_ref()).map_or_else(AdminConfig::default, |config| config.admin.clone());
     let url = arguments
         .admin_url
         .unwrap_or_else(|| build_local_url(admin.listen_address));
     let diagnostics: Diagnostics = Probe::new()?.fetch_json(&url, "/v1/diagnostics").await?;
+    if let Some(config) = &config {
+        check_operator(config, &read_json(&config.genesis_file)?, &diagnostics)?;
+    }
     let mut rows = describe_progress(&diagnostics);
     let clock_step = describe_clock_step(&diagnostics.status);
     rows.extend(clock_step.clone().map(|text| ("clock", text)));

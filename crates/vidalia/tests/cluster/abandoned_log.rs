@@ -23,13 +23,18 @@ fn replace_files(source: &Path, destination: &Path, prefix: &str) {
 /// Runs the target until it has executed `min_height`, and has replaced all of its snapshots.
 /// Returns a height above that of every snapshot.
 async fn extend_chain(cluster: &mut TestCluster, data: &Path, min_height: u64) -> u64 {
-    let old_names = list_file_names(data, "snapshot-");
     cluster.processes.start_operator(TARGET).unwrap();
     cluster.wait_until_signing().await;
+    // The first snapshot after a start can be of the height at which the operator stopped.
+    for _ in 0..2 {
+        let old_names = list_file_names(data, "snapshot-");
+        let are_replaced =
+            async || (old_names.iter().all(|name| !data.join(name).exists())).then_some(());
+        wait_until("the snapshots are replaced", are_replaced).await;
+    }
     let get_height = async || {
-        let has_old_snapshot = old_names.iter().any(|name| data.join(name).exists());
         let height = cluster.get_path(TARGET, "/v1/status").await.json["height"].as_u64();
-        height.filter(|height| *height >= min_height && !has_old_snapshot)
+        height.filter(|height| *height >= min_height)
     };
     let height = wait_until("the chain is extended", get_height).await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();

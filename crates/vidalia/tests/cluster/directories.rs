@@ -134,3 +134,31 @@ async fn found_registry_after_data_directory_has_changed() {
         assert_eq!(read_files(&workspace.get_path(format!("{id}/data"))), []);
     }
 }
+
+#[tokio::test]
+async fn keep_the_longer_terms_and_all_manifests_when_bulk_directory_has_copies() {
+    let mut cluster = fill_bulk_directory(true).await;
+    let [data, bulk] = ["net/operator-0/data", "bulk"].map(|name| cluster.workspace.get_path(name));
+    let [terms, manifest] = ["terms-000000.tail", "log-manifest-000000"];
+    let old_manifest = fs::read(bulk.join(manifest)).unwrap();
+    cluster.processes.start_operator(TARGET).unwrap();
+    let has_grown = async || (fs::read(bulk.join(manifest)).unwrap() != old_manifest).then_some(());
+    wait_until("another segment is archived", has_grown).await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    for name in [terms, manifest] {
+        fs::rename(bulk.join(name), data.join(name)).unwrap();
+    }
+    fs::write(bulk.join(manifest), old_manifest).unwrap();
+    fs::write(bulk.join(terms), "other terms").unwrap();
+    check_refusal(&cluster, 2, "terms-000000.tail differs");
+
+    fs::write(
+        bulk.join(terms),
+        &fs::read(data.join(terms)).unwrap()[..200],
+    )
+    .unwrap();
+    cluster.processes.start_operator(TARGET).unwrap();
+    cluster.wait_until_signing().await;
+    cluster.workspace.check_receipt(1, "--holder 1");
+    wait_for_success(&cluster.get_url(TARGET, "/v1/changes")).await;
+}

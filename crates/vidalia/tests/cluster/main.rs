@@ -19,6 +19,7 @@ mod formats;
 mod founding;
 mod freshness;
 mod harness;
+mod health;
 mod http_api;
 mod import;
 mod keys;

@@ -437,7 +437,7 @@ fn repair_corrupt_terms_and_history_that_no_client_reads() {
     let (disk, log) =
         copy_disk(|height, record| height != 300 || !matches!(record, Record::Executed(_)));
     let read_file = |name| (disk.files.open_file(name).unwrap().unwrap().read_all()).unwrap();
-    let (terms_name, log_name) = ("terms-000001.sealed", "log-00000001.active");
+    let (terms_name, log_name) = ("terms-000001.sealed", "log-00000002.active");
     let (expected_terms, log_bytes) = (read_file(terms_name), read_file(log_name));
     assert!(disk.files.flip_bit(terms_name, 200));
     assert!(
@@ -490,4 +490,22 @@ fn add_frontiers_to_backfilled_history_of_log_format_1() {
         assert_eq!(actual, expected, "height {height}");
     }
     assert!(client.is_history_complete());
+}
+
+#[test]
+fn add_frontiers_once_the_archive_is_available() {
+    let (disk, _) = copy_disk(|_, record| {
+        convert_to_format_1(record);
+        true
+    });
+    let archive = Arc::default();
+    let log = disk.open_archived_log(&archive, Height(u64::MAX));
+    let (_, mut client) = start_client(&disk, log.clone());
+    let mut network = Network::new(&SOURCE, &[], 0);
+    for is_unavailable in [true, false] {
+        archive.lock_state().is_unavailable = is_unavailable;
+        network.run_for(&mut client, 5_000);
+    }
+    let execution = log.read_execution(Height(17)).unwrap().unwrap();
+    assert!(execution.frontier.is_some());
 }
