@@ -152,9 +152,9 @@ pub enum Action {
     },
     /// A verified checkpoint of a locally sealed period. Periods may complete in any order.
     Checkpoint(Checkpoint),
-    /// A verified signature on the local digest of `height`.
+    /// A verified signature on the local `digest`.
     BlockSignature {
-        height: Height,
+        digest: BlockDigest,
         signature: BlsSignature,
     },
     /// The group signed another state for `height`. The signer ignores all further input; the

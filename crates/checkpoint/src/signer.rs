@@ -178,10 +178,14 @@ impl ThresholdSigner {
             root,
             signature,
         } = checkpoint;
-        let signed = GroupSignature {
+        self.restore_signature(GroupSignature {
             statement: Statement::Checkpoint { period, root },
             signature,
-        };
+        });
+    }
+
+    /// Adds a signature that this operator verified earlier. It is not reported again.
+    pub fn restore_signature(&mut self, signed: GroupSignature) {
         self.accept_signature(VerifiedSignature {
             signed,
             is_restored: true,
@@ -343,6 +347,9 @@ impl ThresholdSigner {
         let conflicting_senders = slot.collection.conflicting_senders;
         self.record_faults(Fault::InvalidShare, conflicting_senders);
         self.schedule.cancel_timer(subject);
+        if let Subject::Height(height) = subject {
+            self.eager_heights.remove(&height);
+        }
         match statement {
             _ if verified.is_restored => {}
             Statement::Checkpoint { period, root } => {
@@ -353,10 +360,8 @@ impl ThresholdSigner {
                 }));
             }
             Statement::Block(digest) => {
-                let height = digest.record.height;
-                self.eager_heights.remove(&height);
                 self.actions
-                    .push(Action::BlockSignature { height, signature });
+                    .push(Action::BlockSignature { digest, signature });
             }
         }
     }

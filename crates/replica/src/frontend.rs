@@ -74,7 +74,7 @@ impl ReadError {
 struct Published {
     status: Arc<Status>,
     conditions: ServingConditions,
-    /// Set once the loaded state has caught up.
+    /// Set once the log is replayed and no peer is known to be far ahead.
     ledger: Option<LedgerReader>,
     governance: Option<Arc<Governance>>,
     checkpoints: BTreeMap<Period, Checkpoint>,
@@ -177,6 +177,11 @@ impl Frontend {
         published.blocks.get(&height).map(|(digest, _)| *digest)
     }
 
+    pub(crate) fn list_recent_digests(&self) -> Vec<BlockDigest> {
+        let published = self.published.read();
+        Vec::from_iter(published.blocks.values().map(|(digest, _)| *digest))
+    }
+
     /// Returns the digest of the block at `height`; an old one is read from the disk.
     pub fn get_block_digest(&self, height: Height) -> StorageResult<Option<BlockDigest>> {
         self.get_recent_block_digest(height).map_or_else(
@@ -266,7 +271,7 @@ impl Frontend {
         self.published.read().governance.clone()
     }
 
-    /// Returns the ledger once it has caught up since it was loaded. An answer that names no period
+    /// Returns the ledger, which is not current after a start in a halt. An answer that names no period
     /// or height also needs a capability of `get_serving_state`.
     pub fn get_ledger(&self) -> Option<LedgerReader> {
         self.published.read().ledger.clone()

@@ -16,6 +16,7 @@ use vidalia_types::{
 
 use crate::{
     Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
+    block_signatures::SignatureWriter,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
     peer_server::PeerServer,
@@ -28,6 +29,7 @@ pub(crate) struct Host {
     pub settings: Settings,
     pub frontend: Frontend,
     pub log: LogWriter,
+    pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
     pub signed_block_file: SignedBlockFile,

@@ -66,6 +66,7 @@ pub(crate) enum CompletionKind {
     Logged(StorageResult<Box<vidalia_storage::BlockLog>>),
     Served(StorageResult<crate::peer_server::Response>),
     Ceremony(vidalia_ceremony::Completion),
+    SignaturesWritten(StorageResult<()>),
     CommitteeWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),

@@ -11,6 +11,7 @@
 )]
 
 mod admission;
+mod block_signatures;
 mod executor;
 mod frontend;
 mod host;

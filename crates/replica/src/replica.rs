@@ -15,6 +15,7 @@ use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 use crate::{
     Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message,
     PeerDirectory, Phase, Restriction, Status,
+    block_signatures::SignatureWriter,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
@@ -241,6 +242,9 @@ impl Replica {
             (CompletionKind::CommitteeWritten(result), _) => {
                 (self.host.committee_file).finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::SignaturesWritten(result), _) => {
+                (self.host.block_signatures).finish_write(now.monotonic_ms, result)
+            }
             (CompletionKind::Ceremony(completion), _) => {
                 self.host.ceremony.handle_completion(now, completion)?
             }
@@ -371,6 +375,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         }),
         frontend: Frontend::new(registry_id, log.get_reader(), entropy.draw_seed()),
         log: LogWriter::new(log, &recovered),
+        block_signatures: SignatureWriter::open(&*context.data, context.bulk.clone())?,
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         actions: Vec::new(),
         peers: PeerDirectory::default(),
@@ -472,6 +477,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.log.try_start_write() {
             self.host.run_job(job, CompletionKind::Logged);
+        }
+        if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::SignaturesWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
             self.publish_status(now);

@@ -131,7 +131,9 @@ impl Restriction {
             | Self::Replaying
             | Self::CatchingUp => true,
             // Consensus votes only for descendants of that block, which a power loss can uncommit.
-            Self::BehindSignedBlock => capability != Vote,
+            Self::BehindSignedBlock => {
+                !matches!(capability, Vote | ReadGovernance | ReadLatestCheckpoint)
+            }
             // A halted registry resumes only if operators without a current block vote.
             Self::BehindPeers | Self::Recovering => !matches!(capability, Vote | Sign),
             Self::NoRecentBlock => !matches!(

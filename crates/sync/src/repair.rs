@@ -69,7 +69,7 @@ impl Sources {
 
 impl RepairClient {
     /// Returns a client for the ledger of `reader` and for `log`. With `is_pruning`, it fetches no
-    /// checkpoints, and no blocks below the oldest stored one.
+    /// checkpoints, and blocks below the oldest stored one only after `request_pruned_blocks`.
     pub fn new(
         context: LedgerContext,
         scheme: Arc<dyn SignatureScheme>,
@@ -125,6 +125,11 @@ impl RepairClient {
             switch_deadline_ms: governance.get_rules().parameters.switch_deadline_ms,
             verifier,
         });
+    }
+
+    /// Lets an operator that prunes fetch the blocks below its oldest one for some seconds.
+    pub fn request_pruned_blocks(&mut self, now: Now) {
+        self.blocks.request_pruned_blocks(now.monotonic_ms);
     }
 
     /// Records that the ledger has executed a block with `timestamp_ms`.

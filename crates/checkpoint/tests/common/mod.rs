@@ -245,10 +245,10 @@ impl Network {
                 build_checkpoint_message(period, &root),
                 signature,
             ),
-            Action::BlockSignature { height, signature } => (
-                Subject::Height(height),
+            Action::BlockSignature { digest, signature } => (
+                Subject::Height(digest.record.height),
                 ACKNOWLEDGMENT_DST,
-                self.digests[&height].build_message(),
+                self.digests[&digest.record.height].build_message(),
                 signature,
             ),
         };

@@ -24,6 +24,8 @@ const PAGE_TIMEOUT_MS: u64 = REQUEST_RETENTION_MS * 2 / 3;
 const RETRY_INTERVAL_MS: u64 = 120_000;
 /// Longest time for which skipped periods stop pruning. No quorum may hold their blocks any more.
 const MAX_SKIPPED_RETENTION_MS: u64 = 3_600_000;
+/// Time after a start or an outage in which requests for unsigned statements stop pruning.
+const MAX_RETENTION_EXTENSION_MS: u64 = 600_000;
 /// Most snapshot intervals of blocks in a pruned log, unless an outage has delayed a snapshot.
 const PRUNED_LOG_INTERVALS: u64 = 4;
 
@@ -95,6 +97,8 @@ pub(crate) struct BacklogScan {
     scanned_height: Height,
     /// The time before which `scanned_height` does not advance.
     retain_until_ms: u64,
+    /// The time from which `try_extend_retention` fails.
+    extension_end_ms: u64,
     is_reading: bool,
 }
 
@@ -120,7 +124,10 @@ impl BacklogScan {
         let usual_count = parameters
             .get_snapshot_interval_blocks()
             .saturating_mul(PRUNED_LOG_INTERVALS);
-        let mut scan = Self::default();
+        let mut scan = Self {
+            extension_end_ms: now.monotonic_ms + MAX_RETENTION_EXTENSION_MS,
+            ..Self::default()
+        };
         if block_count > usual_count.min(MAX_EXPIRY_MS / parameters.round_interval_ms) {
             scan.retain_results(now.monotonic_ms);
         }
@@ -136,6 +143,17 @@ impl BacklogScan {
     /// signed only at a client's request, which can succeed only after the outage.
     pub fn retain_results(&mut self, now_ms: u64) {
         self.retain_until_ms = now_ms + MAX_EXPIRY_MS;
+        self.extension_end_ms = now_ms + MAX_RETENTION_EXTENSION_MS;
+    }
+
+    /// Stops pruning for one result window, because an unsigned statement was requested. Any member
+    /// can cause that, so it fails once the start and the last outage are no longer recent.
+    pub fn try_extend_retention(&mut self, now_ms: u64) -> bool {
+        let is_allowed = now_ms < self.extension_end_ms;
+        if is_allowed {
+            (self.scanned_height, self.retain_until_ms) = (Height(0), now_ms + MAX_EXPIRY_MS);
+        }
+        is_allowed
     }
 
     /// Abandons the current pass, so that the next one starts with the periods of this outage.

@@ -3,13 +3,16 @@
 use std::ops::Range;
 
 use vidalia_checkpoint::{Statement, StoredStatement, Subject};
-use vidalia_storage::{LogReader, StorageError, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{Exclusions, Height, Period};
 
+use crate::block_signatures::read_block_signature;
+
 /// Returns the statement about `subject`, or `None` if the log lacks it. A period has a statement
-/// only if it has a checkpoint or a block.
+/// only if it has a checkpoint or a block. The signature of a block comes from `bulk`.
 pub(crate) fn read_statement(
     log: &LogReader,
+    bulk: &dyn FileSystem,
     exclusions: &Exclusions,
     subject: Subject,
 ) -> StorageResult<Option<StoredStatement>> {
@@ -31,17 +34,20 @@ pub(crate) fn read_statement(
     let Some(height) = height else {
         return Ok(None);
     };
-    let execution = ignore_corruption(log.read_execution(height))?.flatten();
-    Ok(execution.map(|execution| {
-        let root = execution.digest.state_root;
-        let statement = match subject {
-            Subject::Height(_) => Statement::Block(execution.digest),
-            Subject::Period(period) => Statement::Checkpoint { period, root },
-        };
-        StoredStatement {
-            statement,
-            signature: None,
-        }
+    let Some(execution) = ignore_corruption(log.read_execution(height))?.flatten() else {
+        return Ok(None);
+    };
+    let (digest, root) = (execution.digest, execution.digest.state_root);
+    let (statement, signature) = match subject {
+        Subject::Height(_) => (
+            Statement::Block(digest),
+            read_block_signature(bulk, &digest),
+        ),
+        Subject::Period(period) => (Statement::Checkpoint { period, root }, None),
+    };
+    Ok(Some(StoredStatement {
+        statement,
+        signature,
     }))
 }
 
@@ -78,7 +84,7 @@ pub(super) fn find_last_block(
 mod tests {
     use std::sync::Arc;
 
-    use vidalia_storage::{BlockLog, FileSystem, MemoryArchive, MemoryFileSystem, Record};
+    use vidalia_storage::{BlockLog, MemoryArchive, MemoryFileSystem, Record};
     use vidalia_types::{
         Block, BlockDigest, BlockRecord, ExecutionRecord, OperatorId, ResultDetails,
     };

@@ -6,7 +6,7 @@ use vidalia_ledger::{LedgerResult, SnapshotWriter};
 use vidalia_storage::StorageResult;
 use vidalia_sync::catch_up::FetchedBatches;
 
-use crate::{executor::Execution, old_statements::BacklogPage};
+use crate::{block_signatures::SignedDigest, executor::Execution, old_statements::BacklogPage};
 
 pub(crate) struct LoadedStatements {
     pub start_ms: u64,
@@ -22,5 +22,6 @@ pub(crate) enum RunningCompletion {
     Download(vidalia_sync::Completion),
     SignedBlock(StorageResult<()>),
     BacklogPage(StorageResult<BacklogPage>),
+    StoredSignatures(Vec<SignedDigest>),
     Statements(StorageResult<LoadedStatements>),
 }

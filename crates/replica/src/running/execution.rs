@@ -116,7 +116,7 @@ impl Running {
                 Event::UncertifiedLastBlock(height) => {
                     self.signed_chain.uncertified_height = Some(height)
                 }
-                Event::ReplayEnded => {}
+                Event::ReplayEnded => self.read_recent_signatures(host),
             }
         }
         if is_new_governance || has_replay_ended {

@@ -255,7 +255,10 @@ impl Running {
             RunningCompletion::BacklogPage(page) => {
                 self.backlog.handle_page(now, page?, &mut self.signer)
             }
-            RunningCompletion::Statements(loaded) => self.finish_statement_load(now, loaded?),
+            RunningCompletion::Statements(loaded) => self.finish_statement_load(host, now, loaded?),
+            RunningCompletion::StoredSignatures(signatures) => {
+                self.restore_signatures(host, signatures)
+            }
             RunningCompletion::SnapshotStep(result) => {
                 self.finish_snapshot_step(host, now, result)?
             }

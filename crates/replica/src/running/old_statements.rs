@@ -1,6 +1,6 @@
 //! Runs the reads with which the signer reaches periods and blocks of any age.
 
-use vidalia_checkpoint::Subject;
+use vidalia_checkpoint::{GroupSignature, Statement, StoredStatement, Subject};
 use vidalia_storage::StorageResult;
 use vidalia_types::{Job, Now, Queue};
 
@@ -8,7 +8,12 @@ use super::{
     Running,
     completion::{LoadedStatements, RunningCompletion},
 };
-use crate::{Capability, Restriction, host::Host, old_statements::read_statement};
+use crate::{
+    Action, Capability, Restriction,
+    block_signatures::{SignedDigest, read_block_signature},
+    host::Host,
+    old_statements::read_statement,
+};
 
 /// With `MIN_LOAD_PAUSE_MS`, at most 80 old statements a second are read and signed.
 const MAX_STATEMENTS_PER_JOB: usize = 8;
@@ -65,8 +70,9 @@ impl Running {
             host.frontend.get_log(),
             self.governance.get_exclusions().clone(),
         );
+        let bulk = host.context.bulk.clone();
         let job = Job::new(Queue::Transfer, "read_statements", move || {
-            let read = |subject| Ok((subject, read_statement(&log, &exclusions, subject)?));
+            let read = |subject| Ok((subject, read_statement(&log, &*bulk, &exclusions, subject)?));
             let statements = subjects
                 .into_iter()
                 .map(read)
@@ -79,14 +85,67 @@ impl Running {
         self.run_job(host, job, RunningCompletion::Statements);
     }
 
-    pub(super) fn finish_statement_load(&mut self, now: Now, loaded: LoadedStatements) {
+    pub(super) fn finish_statement_load(
+        &mut self,
+        host: &Host,
+        now: Now,
+        loaded: LoadedStatements,
+    ) {
         let duration_ms = now.monotonic_ms - loaded.start_ms;
         self.next_load_ms = now.monotonic_ms + compute_load_pause_ms(duration_ms);
         for (subject, stored) in loaded.statements {
             let is_excluded = matches!(subject, Subject::Period(period) if self.governance.get_exclusions().contains_period(period));
+            match stored {
+                Some(StoredStatement {
+                    statement: Statement::Block(digest),
+                    signature,
+                }) => match signature {
+                    Some(signature) => {
+                        (host.frontend).publish_block_signature(digest.record.height, signature)
+                    }
+                    None if digest.record.results.size > 0 => {
+                        _ = self.backlog.try_extend_retention(now.monotonic_ms)
+                    }
+                    None => {}
+                },
+                // A quorum may need the share of this operator, which then needs the block.
+                None if host.settings.should_prune_history
+                    && self.backlog.try_extend_retention(now.monotonic_ms) =>
+                {
+                    self.repair.request_pruned_blocks(now)
+                }
+                _ => {}
+            }
             self.signer
                 .handle_loaded(now, subject, stored.filter(|_| !is_excluded));
         }
+    }
+
+    /// Reads the stored signatures of the blocks that the replay has left in memory.
+    pub(super) fn read_recent_signatures(&mut self, host: &mut Host) {
+        let (bulk, digests) = (
+            host.context.bulk.clone(),
+            host.frontend.list_recent_digests(),
+        );
+        let job = Job::new(Queue::Transfer, "read_signatures", move || {
+            let read = |digest| Some((digest, read_block_signature(&*bulk, &digest)?));
+            digests.into_iter().filter_map(read).collect()
+        });
+        self.run_job(host, job, RunningCompletion::StoredSignatures);
+    }
+
+    pub(super) fn restore_signatures(&mut self, host: &mut Host, signatures: Vec<SignedDigest>) {
+        for (digest, signature) in signatures {
+            let (statement, height) = (Statement::Block(digest), digest.record.height);
+            if host.frontend.get_recent_block_digest(height) == Some(digest) {
+                (self.signer).restore_signature(GroupSignature {
+                    statement,
+                    signature,
+                });
+                host.frontend.publish_block_signature(height, signature);
+            }
+        }
+        host.actions.push(Action::Notify);
     }
 }
 

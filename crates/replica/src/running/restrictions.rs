@@ -9,6 +9,9 @@ use crate::{
     serving_state::{ServingConditions, is_block_recent},
 };
 
+/// Time without a current block or a peer that is ahead, after which a start counts as one in a halt.
+const HALT_DETECTION_MS: u64 = 5_000;
+
 impl Running {
     pub(super) fn update_serving_state(&mut self, host: &Host, now: Now) {
         let conditions = self.observe_conditions(host, now);
@@ -47,14 +50,19 @@ impl Running {
         {
             self.recovery.min_period = last_ended;
         }
-        if !self.recovery.has_caught_up
-            && !is_catching_up
+        self.recovery.has_caught_up |= !is_catching_up
             && self.signed_chain.has_reached_signed_block
-            && is_block_recent(block_timestamp_ms, now.unix_ms)
-        {
-            self.recovery.has_caught_up = true;
+            && is_block_recent(block_timestamp_ms, now.unix_ms);
+        if is_catching_up {
+            self.recovery.level_since_ms = None;
+        } else if self.recovery.level_since_ms.is_none() {
+            self.recovery.level_since_ms = Some(now.monotonic_ms);
             host.frontend.publish_ledger(self.reader.clone());
         }
+        // It then serves what it would without the start, under `Restriction::NoRecentBlock`.
+        let has_started_in_halt = !self.recovery.has_caught_up
+            && (self.recovery.level_since_ms)
+                .is_some_and(|since_ms| now.monotonic_ms >= since_ms + HALT_DETECTION_MS);
         let committee = self.governance.get_committee();
         let has_share = (host.ceremony.get_keys()).is_some_and(|keys| keys.share.is_some());
         let is_member = committee.find_index(host.local.id).is_some();
@@ -75,14 +83,18 @@ impl Running {
             (Restriction::NoShare, !has_share),
             (Restriction::SecretsStalled, host.signed_block_file.pending_since_ms.is_some_and(|since_ms| now.monotonic_ms > since_ms + MAX_CHECKPOINT_LAG_MS)),
             (Restriction::HistoryIncomplete, is_changing_members && !self.repair.has_required_history()),
-            (Restriction::Recovering, !self.recovery.has_caught_up),
+            (Restriction::Recovering, !self.recovery.has_caught_up && !has_started_in_halt),
         ];
         ServingConditions::Running {
             restrictions: (observations.into_iter())
                 .filter_map(|(restriction, is_present)| is_present.then_some(restriction))
                 .collect(),
             block_timestamp_ms,
-            min_period: self.recovery.min_period,
+            min_period: if has_started_in_halt {
+                Period(0)
+            } else {
+                self.recovery.min_period
+            },
         }
     }
 }

@@ -60,8 +60,9 @@ impl Running {
                     host.ceremony.handle_checkpoint(now, &checkpoint);
                     self.unpublished_checkpoints.push(checkpoint);
                 }
-                vidalia_checkpoint::Action::BlockSignature { height, signature } => {
-                    host.frontend.publish_block_signature(height, signature);
+                vidalia_checkpoint::Action::BlockSignature { digest, signature } => {
+                    host.block_signatures.add_signature((digest, signature));
+                    (host.frontend).publish_block_signature(digest.record.height, signature);
                     host.actions.push(Action::Notify);
                 }
                 vidalia_checkpoint::Action::Diverged {

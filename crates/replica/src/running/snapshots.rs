@@ -7,7 +7,7 @@ use vidalia_storage::StagedTerms;
 use vidalia_types::{Job, Now, Queue, limits::PERIOD_MS};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::PacedSnapshot};
-use crate::{FatalError, host::Host};
+use crate::{FatalError, block_signatures::prune_block_signatures, host::Host};
 
 /// A snapshot takes a third of the snapshot interval, and at most this long. A longer time adds to
 /// the replay after a restart, and shortens the time for which peers can fetch the snapshot.
@@ -59,13 +59,16 @@ impl Running {
     fn run_snapshot_step(&mut self, host: &mut Host, mut writer: Box<SnapshotWriter>) {
         let maintenance = host.frontend.get_log().get_maintenance();
         let staged_terms = StagedTerms::new(host.context.bulk.clone());
+        let bulk = host.context.bulk.clone();
         let should_prune = host.settings.should_prune_history;
         let scanned_height = self.backlog.get_scanned_height();
         let job = Job::new(Queue::Background, "write_snapshot", move || {
             match writer.write_step()? {
                 None => return Ok(Some(writer)),
                 Some(older_height) if should_prune => {
-                    maintenance.prune_below(older_height.min(scanned_height))?
+                    let height = older_height.min(scanned_height);
+                    maintenance.prune_below(height)?;
+                    prune_block_signatures(&*bulk, height)?
                 }
                 Some(older_height) => maintenance.move_below(older_height)?,
             }

@@ -34,6 +34,8 @@ impl Default for ForwardLimiter {
 pub(super) struct RecoveryProgress {
     /// Whether the state has been current since it was loaded.
     pub has_caught_up: bool,
+    /// Since when consensus has run without a peer that is known to be far ahead.
+    pub level_since_ms: Option<u64>,
     /// See `ServingConditions::Running`.
     pub min_period: Period,
 }

@@ -63,3 +63,12 @@ fn fail_health_checks_after_a_future_period_is_signed() {
     let state = ServingState::from_latest_period(Some(PERIOD), PERIOD.get_end_ms() - 5_001);
     assert_eq!(state.check_signing(), Err(Restriction::CheckpointInFuture));
 }
+
+#[test]
+fn name_latest_checkpoint_in_a_halt_below_the_signed_block() {
+    let end_ms = PERIOD.get_end_ms();
+    let conditions = build_conditions(&[Restriction::BehindSignedBlock], end_ms);
+    let state = conditions.evaluate_state(Some(PERIOD), end_ms + 60_000);
+    assert!(state.has_capability(ReadLatestCheckpoint) && state.has_capability(ReadGovernance));
+    assert!(!state.has_capability(Sign) && !state.has_capability(ReadState));
+}

@@ -8,10 +8,7 @@ mod statements;
 mod timeliness;
 mod violation;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_checkpoint::{Message as SigningMessage, Statement, Subject};
@@ -64,8 +61,6 @@ pub(crate) struct Checker {
     proofs: Vec<ReceiptProof>,
     /// The last height of each process that has been compared.
     compared_heights: BTreeMap<OperatorId, Height>,
-    /// The blocks whose digests each operator has served.
-    pub held_blocks: BTreeSet<(OperatorId, Height)>,
 }
 
 impl Checker {
@@ -106,7 +101,6 @@ impl Checker {
             acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
             compared_heights: BTreeMap::new(),
-            held_blocks: BTreeSet::new(),
         }
     }
 
@@ -261,7 +255,6 @@ impl Checker {
         for height in (compared.0 + 1..=status.height.0).map(Height) {
             if let Ok(Some(digest)) = frontend.get_block_digest(height) {
                 self.chain.record_digest(Property::Promise2, digest)?;
-                self.held_blocks.insert((operator, height));
             }
         }
         *compared = status.height;

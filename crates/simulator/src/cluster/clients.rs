@@ -306,15 +306,10 @@ impl Cluster<'_> {
 
     /// Returns a request that has executed, or still can, and has no acknowledgment; or a signed
     /// checkpoint that none of `operators` holds.
-    pub(crate) fn find_missing_answer(
-        &self,
-        operators: &OperatorSet,
-        can_sign_block: impl Fn(Height) -> bool,
-    ) -> Option<String> {
+    pub(crate) fn find_missing_answer(&self, operators: &OperatorSet) -> Option<String> {
         let is_due = |write: &&Write| {
             let result = self.checker.get_model().get_result(&write.request.id);
-            self.queue.now_ms < write.request.expires_at_ms
-                || result.is_some_and(|result| can_sign_block(result.height))
+            self.queue.now_ms < write.request.expires_at_ms || result.is_some()
         };
         if let Some(write) = self.writes.pending.values().find(is_due) {
             return Some(self.describe_write(write));
@@ -334,17 +329,6 @@ impl Cluster<'_> {
             .keys()
             .find(|period| !is_held(period))?;
         Some(format!("the checkpoint of period {period} has vanished"))
-    }
-
-    /// Returns whether `operator` has held the block at `height` since it last lost its data.
-    pub(crate) fn has_held_block(&self, operator: OperatorId, height: Height) -> bool {
-        self.checker.held_blocks.contains(&(operator, height))
-    }
-
-    pub(crate) fn record_data_loss(&mut self, operator: OperatorId) {
-        self.checker
-            .held_blocks
-            .retain(|(holder, _)| *holder != operator);
     }
 
     /// Creates no more requests.

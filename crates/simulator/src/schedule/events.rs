@@ -79,7 +79,6 @@ impl Schedule<'_> {
     fn lose_data(&mut self, operator: OperatorId) {
         self.stop_operator(operator);
         self.wiped.insert(operator);
-        self.cluster.record_data_loss(operator);
         let backup = self.backups.remove(&operator).filter(|_| self.rng.random());
         tracing::warn!(%operator, has_backup = backup.is_some(), "data is lost");
         match backup {

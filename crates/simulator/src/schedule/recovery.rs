@@ -1,9 +1,9 @@
 //! What the honest operators must achieve alone, without a restart of those that run.
 
-use vidalia_types::{Height, OperatorId, Period, ProtocolVersion};
+use vidalia_types::{OperatorId, Period, ProtocolVersion};
 
 use super::{Schedule, list_members};
-use crate::{Delivery, OperatorSet, Property, Violation};
+use crate::{Delivery, Property, Violation};
 
 const RECOVERY_TIMEOUT_MS: u64 = 60_000;
 const POLL_INTERVAL_MS: u64 = 500;
@@ -70,20 +70,7 @@ impl Schedule<'_> {
         if let Some(id) = former.iter().find(has_share) {
             return Some(format!("former member {id} keeps its share"));
         }
-        self.cluster
-            .find_missing_answer(&members, |height| self.can_sign_block(&members, height))
-    }
-
-    /// Returns whether a quorum of `members` must hold the block at `height`. An operator that prunes
-    /// fetches no block below the snapshot with which it began, so it counts only if it executed it.
-    fn can_sign_block(&self, members: &OperatorSet, height: Height) -> bool {
-        let founder_count = self.cluster.get_genesis().operators.len();
-        let holders = members.iter().filter(|id| {
-            (usize::from(id.0) < founder_count && !self.wiped.contains(id))
-                || self.cluster.has_held_block(**id, height)
-        });
-        !self.should_prune_history
-            || holders.count() >= self.governance.get_committee().get_quorum()
+        self.cluster.find_missing_answer(&members)
     }
 
     /// Restarts each honest member that knows no honest peer, current or former, with the members in

@@ -2,6 +2,7 @@
 
 mod backups;
 mod forwarding;
+mod halts;
 mod handover;
 mod rebuilds;
 mod restarts;

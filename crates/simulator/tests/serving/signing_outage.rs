@@ -1,5 +1,6 @@
 //! Blocks commit while nothing is signed: one operator of four is offline, and one withholds shares.
 
+use vidalia_checkpoint::Subject;
 use vidalia_replica::{AcknowledgmentLookup, Input, Message};
 use vidalia_simulator::Delivery;
 use vidalia_types::{Height, Outcome, Period};
@@ -31,7 +32,7 @@ fn start_outage(cluster: &mut Cluster) -> Result<(RequestId, Height), Violation>
     }
 }
 
-fn check_acknowledgment(
+pub fn check_acknowledgment(
     cluster: &mut Cluster,
     operator: OperatorId,
     (id, height): (RequestId, Height),
@@ -116,4 +117,53 @@ fn sign_last_periods_and_results_before_a_long_halt() -> Result<(), Violation> {
     start_operators(&mut cluster, &list_operators(0..4))?;
     wait_for_periods(&mut cluster, OBSERVER, start_ms, end_ms)?;
     check_acknowledgment(&mut cluster, OBSERVER, transfer)
+}
+
+#[test]
+fn sign_outage_with_a_pruning_operator_that_was_rebuilt_after_it() -> Result<(), Violation> {
+    let mut scenario = build_idle_scenario(0, 4);
+    scenario.should_prune_history = true;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 2
+    })?;
+    let rebuilt = OperatorId(1);
+    let transfer = start_outage(&mut cluster)?;
+    cluster.run_for(OUTAGE_MS)?;
+    // The outage ends, but nobody signs its oldest periods before `rebuilt` has lost their blocks.
+    let start_period = Period::from_timestamp(cluster.get_unix_ms() - OUTAGE_MS);
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Signing(vidalia_checkpoint::Message::Shares(shares))
+            if shares
+                .iter()
+                .any(|share| share.subject == Subject::Period(start_period)) =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.start_operator(OFFLINE)?;
+    cluster.run_until_checkpoint(&list_operators(0..4), 30_000)?;
+    cluster.run_for(10_000)?;
+    cluster.stop_operator(rebuilt);
+    cluster.get_disks(rebuilt).wipe_data();
+    cluster.start_operator(rebuilt)?;
+    cluster.run_until(20_000, |cluster| {
+        cluster.get_frontend(rebuilt).unwrap().get_status().signing
+    })?;
+    let log = cluster.get_frontend(rebuilt).unwrap().get_log();
+    assert!(log.get_first_height() > transfer.1);
+    cluster.stop_operator(WITHHOLDER);
+    cluster.set_filter(|_| Delivery::Deliver);
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    // A client repeats its call.
+    cluster.run_until(90_000, |cluster| {
+        let input = Input::RequestBlockSignature(transfer.1);
+        cluster.deliver_input(OBSERVER.0.into(), input).unwrap();
+        frontend.get_block_signature(transfer.1).is_some()
+    })?;
+    check_acknowledgment(&mut cluster, OBSERVER, transfer)?;
+    cluster.run_until(180_000, |_| {
+        frontend.get_checkpoint(start_period).unwrap().is_some()
+    })?;
+    cluster.run_until(300_000, |_| log.get_first_height() > transfer.1)
 }

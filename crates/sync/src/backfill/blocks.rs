@@ -30,6 +30,8 @@ const CHECK_INTERVAL_MS: u64 = 2_000;
 const RETRY_INTERVAL_MS: u64 = 5_000;
 /// The same pause once every member has denied the next block.
 const DENIED_RETRY_INTERVAL_MS: u64 = 30_000;
+/// Time after a request in which turns on the pruned blocks start.
+const PRUNED_REQUEST_MS: u64 = 10_000;
 /// Limits the backfill to 16 MB/s.
 const MAX_BYTES_PER_MS: u64 = 16_000;
 /// A turn ends with the page that reaches this total size or this duration.
@@ -104,6 +106,8 @@ pub(crate) struct BlockBackfill {
     log: LogReader,
     /// Whether the gap below the oldest stored block is intended.
     is_pruning: bool,
+    /// Until when that gap is fetched nevertheless. It never makes the history incomplete.
+    pruned_request_end_ms: u64,
     step: Step,
     /// By lowest height; `None` before the first listing.
     gaps: Option<BTreeMap<Height, Gap>>,
@@ -124,6 +128,7 @@ impl BlockBackfill {
         Self {
             log,
             is_pruning,
+            pruned_request_end_ms: 0,
             step: Step::Paused(0),
             gaps: None,
             turn: None,
@@ -134,6 +139,10 @@ impl BlockBackfill {
             should_add_frontiers: !is_pruning,
             records: Vec::new(),
         }
+    }
+
+    pub(crate) fn request_pruned_blocks(&mut self, now_ms: u64) {
+        self.pruned_request_end_ms = now_ms + PRUNED_REQUEST_MS;
     }
 
     /// Returns whether no gap has a pending `Requirement`.
@@ -190,11 +199,13 @@ impl BlockBackfill {
             Step::Confirming { .. } => self.advance_confirmation(context),
             Step::Paused(_) | Step::Working => {}
         }
-        self.has_required_history = self.gaps.as_ref().is_some_and(|gaps| {
-            !(gaps.values()).any(|gap| gap.requirement.is_pending(context.now_ms))
+        let first_start = Height(if self.is_pruning { 2 } else { 1 });
+        let gaps = self.gaps.as_ref().map(|gaps| gaps.range(first_start..));
+        self.has_required_history = gaps.clone().is_some_and(|mut gaps| {
+            !gaps.any(|(_, gap)| gap.requirement.is_pending(context.now_ms))
         });
-        self.is_complete = (self.gaps.as_ref())
-            .is_some_and(|gaps| gaps.values().all(|gap| gap.is_denied_by_all(context)));
+        self.is_complete =
+            gaps.is_some_and(|mut gaps| gaps.all(|(_, gap)| gap.is_denied_by_all(context)));
     }
 
     fn start_step(&mut self, context: &mut Context) {
@@ -232,7 +243,8 @@ impl BlockBackfill {
     }
 
     fn select_gap(&mut self, context: &mut Context) {
-        let (log, is_pruning, now_ms) = (self.log.clone(), self.is_pruning, context.now_ms);
+        let (log, now_ms) = (self.log.clone(), context.now_ms);
+        let is_pruning = self.is_pruning && now_ms >= self.pruned_request_end_ms;
         let gaps = self.gaps.iter().flatten();
         let turn_times_ms =
             BTreeMap::from_iter(gaps.map(|(start, gap)| (*start, gap.next_turn_ms)));

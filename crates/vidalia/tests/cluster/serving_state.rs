@@ -98,16 +98,10 @@ async fn refuse_reads_after_missing_a_transfer_while_disconnected() {
     })
     .await;
     assert_statuses(&url, &CURRENT_STATE_PATHS, 503).await;
-    assert_statuses(
-        &url,
-        &[
-            "/v1/checkpoints/latest",
-            "/v1/checkpoints/stream",
-            "/v1/governance",
-        ],
-        503,
-    )
-    .await;
+    for path in ["/v1/checkpoints/latest", "/v1/governance", &proof_path] {
+        wait_for_success(&format!("{url}{path}")).await;
+    }
+    assert_statuses(&url, &CURRENT_STATE_PATHS, 503).await;
 
     for operator in PEERS {
         cluster.processes.start_operator(operator).unwrap();

@@ -1,0 +1,213 @@
+//! The group signatures of blocks, kept beside the history so that no quorum must sign them again.
+//!
+//! Each height has a fixed slot. Its checksum also covers the block's digest, so an empty, torn or
+//! corrupt slot and one of a replaced block all read as absent, and the block is signed on request.
+
+use std::sync::Arc;
+
+use vidalia_storage::{
+    CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
+    ignore_corruption, move_file, parse_file_number, replace_file,
+};
+use vidalia_types::{BlockDigest, BlsSignature, Height, Job, Queue, decode, encode};
+
+const FILE_PREFIX: &str = "block-signatures-";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"VDLBKSIG",
+    version: 1,
+};
+const HEIGHTS_PER_FILE: u64 = 1 << 20;
+const SIGNATURE_BYTES: usize = size_of::<BlsSignature>();
+const SLOT_BYTES: usize = SIGNATURE_BYTES + CHECKSUM_BYTES;
+/// Least time between two writes, each of which ends with a sync.
+const WRITE_INTERVAL_MS: u64 = 500;
+
+pub(crate) type SignedDigest = (BlockDigest, BlsSignature);
+
+fn format_file_name(height: Height) -> String {
+    format!("{FILE_PREFIX}{:06}", height.0 / HEIGHTS_PER_FILE)
+}
+
+fn get_slot_offset(height: Height) -> u64 {
+    HEADER_BYTES as u64 + height.0 % HEIGHTS_PER_FILE * SLOT_BYTES as u64
+}
+
+fn encode_slot(signed: &SignedDigest) -> Vec<u8> {
+    let mut bytes = encode(signed);
+    append_checksum(&mut bytes, 0);
+    bytes.split_off(bytes.len() - SLOT_BYTES)
+}
+
+fn check_header(file: &dyn File) -> StorageResult<()> {
+    FORMAT.check_header(file.get_name(), &file.read_bytes(0, HEADER_BYTES)?)
+}
+
+/// Returns the signature on `digest` if `directory` has an intact one that can be read.
+pub(crate) fn read_block_signature(
+    directory: &dyn FileSystem,
+    digest: &BlockDigest,
+) -> Option<BlsSignature> {
+    let result = read_slot(directory, digest);
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot read a block signature"))
+        .ok()?
+}
+
+fn read_slot(
+    directory: &dyn FileSystem,
+    digest: &BlockDigest,
+) -> StorageResult<Option<BlsSignature>> {
+    let height = digest.record.height;
+    let Some(file) = directory.open_file(&format_file_name(height))? else {
+        return Ok(None);
+    };
+    // Only another version is an error: the slots have their own checksums.
+    ignore_corruption(check_header(&*file))?;
+    let slot = ignore_corruption(file.read_bytes(get_slot_offset(height), SLOT_BYTES))?;
+    Ok(slot.and_then(|slot| {
+        let signature = decode(&slot[..SIGNATURE_BYTES]).ok()?;
+        (encode_slot(&(*digest, signature)) == slot).then_some(signature)
+    }))
+}
+
+fn write_signatures(directory: &dyn FileSystem, signatures: &[SignedDigest]) -> StorageResult<()> {
+    let get_name = |(digest, _): &SignedDigest| format_file_name(digest.record.height);
+    for signatures in signatures.chunk_by(|left, right| get_name(left) == get_name(right)) {
+        let write_slots = |file: &dyn File| {
+            signatures.iter().try_for_each(|signed| {
+                file.write_at(
+                    get_slot_offset(signed.0.record.height),
+                    &encode_slot(signed),
+                )
+            })
+        };
+        let name = get_name(&signatures[0]);
+        match directory.open_writable_file(&name)? {
+            Some(file) => {
+                ignore_corruption(check_header(&*file))?;
+                write_slots(&*file).and_then(|()| file.sync())?
+            }
+            None => replace_file(directory, &name, |file| {
+                file.append(&FORMAT.encode_header())?;
+                write_slots(file)
+            })?,
+        }
+    }
+    Ok(())
+}
+
+/// Removes the files that have no slot from `height` on.
+pub(crate) fn prune_block_signatures(
+    directory: &dyn FileSystem,
+    height: Height,
+) -> StorageResult<()> {
+    for name in directory.list_files_with_prefix(FILE_PREFIX)? {
+        let number = parse_file_number(&name, FILE_PREFIX, "");
+        if number.is_some_and(|number| number < height.0 / HEIGHTS_PER_FILE) {
+            directory.remove_file(&name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Collects new signatures, and writes them with one job at a time.
+pub(crate) struct SignatureWriter {
+    directory: Arc<dyn FileSystem>,
+    pending: Vec<SignedDigest>,
+    /// `None` while a job runs.
+    next_write_ms: Option<u64>,
+}
+
+impl SignatureWriter {
+    /// Writes to `bulk`, and moves there the files from before it was separate from `data`.
+    pub fn open(data: &dyn FileSystem, bulk: Arc<dyn FileSystem>) -> StorageResult<Self> {
+        if data.get_location() != bulk.get_location() {
+            for name in data.list_files_with_prefix(FILE_PREFIX)? {
+                move_file(data, &*bulk, &name)?;
+            }
+        }
+        Ok(Self {
+            directory: bulk,
+            pending: Vec::new(),
+            next_write_ms: Some(0),
+        })
+    }
+
+    pub fn add_signature(&mut self, signed: SignedDigest) {
+        self.pending.push(signed);
+    }
+
+    pub fn try_start_write(&mut self, now_ms: u64) -> Option<Job<StorageResult<()>>> {
+        (self.next_write_ms).take_if(|due_ms| now_ms >= *due_ms && !self.pending.is_empty())?;
+        let (directory, signatures) = (self.directory.clone(), std::mem::take(&mut self.pending));
+        Some(Job::new(Queue::Transfer, "write_signatures", move || {
+            write_signatures(&*directory, &signatures)
+        }))
+    }
+
+    /// A failure loses only what a quorum can sign again.
+    pub fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) {
+        self.next_write_ms = Some(now_ms + WRITE_INTERVAL_MS);
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot store block signatures");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_storage::MemoryFileSystem;
+    use vidalia_types::{BlockRecord, RegistryId};
+
+    use super::*;
+
+    fn build_signed_digest(height: u64) -> SignedDigest {
+        let (block_hash, parent_state_root, results, state_root) = Default::default();
+        let record = BlockRecord {
+            height: Height(height),
+            timestamp_ms: 5,
+            block_hash,
+            parent_state_root,
+            results,
+        };
+        let digest = BlockDigest {
+            registry_id: RegistryId([7; 32]),
+            record,
+            state_root,
+        };
+        (digest, BlsSignature([3; _]))
+    }
+
+    #[test]
+    fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
+        let expected = include_bytes!("../../vidalia/tests/fixtures/block-signatures-000000");
+        let (directory, signed) = (MemoryFileSystem::new(), build_signed_digest(2));
+        write_signatures(&directory, &[signed])?;
+        let name = format_file_name(Height(2));
+        let file = directory.open_file(&name)?.expect("the file exists");
+        assert!(file.read_all()? == expected, "the format has changed");
+        assert_eq!(read_block_signature(&directory, &signed.0), Some(signed.1));
+        let mut replaced = signed.0;
+        replaced.record.timestamp_ms += 1;
+        for digest in [replaced, build_signed_digest(1).0, build_signed_digest(3).0] {
+            assert_eq!(read_block_signature(&directory, &digest), None);
+        }
+        assert!(directory.flip_bit(&name, 8 * get_slot_offset(Height(2))));
+        assert_eq!(read_block_signature(&directory, &signed.0), None);
+        Ok(())
+    }
+
+    #[test]
+    fn move_files_to_bulk_directory_and_prune_whole_ones() -> StorageResult<()> {
+        let (data, bulk) = (MemoryFileSystem::new(), Arc::new(MemoryFileSystem::new()));
+        let signatures = [2, HEIGHTS_PER_FILE + 2].map(build_signed_digest);
+        write_signatures(&data, &signatures)?;
+        SignatureWriter::open(&data, bulk.clone())?;
+        for (height, expected) in [(3, [true, true]), (HEIGHTS_PER_FILE + 3, [false, true])] {
+            prune_block_signatures(&*bulk, Height(height))?;
+            let is_stored = |(digest, _)| read_block_signature(&*bulk, &digest).is_some();
+            assert_eq!(signatures.map(is_stored), expected);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Evidence that stays available while no block commits.
+
+use vidalia_replica::{AcknowledgmentLookup, Capability};
+use vidalia_types::{Height, Now};
+
+use crate::*;
+
+/// Returns the id and the height of an acknowledged transfer of receipt 1.
+fn commit_transfer(cluster: &mut Cluster) -> Result<(RequestId, Height), Violation> {
+    let id = submit_transfer(cluster, OBSERVER, 1)?.unwrap();
+    cluster.run_for(6_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    match frontend.get_acknowledgment(&id) {
+        AcknowledgmentLookup::Ready(acknowledgment) => Ok((id, acknowledgment.block.record.height)),
+        lookup => panic!("{lookup:?}"),
+    }
+}
+
+#[test]
+fn acknowledge_old_request_in_a_halt_from_one_holder() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(3));
+    cluster.stop_operator(absent);
+    cluster.run_for(3_000)?;
+    let transfer = commit_transfer(&mut cluster)?;
+    cluster.run_for(100_000)?;
+    cluster.start_operator(absent)?;
+    cluster.run_for(40_000)?;
+    stop_operators(&mut cluster, &list_operators(1..3));
+    cluster.run_for(10_000)?;
+    signing_outage::check_acknowledgment(&mut cluster, absent, transfer)?;
+    cluster.stop_operator(absent);
+    signing_outage::check_acknowledgment(&mut cluster, OBSERVER, transfer)
+}
+
+#[test]
+fn serve_proofs_and_acknowledgments_after_a_restart_in_a_halt() -> Result<(), Violation> {
+    for should_lose_power in [false, true] {
+        let scenario = build_idle_scenario(0, 4);
+        let mut cluster = Cluster::open(&scenario)?;
+        let (id, _) = commit_transfer(&mut cluster)?;
+        stop_operators(&mut cluster, &list_operators(0..4));
+        if should_lose_power {
+            (cluster.get_disks(OBSERVER).iterate_all()).for_each(|files| files.lose_power(0));
+        }
+        cluster.run_for(10_000)?;
+        cluster.start_operator(OBSERVER)?;
+        cluster.run_for(1_000)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        let period = frontend.get_latest_checkpoint().unwrap().period;
+        let proof = frontend.prove_receipt(ReceiptId(1), Some(period));
+        assert_eq!(proof.unwrap().receipt.version, 1);
+        match frontend.get_acknowledgment(&id) {
+            AcknowledgmentLookup::Ready(ready) => cluster.check_acknowledgment(&id, *ready)?,
+            lookup => panic!("{lookup:?}"),
+        }
+        // At first, peers may still report that they are ahead.
+        for is_halt_evident in [false, true] {
+            let state = frontend.get_serving_state(Now {
+                monotonic_ms: 0,
+                unix_ms: cluster.get_unix_ms(),
+            });
+            for capability in [Capability::ReadLatestCheckpoint, Capability::ReadGovernance] {
+                assert_eq!(state.has_capability(capability), is_halt_evident);
+            }
+            for capability in [Capability::ReadState, Capability::ProveLatest] {
+                assert!(!state.has_capability(capability));
+            }
+            cluster.run_for(5_000)?;
+        }
+    }
+    Ok(())
+}
