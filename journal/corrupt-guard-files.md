@@ -20,7 +20,7 @@ The readers mapped corruption to `None`, and took a readable slot for a synced o
 Without a valid slot, the operator abstains as after a lost vote log and then rewrites the file; the restart
 commands refuse. A corrupt `restart.public` is an error everywhere. Abstaining would not suffice there, because
 the forgotten document can get its quorum later. `doctor` reads both files. The hash of an unreadable block
-comes from its child, or else `endorse` fails. Each start writes and syncs the newest slot again.
+comes from its child, or else `endorse` fails. Each start syncs the file.
 
 One invalid slot still counts as a torn write. Abstaining for it could halt the registry after a joint power loss.
 

@@ -14,10 +14,20 @@ replies and 500 ms, which the restored operators gave each other.
 
 ## Fix
 
-- A restore of files cannot keep their creation and change times. `origin.public` records two of them. After a
+- A restore of files cannot keep their creation and change times. `origin.public` records them. After a
   mismatch, the operator votes only once `f + 1` members without one have answered, or an administrator has
-  deleted the file or applied a restart document. No timeout ends that wait.
+  emptied the file or applied a restart document. No timeout ends that wait.
 - Operators that all have just started wait for the absent members for the age of their last block, at most 30 s.
+
+The first version had two faults:
+
+- A model that attacked it forked the registry with `rsync --inplace`, and with a backup of the previous release, which has
+  no `origin.public`. The guard's change time is now also compared with the period of its block.
+- A quorum that had restored only `data/` was still waiting when an intact operator showed its forgotten votes, so it
+  needed a restart document. A cluster test timed out on that. An operator whose signed block is beyond its last vote no
+  longer waits; `resume_restored_quorum_if_an_intact_operator_starts_seconds_later` shows it.
+
+A backup of release 0.1.0 has no guard file, and gets only the wait.
 
 **Still open: snapshots of the volume or machine, if no intact operator answers within that wait.** Every input of the
 restored operators then equals that after a power loss from which one member does not return. In that case the
@@ -38,5 +48,5 @@ first. It now applies the document there, as the runbook requires.
 ## Cost
 
 After an outage of all operators from which one does not return, signing resumes up to 30 s later. If two thirds of the
-operators move or `chown` their secrets directory at once, administrators must delete `origin.public`; so must the
+operators move or `chown` their secrets directory at once, administrators must empty `origin.public`; so must the
 only operator of a copied registry. Each write of the signed block reads three files' metadata or content more.

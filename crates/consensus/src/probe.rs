@@ -13,9 +13,7 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use vidalia_types::{
-    BlsSignature, ChainPosition, Height, Now, QuorumCertificate, Round, SafetyState, VoteData,
-};
+use vidalia_types::{BlsSignature, QuorumCertificate, Round, SafetyState, VoteData};
 
 use crate::{Body, ProbeReply, Statement, chain::Chain, context::Context, safety};
 
@@ -66,20 +64,6 @@ pub(crate) enum RollbackRisk {
         age_ms: u64,
     },
     SecretsCopy,
-}
-
-impl RollbackRisk {
-    /// Assesses a start at `position`. Administrators have endorsed a restart block.
-    pub fn assess_start(now: Now, position: &ChainPosition, is_secrets_copy: bool) -> Self {
-        if is_secrets_copy {
-            Self::SecretsCopy
-        } else if position.height == Height(0) || position.round.is_restart() {
-            Self::OldBlock { age_ms: 0 }
-        } else {
-            let age_ms = now.unix_ms.saturating_sub(position.timestamp_ms);
-            Self::OldBlock { age_ms }
-        }
-    }
 }
 
 pub(crate) struct Probe {

@@ -4,50 +4,79 @@
 //! program can set the creation time or the change time of a file, so `origin.public` records them.
 //! A snapshot of the volume or of the machine restores those times too.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::IDENTITY_FILE;
 use vidalia_storage::{
     FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
+use vidalia_types::{Period, limits::MAX_CHECKPOINT_LAG_MS};
 
 const FILE_NAME: &str = "origin.public";
 const FORMAT_VERSION: u32 = 1;
+/// `Origin::write_lag_ms` varies by less than this while periods are signed on time.
+const LAG_TOLERANCE_MS: u128 = MAX_CHECKPOINT_LAG_MS as u128;
 
-/// The creation time of the guard file, which shows a replacement, and the change time of
-/// `IDENTITY_FILE`, which shows a copy over the existing files. `None` stands for a missing file.
-type Origin = (Option<u128>, Option<u128>);
-
-fn observe_origin(directory: &dyn FileSystem, guard_name: &str) -> StorageResult<Origin> {
-    let read_times = |name| -> StorageResult<Option<FileTimes>> {
-        let file = directory.open_file(name)?;
-        file.map(|file| file.get_times()).transpose()
-    };
-    Ok((
-        read_times(guard_name)?.map(|times| times.created_ns),
-        read_times(IDENTITY_FILE)?.map(|times| times.changed_ns),
-    ))
+/// What a copy of the directory changes. `None` stands for a missing file or an unknown time.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    /// The creation time of the guard file, which shows a replacement.
+    guard_created_ns: Option<u128>,
+    /// The change time of `IDENTITY_FILE`, which shows a copy over all files.
+    identity_changed_ns: Option<u128>,
+    /// The time from the end of the signed block's period to the last change of the guard file. Any
+    /// restore of that file adds the age of the backup.
+    write_lag_ms: Option<i128>,
 }
 
-/// Returns whether `origin.public` exists, and is corrupt or describes other files.
-pub(crate) fn is_copied(directory: &dyn FileSystem, guard_name: &str) -> StorageResult<bool> {
-    match ignore_corruption(read_atomic_file::<Origin>(
-        directory,
-        FILE_NAME,
-        FORMAT_VERSION,
-    ))? {
-        Some(Some(recorded)) => Ok(recorded != observe_origin(directory, guard_name)?),
-        Some(None) => Ok(false),
-        None => Ok(true),
+impl Origin {
+    /// Reads the times in `directory`, whose file `guard_name` has a block of `period`.
+    pub fn observe_files(
+        directory: &dyn FileSystem,
+        guard_name: &str,
+        period: Period,
+    ) -> StorageResult<Self> {
+        let read_times = |name| -> StorageResult<Option<FileTimes>> {
+            let file = directory.open_file(name)?;
+            file.map(|file| file.get_times()).transpose()
+        };
+        let guard = read_times(guard_name)?;
+        let changed_ms = guard.map(|times| (times.changed_ns / 1_000_000) as i128);
+        Ok(Self {
+            guard_created_ns: guard.map(|times| times.created_ns),
+            identity_changed_ns: read_times(IDENTITY_FILE)?.map(|times| times.changed_ns),
+            write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
+                .map(|ms| ms - i128::from(period.get_end_ms())),
+        })
     }
-}
 
-/// Makes `origin.public` describe the current files, unless it does.
-pub(crate) fn record_origin(directory: &dyn FileSystem, guard_name: &str) -> StorageResult<()> {
-    let origin = observe_origin(directory, guard_name)?;
-    let recorded = ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?;
-    if recorded.flatten() == Some(origin) {
-        return Ok(());
+    fn is_equivalent(self, other: Self) -> bool {
+        let lags_ms = self.write_lag_ms.zip(other.write_lag_ms);
+        self.guard_created_ns == other.guard_created_ns
+            && self.identity_changed_ns == other.identity_changed_ns
+            && lags_ms.is_none_or(|(left, right)| left.abs_diff(right) <= LAG_TOLERANCE_MS)
     }
-    write_atomic_file(directory, FILE_NAME, FORMAT_VERSION, &origin)
+
+    /// Returns whether `origin.public` is corrupt or describes other files. An administrator empties
+    /// it to accept a copy. Earlier releases have no such file, and wrote the guard on time.
+    pub fn is_copied(self, directory: &dyn FileSystem) -> StorageResult<bool> {
+        let Some(file) = directory.open_file(FILE_NAME)? else {
+            return Ok(self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128));
+        };
+        Ok(file.get_length()? > 0 && !self.is_recorded(directory)?)
+    }
+
+    fn is_recorded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
+        let recorded = ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?;
+        Ok((recorded.flatten()).is_some_and(|recorded| self.is_equivalent(recorded)))
+    }
+
+    /// Makes `origin.public` describe these files, unless it does.
+    pub fn store_file(self, directory: &dyn FileSystem) -> StorageResult<()> {
+        if self.is_recorded(directory)? {
+            return Ok(());
+        }
+        write_atomic_file(directory, FILE_NAME, FORMAT_VERSION, &self)
+    }
 }
 
 #[cfg(test)]
@@ -56,16 +85,37 @@ mod tests {
 
     use super::*;
 
+    fn build_origin(write_lag_ms: i128) -> Origin {
+        Origin {
+            guard_created_ns: Some(1),
+            identity_changed_ns: Some(2),
+            write_lag_ms: Some(write_lag_ms),
+        }
+    }
+
     #[test]
     fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
         let expected = include_bytes!("../../vidalia/tests/fixtures/origin.public");
-        let directory = MemoryFileSystem::new();
-        directory.create_file("guard")?;
-        record_origin(&directory, "guard")?;
+        let (directory, origin) = (MemoryFileSystem::new(), build_origin(-3));
+        origin.store_file(&directory)?;
         let file = directory.open_file(FILE_NAME)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
-        assert!(!is_copied(&directory, "guard")?);
-        assert!(directory.flip_bit(FILE_NAME, 200) && is_copied(&directory, "guard")?);
+        assert!(!origin.is_copied(&directory)?);
+        assert!(directory.flip_bit(FILE_NAME, 200) && origin.is_copied(&directory)?);
+        Ok(())
+    }
+
+    #[test]
+    fn detect_late_change_of_the_guard_with_and_without_a_record() -> StorageResult<()> {
+        let directory = MemoryFileSystem::new();
+        let check_lags = |lags_ms: [i128; 2]| {
+            lags_ms.map(|lag_ms| build_origin(lag_ms).is_copied(&directory).ok())
+        };
+        assert_eq!(check_lags([-2_000, 4_000]), [Some(false), Some(true)]);
+        build_origin(60_000).store_file(&directory)?;
+        assert_eq!(check_lags([61_000, 64_000]), [Some(false), Some(true)]);
+        directory.create_file(FILE_NAME)?;
+        assert_eq!(check_lags([0, 64_000]), [Some(false); 2]);
         Ok(())
     }
 }

@@ -88,7 +88,7 @@ pub enum Restriction {
     #[error("the operator is not a member of the current committee")]
     NotMember,
     #[error(
-        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and delete origin.public there"
+        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and truncate origin.public there to 0 bytes"
     )]
     SecretsCopied,
     #[error("the operator abstains until its peers show that it has forgotten no vote")]

@@ -15,7 +15,7 @@ use vidalia_types::{
     decode, encode,
 };
 
-use crate::{secrets_origin, write_retry::WriteRetry};
+use crate::{secrets_origin::Origin, write_retry::WriteRetry};
 
 const FILE_NAME: &str = "signed-block.public";
 const FORMAT: FileFormat = FileFormat {
@@ -107,6 +107,10 @@ fn write_slot(
     }
 }
 
+fn record_origin(directory: &dyn FileSystem, block: SignedBlock) -> StorageResult<()> {
+    Origin::observe_files(directory, FILE_NAME, block.period)?.store_file(directory)
+}
+
 impl SignedBlockFile {
     /// Reads the file in `directory`. One invalid slot is a torn write, and a slot of another
     /// registry counts as empty. The caller must handle the result of `check_integrity`.
@@ -125,7 +129,8 @@ impl SignedBlockFile {
             }
         }
         Ok(Self {
-            is_copied: secrets_origin::is_copied(&*directory, FILE_NAME)?,
+            is_copied: Origin::observe_files(&*directory, FILE_NAME, block.period)?
+                .is_copied(&*directory)?,
             directory,
             registry_id,
             block,
@@ -146,18 +151,11 @@ impl SignedBlockFile {
         }
     }
 
-    /// Writes the slot of `get_block` again, because a killed process may not have synced it.
+    /// Syncs the slot of `get_block`, which a killed process may only have written. Another write
+    /// would change the file's times.
     pub(crate) fn sync_block(&self) -> StorageResult<()> {
-        if self.block.height == Height(0) {
-            return Ok(());
-        }
-        let bytes = encode_slot(self.registry_id, self.block);
-        write_slot(
-            &*self.directory,
-            SLOT_OFFSETS[self.slot_index],
-            &bytes,
-            false,
-        )
+        let file = self.directory.open_file(FILE_NAME)?;
+        file.map_or(Ok(()), |file| file.sync())
     }
 
     pub(crate) fn is_copied(&self) -> bool {
@@ -176,7 +174,7 @@ impl SignedBlockFile {
                 .into_iter()
                 .try_for_each(|offset| file.write_at(offset, &bytes))
         })?;
-        secrets_origin::record_origin(&*self.directory, FILE_NAME)
+        record_origin(&*self.directory, block)
     }
 
     pub(crate) fn can_start_write(&self, now_ms: u64) -> bool {
@@ -196,7 +194,7 @@ impl SignedBlockFile {
         let bytes = encode_slot(self.registry_id, block);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
             write_slot(&*directory, offset, &bytes, should_replace)?;
-            secrets_origin::record_origin(&*directory, FILE_NAME)
+            record_origin(&*directory, block)
         })
     }
 

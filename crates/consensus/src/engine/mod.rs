@@ -56,6 +56,23 @@ pub struct EpochStart {
     pub secret_seed: [u8; 32],
 }
 
+impl EpochStart {
+    /// No wait is needed after a restart block, which administrators have endorsed, or below a
+    /// signed block beyond the last vote, which shows that its record has outlasted the log.
+    fn assess_rollback_risk(&self, now: Now) -> RollbackRisk {
+        let position = &self.position;
+        let is_log_behind = self.min_parent_round > self.safety.last_vote.round.max(position.round);
+        if self.is_secrets_copy {
+            RollbackRisk::SecretsCopy
+        } else if position.height == Height(0) || position.round.is_restart() || is_log_behind {
+            RollbackRisk::OldBlock { age_ms: 0 }
+        } else {
+            let age_ms = now.unix_ms.saturating_sub(position.timestamp_ms);
+            RollbackRisk::OldBlock { age_ms }
+        }
+    }
+}
+
 /// A summary for operators and monitoring.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsensusStatus {
@@ -138,6 +155,7 @@ impl Consensus {
     pub fn new(now: Now, local: Arc<LocalOperator>, start: EpochStart) -> Self {
         let (now_ms, parameters, epoch) =
             (now.monotonic_ms, local.parameters, start.committee.epoch);
+        let risk = start.assess_rollback_risk(now);
         let mut context = Context::new(local, start.committee, start.secret_seed);
         // An operator that has voted in a later epoch only follows this one.
         context.own_member.take_if(|_| start.safety.epoch > epoch);
@@ -160,7 +178,6 @@ impl Consensus {
         let cut_delay_ms = u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
         let recent = RecentRequests::create_shared(&mut context);
         let request_rate = context.limits.peer_requests_per_second;
-        let risk = RollbackRisk::assess_start(now, &start.position, start.is_secrets_copy);
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms, risk)),
             own_lane: OwnLane::new(&context, recent.clone(), now_ms + cut_delay_ms),

@@ -240,3 +240,15 @@ fn keep_transfer_if_no_intact_operator_answers_restored_machines() {
         "known issue: machine snapshots of a quorum lose a transfer"
     );
 }
+
+#[test]
+fn resume_restored_quorum_if_an_intact_operator_starts_seconds_later() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    restore_quorum(&mut cluster, |disks, backup| {
+        (disks.data, disks.bulk) = (backup.data, backup.bulk)
+    })?;
+    cluster.run_for(3_000)?;
+    start_operators(&mut cluster, &list_operators(5..7))?;
+    cluster.run_until_checkpoint(&list_operators(0..7), 60_000)
+}

@@ -64,7 +64,7 @@ async fn halt_and_serve_no_history_if_the_log_does_not_continue_the_snapshot() {
     replace_files(&data, &snapshots, "snapshot-");
     replace_files(&saved_data, &data, "");
     replace_files(&saved_secrets, &secrets, "");
-    fs::remove_file(secrets.join("origin.public")).unwrap();
+    fs::write(secrets.join("origin.public"), []).unwrap();
     extend_chain(&mut cluster, &data, height + 30).await;
     replace_files(&snapshots, &data, "snapshot-");
 

@@ -1,6 +1,6 @@
 //! The files beside the key share that guard against a fork.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use vidalia_types::OperatorId;
 
@@ -29,8 +29,11 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
     cluster.processes.stop_cluster().unwrap();
     let operators = [0, 1, 2].map(OperatorId);
     let directories = operators.map(|id| cluster.edit_config(id, |_| {}).secrets_directory);
-    // One is replaced, one is overwritten in place, and one gets only the file that has changed.
-    let restores = [("", true), ("", false), ("signed-block", true)];
+    // One is replaced, as by a backup of the previous release. One is overwritten in place, and in
+    // one only the guard file is. The first and the last need a backup that is some seconds old.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    fs::remove_file(directories[0].join("origin.public")).unwrap();
+    let restores = [("", true), ("", false), ("signed-block", false)];
     for (directory, (prefix, should_unlink)) in directories.iter().zip(restores) {
         let backup = directory.with_extension("backup");
         copy_files(directory, &backup, prefix);
@@ -57,7 +60,7 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
         );
     }
     cluster.processes.kill_operators(&operators[..1]).unwrap();
-    fs::remove_file(directories[0].join("origin.public")).unwrap();
+    fs::write(directories[0].join("origin.public"), []).unwrap();
     cluster.processes.start_operator(operators[0]).unwrap();
     cluster.wait_until_signing().await;
     cluster.workspace.check_receipt(1, "--holder 2");
