@@ -128,12 +128,15 @@ fn replace_slow_leader_and_spend_little_on_slow_operators() {
 #[test]
 #[should_panic(expected = "known issue: slow leaders in a row delay proofs")]
 fn prove_on_time_in_every_seed_with_slow_operators() {
-    let runs = Runs::run_case("slow", |_| ());
-    let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
-    assert!(
-        proof_ms <= MAX_PROOF_MS,
-        "known issue: slow leaders in a row delay proofs: {proof_ms} ms"
-    );
+    // Any change of the order of events moves the late proofs to other seeds.
+    for first_seed in (0..30).step_by(3) {
+        let runs = Runs::run_case("slow", |test| test.seed += first_seed);
+        let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
+        assert!(
+            proof_ms <= MAX_PROOF_MS,
+            "known issue: slow leaders in a row delay proofs: {proof_ms} ms"
+        );
+    }
 }
 
 #[test]
