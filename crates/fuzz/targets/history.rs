@@ -77,11 +77,17 @@ pub fn build_history_target() -> Target {
         for height in (log.get_first_height().max(start).0..end.0).map(Height) {
             let [actual, expected] = [&log, &original].map(|log| {
                 (
-                    log.read_block(height).unwrap(),
+                    log.read_block(height).unwrap().map(|(block, _)| block),
+                    log.read_batches(height).unwrap(),
                     log.read_execution(height).unwrap(),
                 )
             });
             assert_eq!(actual, expected);
+            // The original log has no certificates. The backfill takes that of the grandchild.
+            if let Some((_, Some(certificate))) = log.read_block(height).unwrap() {
+                let (grandchild, _) = original.read_block(Height(height.0 + 2)).unwrap().unwrap();
+                assert_eq!(certificate, grandchild.parent);
+            }
         }
         log.find_last_gap().is_none()
     })
