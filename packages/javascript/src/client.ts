@@ -59,7 +59,6 @@ import {
   prepareRequest,
 } from "./requests.js";
 import { Roster } from "./roster.js";
-import { Semaphore } from "./semaphore.js";
 import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
@@ -431,20 +430,26 @@ export class Client {
     count: number,
     getEntry: (index: number) => SignedRequest | Promise<SignedRequest | Error>,
   ): Promise<(SubmitResult | Error)[]> {
-    const [sizer, errors, recorder] = [this.#bulkSizer, new Map<number, Error>(), new Semaphore(1)];
+    const [sizer, errors] = [this.#bulkSizer, new Map<number, Error>()];
     const prepareEntry = async (index: number) => {
       const entry = await getEntry(index);
       if (entry instanceof Error) errors.set(index, entry);
-      else if (this.#recordRequest)
-        await recorder.runTask(async () => this.#recordRequest?.(entry));
       return entry instanceof Error ? [] : [entry];
+    };
+    const submitRecordedPage = async (page: SignedRequest[]) => {
+      const startedAtMs = performance.now();
+      if (this.#recordRequest) {
+        for (const request of page) await this.#recordRequest(request);
+        sizer.recordStorage(page.length, performance.now() - startedAtMs);
+      }
+      return submitPage(this.#pool, this.verifier, sizer, page);
     };
     const submitRequests = async (requests: SignedRequest[]): Promise<Answer[]> => {
       if (requests.length === 0) return [];
       // The sizer only estimates the length of requests that are not signed yet.
       const page = sizer.selectPage(requests);
       const [answers, rest] = await Promise.all([
-        submitPage(this.#pool, this.verifier, sizer, page),
+        submitRecordedPage(page),
         submitRequests(requests.slice(page.length)),
       ]);
       return [...page.map((request, index) => [request, answers[index]] as Answer), ...rest];

@@ -14,6 +14,7 @@ import {
 } from "./expectation.js";
 import { type Exchange, type OperatorPool, PendingError, WAIT_MS } from "./failover/driver.js";
 import type { Acknowledgment } from "./formats.js";
+import { TimeFloor } from "./time-floor.js";
 
 /** A committed block's timestamp is at most this far ahead of a correct clock. */
 const MAX_CLOCK_LEAD_MS = 500;
@@ -46,6 +47,8 @@ interface Read<T> extends Pick<
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly isCurrent?: boolean;
+  /** The result of `TimeFloor.checkLead`. */
+  readonly leadMs?: number;
   readonly allowsMirrors?: boolean;
   readonly verifyResponse: VerifyResponse<T>;
 }
@@ -58,11 +61,13 @@ function getMaximum(...values: bigint[]): bigint {
 export class FreshReader {
   readonly #pool: OperatorPool;
   readonly #clock: DeviceClock;
+  readonly #floor: TimeFloor;
   #knownPeriod = 0n;
 
   constructor(pool: OperatorPool, clock: DeviceClock) {
     this.#pool = pool;
     this.#clock = clock;
+    this.#floor = new TimeFloor(pool, clock.getTimeMs);
   }
 
   recordPeriod(period: bigint): void {
@@ -90,12 +95,16 @@ export class FreshReader {
     checkFieldNames(uncheckedOptions, ["period", "minPeriod", "after"], "options");
     const { period, after } = options;
     const [isExact, startedAtMs] = [period !== undefined, performance.now()];
+    const [isCurrent, deviceMs] = [!isExact && !after, this.#clock.getTimeMs()];
+    const [laterMs, leadMs] = isCurrent
+      ? await Promise.all([this.#getLaterTimeMs(), this.#floor.checkLead()])
+      : [0, 0];
     const minPeriod =
       period === undefined
         ? getMaximum(
             getPeriod(
               after?.block.record.timestamp_ms ??
-                (await this.#getLaterTimeMs()) + MAX_CLOCK_LEAD_MS,
+                Math.max(laterMs, deviceMs + leadMs) + MAX_CLOCK_LEAD_MS,
             ),
             U64.parseValue(options.minPeriod ?? 0, "minPeriod"),
             this.#knownPeriod,
@@ -104,7 +113,6 @@ export class FreshReader {
     const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}${query}`;
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
-    const isCurrent = !isExact && !after;
     const path = isCurrent ? buildPath : fixedPath;
     return this.#runRead({
       ...call,
@@ -113,6 +121,7 @@ export class FreshReader {
       minPeriod,
       isExact,
       isCurrent,
+      leadMs,
       verifyResponse,
     });
   }
@@ -128,6 +137,7 @@ export class FreshReader {
     minPeriod,
     isExact,
     isCurrent,
+    leadMs = 0,
     allowsMirrors = true,
     verifyResponse,
     ...call
@@ -138,7 +148,7 @@ export class FreshReader {
       // With a slow clock, a current proof rests on the clock of the server.
       prefersMirrors: allowsMirrors && !isCurrent,
       period: Number(minPeriod),
-      readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + clock.offsetMs),
+      readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + (leadMs || clock.offsetMs)),
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {
@@ -157,7 +167,7 @@ export class FreshReader {
       : this.#runLiveExchange(exchange));
     const isFuture = -getAgeMs(period, clock.getTimeMs()) > MAX_CLOCK_SKEW_MS;
     if (!isExact) {
-      const offsetMs = isFuture ? Math.max(await clock.checkOffset(), 0) : 0;
+      const offsetMs = isFuture ? Math.max(await clock.checkOffset(), leadMs) : 0;
       checkPeriod(period, {}, clock.getTimeMs() + offsetMs);
     }
     if (!isExact || !isFuture) this.recordPeriod(period);

@@ -1,4 +1,4 @@
-/** The size of a page of requests, which follows the speed of the uplink and of the signer. */
+/** The size of a page of requests, which follows the speed of the uplink, signer and recorder. */
 
 import type { SignedRequest } from "./requests.js";
 
@@ -7,6 +7,7 @@ export const MIN_PAGE_BYTES = 2_048;
 /** In hex, half a second at 2 Mbit/s. */
 export const MAX_PAGE_BYTES = 62_500;
 const TARGET_UPLOAD_MS = 1_000;
+const TARGET_STORAGE_MS = 1_000;
 const MAX_GROWTH_FACTOR = 8;
 /** In hex, 192 kbit/s. */
 const SLOW_UPLINK_BYTES_PER_MS = 12;
@@ -21,6 +22,8 @@ export function countBytes(requests: readonly SignedRequest[]): number {
 }
 
 export class PageSizer {
+  #limitCount = MAX_PAGE_REQUESTS;
+
   constructor(private limitBytes: number) {}
 
   /** Returns a prefix of `requests`, whose last one may exceed the limit of bytes. */
@@ -49,7 +52,7 @@ export class PageSizer {
         const length = Math.min(
           groupLength,
           freeCount,
-          MAX_PAGE_REQUESTS - page.length,
+          this.#limitCount - page.length,
           count - index,
         );
         if (length <= 0) break;
@@ -69,6 +72,12 @@ export class PageSizer {
   /** Returns the time that a page may need for its bytes beyond the limit. */
   estimateExcessUploadMs(byteCount: number): number {
     return Math.floor(Math.max(byteCount - this.limitBytes, 0) / SLOW_UPLINK_BYTES_PER_MS);
+  }
+
+  /** `durationMs` is the time that `recordRequest` took for the requests of a page. */
+  recordStorage(requestCount: number, durationMs: number): void {
+    const count = Math.floor((requestCount * TARGET_STORAGE_MS) / durationMs);
+    this.#limitCount = Math.min(Math.max(count, 1), MAX_PAGE_REQUESTS);
   }
 
   /** `durationMs` is the time from the start of a call to its response head. */

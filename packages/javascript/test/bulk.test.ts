@@ -8,7 +8,7 @@ import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { AccountKey, Client, Verifier } from "vidalia-client";
+import { AccountKey, Client, type ClientOptions, Verifier } from "vidalia-client";
 
 import { DocumentReader } from "../src/document-reader.js";
 import type { ProofRoute } from "../src/freshness.js";
@@ -20,6 +20,7 @@ import { VECTORS, getDocument } from "./vectors.js";
 async function createBatchClient(
   context: TestContext,
   receiveBody: (body: string) => Promise<boolean>,
+  options: ClientOptions = {},
 ): Promise<Client> {
   const status = { status: "refused", error: { code: "invalid_signature", message: "" } };
   const answerCall = async (body: string): Promise<[number, object]> => {
@@ -34,11 +35,14 @@ async function createBatchClient(
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
-  return new Client({
-    group_public_key: VECTORS.group_key,
-    registry_id: REQUEST.registry_id,
-    operators: [{ api_url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }],
-  });
+  return new Client(
+    {
+      group_public_key: VECTORS.group_key,
+      registry_id: REQUEST.registry_id,
+      operators: [{ api_url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }],
+    },
+    options,
+  );
 }
 
 function listNames(results: object[]): string[] {
@@ -101,4 +105,20 @@ test("refuse an invalid pledgee of no receipts", () => {
   const proof = { ...(JSON.parse(getDocument("collateral").text) as object), pages: [] };
   const verifier = new Verifier(VECTORS.group_key, { getTimeMs: () => NOW_MS });
   assert.throws(() => verifier.verifyCollateral(proof, [], null as never), /pledgee/);
+});
+
+test("record pages concurrently, and size them by the recorder", async (context) => {
+  let [openCount, maxOpenCount, maxPageLength] = [0, 0, 0];
+  const recordRequest = async () => {
+    maxOpenCount = Math.max(maxOpenCount, ++openCount);
+    await setTimeout(20);
+    openCount--;
+  };
+  const receiveBody = (body: string) => {
+    maxPageLength = Math.max(maxPageLength, (JSON.parse(body) as { requests: [] }).requests.length);
+    return Promise.resolve(true);
+  };
+  const client = await createBatchClient(context, receiveBody, { recordRequest });
+  await client.submitRequests(Array.from({ length: 600 }, () => ({ ...REQUEST })));
+  assert.ok(maxOpenCount > 1 && maxPageLength <= 60, `${maxOpenCount}, ${maxPageLength}`);
 });

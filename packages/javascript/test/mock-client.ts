@@ -22,6 +22,7 @@ export async function createClient(
   const reportMembers =
     (behavior: Behavior): Behavior =>
     (url) => {
+      if (url === "/v1/status" && !("routes" in behavior)) return [200, `{"unix_ms":${NOW_MS}}`];
       const reply = behavior(url);
       const isUnrouted = url === "/v1/info" && reply?.[1].includes("not_found");
       return isUnrouted ? [200, JSON.stringify(registry)] : reply;

@@ -22,7 +22,9 @@ export function refuseWith(code: string): Behavior {
 
 /** Selects the behavior by the path of a call; any other path gets `not_found`. */
 export function routeByPath(routes: Record<string, Behavior>): Behavior {
-  return (url) => (routes[url.replace(/\?.*/, "")] ?? refuseWith("not_found"))(url);
+  const behavior: Behavior = (url) =>
+    (routes[url.replace(/\?.*/, "")] ?? refuseWith("not_found"))(url);
+  return Object.assign(behavior, { routes });
 }
 
 /** Starts a server that stops when the test of `context` ends, and returns its URL. */

@@ -13,6 +13,7 @@ import {
   createClient,
   failOnce,
   refuseRequest,
+  reportTime,
   respondNever,
 } from "./mock-client.js";
 import {
@@ -148,4 +149,12 @@ test("escape the control characters of an operator's text, and limit its length"
       message: /^[ -~]*\\u\{1b\}[ -~]{1,1100}$/,
     });
   }
+});
+
+test("refuse the old proof of a faulty operator with a slow clock", async (context) => {
+  const path = "/v1/receipts/2/proof";
+  const faulty = routeByPath({ [path]: respondWith(PROOF), ...reportTime(NOW_MS) });
+  const honest = routeByPath({ [path]: refuseWith("not_ready"), ...reportTime(NOW_MS + 30_000) });
+  const client = await createClient(context, [faulty, honest, honest, honest], 3_000);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), { name: "UnavailableError" });
 });

@@ -60,9 +60,9 @@ def report_members(api_urls: Sequence[str]) -> Routes:
 def select_script(behavior: Behavior, url: str, body: bytes) -> Script:
     if callable(behavior):
         return [behavior(url, body)]
-    if isinstance(behavior, list):
-        return behavior
     path, _, query = url.partition("?")
+    if isinstance(behavior, list):
+        return report_time(NOW_MS).get(path, behavior)
     if path == PROOF_PATH and "max_age_ms=" not in query:
         return [build_refusal("malformed_request")]
     return behavior.get(path, [build_refusal("not_found")])

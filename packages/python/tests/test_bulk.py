@@ -3,7 +3,8 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event, Lock
+from contextlib import ExitStack
+from threading import Barrier, Event, Lock
 from types import SimpleNamespace
 
 import pytest
@@ -16,12 +17,21 @@ from mock_operators import (
     Responder,
     Routes,
     build_refusal,
+    build_registry,
     report_time,
     select_script,
+    start_operator,
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import HISTORY_VECTORS
-from vidalia import AccountKey, RefusedError, SignedRequest, UnknownOutcomeError, VerifyError
+from vidalia import (
+    AccountKey,
+    Client,
+    RefusedError,
+    SignedRequest,
+    UnknownOutcomeError,
+    VerifyError,
+)
 
 SIGNING_ROUTES: Routes = {
     "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
@@ -133,3 +143,22 @@ def test_refuse_invalid_pledgee_of_no_receipts(create_client: ClientFactory) -> 
     proof = json.loads(HISTORY_VECTORS["documents"]["collateral"]["text"]) | {"pages": []}
     with pytest.raises(VerifyError, match="pledgee"):
         create_client([None]).verifier.verify_collateral(proof, [], None)  # type: ignore[arg-type]
+
+
+def test_record_pages_concurrently_and_size_them_by_recorder() -> None:
+    other_page, page_lengths = Barrier(2, timeout=10), []
+    requests = [SignedRequest(index.to_bytes(32), REQUEST.encoding) for index in range(600)]
+
+    def record_slowly(request: SignedRequest) -> None:
+        if request in (requests[0], requests[20]):
+            other_page.wait()
+        time.sleep(0.02)
+
+    def answer_call(_: str, body: bytes) -> Reply:
+        page_lengths.append(len(json.loads(body)["requests"]))
+        return refuse_requests(body)
+
+    with ExitStack() as stack:
+        registry = build_registry([start_operator(stack, answer_call)])
+        Client(registry, record_request=record_slowly).submit_requests(requests)
+    assert max(page_lengths) <= 50

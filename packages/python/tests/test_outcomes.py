@@ -18,6 +18,7 @@ from mock_operators import (
     build_refusal,
     build_refused_status,
     report_members,
+    report_time,
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import TEXTS
@@ -113,3 +114,12 @@ def test_skip_stale_proof_after_old_acknowledgment(create_client: ClientFactory)
     after = client.verifier.verify_acknowledgment(TEXTS["committed"], REQUEST.id)
     with pytest.raises(RefusedError):  # The answer of the operator.
         client.fetch_proof(2, after=after)
+
+
+def test_refuse_old_proof_of_faulty_operator_with_slow_clock(create_client: ClientFactory) -> None:
+    honest = ({PROOF_PATH: [NOT_READY], **report_time(NOW_MS + 30_000)} for _ in range(3))
+    client = create_client(
+        {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS)}, *honest, timeout_s=3
+    )
+    with pytest.raises(UnavailableError):
+        client.fetch_proof(2)

@@ -174,10 +174,10 @@ test("print the registry, its key and the verdict of 100 operators", async (cont
   }
 });
 
-test("verify a receipt without calling most operators", async (context) => {
-  const calledIndexes = new Set<number>();
+test("verify a receipt without asking most operators for more than the time", async (context) => {
+  const [calledIndexes, timeIndexes] = [new Set<number>(), new Set<number>()];
   const behaviors = Array.from({ length: 100 }, (_, index) => (url: string) => {
-    calledIndexes.add(index);
+    (url === "/v1/status" ? timeIndexes : calledIndexes).add(index);
     return routeByPath(HONEST_ROUTES)(url);
   });
   const { page } = await openPage(context, { behaviors });
@@ -185,6 +185,7 @@ test("verify a receipt without calling most operators", async (context) => {
   await page.locator("#verify").click();
   assert.equal((await readResult(page)).tone, "valid");
   assert.ok(calledIndexes.size <= 12, `${calledIndexes.size} operators were called`);
+  assert.ok(timeIndexes.size >= 34, `${timeIndexes.size} operators were asked for the time`);
 });
 
 const skip = process.env.FIREFOX && "Playwright reports no download of Firefox";

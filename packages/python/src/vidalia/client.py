@@ -1,6 +1,7 @@
 """Verified reads and writes through any operator."""
 
 import secrets
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -75,12 +76,12 @@ class Client:
         *,
         timeout_s: float = 20,
         get_time_ms: Callable[[], int] = get_unix_ms,
-        record_request: Callable[[SignedRequest], object] = lambda _: None,
+        record_request: Callable[[SignedRequest], object] | None = None,
     ) -> None:
         """`registry` is the content of a `registry.json` from a source that the caller trusts.
 
         `record_request` gets each request before it is sent. Store it to resolve a write after an
-        interruption.
+        interruption. Bulk submissions call it from several threads.
         """
         self.registry = parse_registry(registry)
         self.verifier = Verifier(self.registry.group_public_key, get_time_ms=get_time_ms)
@@ -318,7 +319,8 @@ class Client:
         if not isinstance(request.encoding, bytes):  # It would fail the others of its page.
             raise_malformed("request.encoding", "bytes")
         try:
-            self._record_request(request)
+            if self._record_request:
+                self._record_request(request)
             try:
                 answer = self._submissions.run_item(request)
             except UnavailableError as error:
@@ -408,21 +410,24 @@ class Client:
         """Takes each of `entries` just before it is sent. An exception is its own result."""
         taken: list[SignedRequest | Exception] = []
 
-        def record_entries() -> Iterator[SignedRequest | Exception]:
+        def take_entries() -> Iterator[SignedRequest | Exception]:
             for entry in entries:
                 taken.append(entry)
-                if isinstance(entry, SignedRequest):
-                    self._record_request(entry)
                 yield entry
 
         def submit_page(
             page: list[SignedRequest | Exception],
         ) -> list[tuple[SignedRequest, PageResult]]:
             requests = [entry for entry in page if isinstance(entry, SignedRequest)]
+            if self._record_request and requests:
+                started_at = time.monotonic()
+                for request in requests:
+                    self._record_request(request)
+                self._bulk_sizer.record_storage(len(requests), time.monotonic() - started_at)
             submission = Submission(self._pool, self.verifier, self._bulk_sizer, requests)
             return list(zip(requests, submission.submit_page(), strict=True))
 
-        pages = iter(partial(self._bulk_sizer.take_page, record_entries()), [])
+        pages = iter(partial(self._bulk_sizer.take_page, take_entries()), [])
         answers = map_pages(pages, submit_page)
         results = iter(
             map_pages(split_into_chunks(answers, MAX_PAGE_REQUESTS), self._build_results)

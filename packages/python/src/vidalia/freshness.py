@@ -21,6 +21,7 @@ from vidalia.failover.driver import Exchange, OperatorPool, PendingError
 from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field
+from vidalia.time_floor import TimeFloor
 from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
@@ -59,6 +60,7 @@ class FreshReader:
 
     def __init__(self, pool: OperatorPool, clock: DeviceClock) -> None:
         self._pool, self._clock = pool, clock
+        self._floor = TimeFloor(pool, clock.get_time_ms)
         self._known_period = 0
         self._known_period_lock = Lock()
 
@@ -89,9 +91,11 @@ class FreshReader:
         if period is not None:
             path = f"{route.path}?period={period}&wait_ms={WAIT_MS}{route.query}"
             return self._read_exact(route, path, verify_document, period)
-        started_at = time.monotonic()
+        started_at, lead_ms = time.monotonic(), 0
         if after is None:
-            timestamp_ms = self._get_later_time_ms() + _MAX_CLOCK_LEAD_MS
+            device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
+            lead_ms = self._floor.check_lead()
+            timestamp_ms = max(later_ms, device_ms + lead_ms) + _MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
@@ -102,7 +106,12 @@ class FreshReader:
             return f"{path}&max_age_ms={int(1_000 * (time.monotonic() - started_at))}"
 
         return self._read_live(
-            route, build_path if after is None else path, verify_document, min_period, after is None
+            route,
+            build_path if after is None else path,
+            verify_document,
+            min_period,
+            after is None,
+            lead_ms,
         )
 
     def _get_later_time_ms(self) -> int:
@@ -114,8 +123,9 @@ class FreshReader:
     def _is_future(self, period: int) -> bool:
         return -get_age_ms(period, self._clock.get_time_ms()) > MAX_CLOCK_SKEW_MS
 
-    def _get_remaining_s(self, period: int) -> float:
-        return -get_age_ms(period, self._clock.get_time_ms() + self._clock.offset_ms) / 1_000
+    def _get_remaining_s(self, period: int, lead_ms: int = 0) -> float:
+        offset_ms = lead_ms or self._clock.offset_ms
+        return -get_age_ms(period, self._clock.get_time_ms() + offset_ms) / 1_000
 
     def _read_exact(
         self, route: ProofRoute, path: str, verify_document: Callable[..., T], period: int
@@ -142,6 +152,7 @@ class FreshReader:
         verify_document: Callable[..., T],
         min_period: int,
         is_current: bool = False,
+        lead_ms: int = 0,
     ) -> T:
         def accept_response(response: object, _: str) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
@@ -161,10 +172,10 @@ class FreshReader:
             period=min_period,
             # With a slow clock, a current proof rests on the clock of the server.
             prefers_mirrors=route.allows_mirrors and not is_current,
-            ready_in_s=self._get_remaining_s(min_period),
+            ready_in_s=self._get_remaining_s(min_period, lead_ms),
         )
         value, period = self._run_live_exchange(exchange)
-        offset_ms = max(self._clock.check_offset(), 0) if self._is_future(period) else 0
+        offset_ms = max(self._clock.check_offset(), lead_ms) if self._is_future(period) else 0
         check_period(period, None, self._clock.get_time_ms() + offset_ms)
         self.record_period(period)
         return value

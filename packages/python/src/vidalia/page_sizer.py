@@ -1,4 +1,4 @@
-"""The size of a page of requests, which follows the speed of the uplink and of the signer."""
+"""The size of a page of requests, which follows the speed of the uplink, signer and recorder."""
 
 import time
 from collections.abc import Iterator
@@ -13,6 +13,7 @@ MIN_PAGE_BYTES = 2_048
 MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
 _TARGET_UPLOAD_S = 1
+_TARGET_STORAGE_S = 1
 _MAX_GROWTH_FACTOR = 8
 _SLOW_UPLINK_BYTES_PER_S = 12_000
 """In hex, 192 kbit/s."""
@@ -22,7 +23,7 @@ _MAX_FILLING_S = 2
 
 class PageSizer:
     def __init__(self, limit_bytes: float) -> None:
-        self._limit_bytes = limit_bytes
+        self._limit_bytes, self._limit_count = limit_bytes, MAX_PAGE_REQUESTS
 
     def take_page(self, entries: Iterator[T]) -> list[T]:
         """Takes no entry that is not in the page. The last one may exceed the limit of bytes."""
@@ -30,7 +31,7 @@ class PageSizer:
         for entry in entries:
             page.append(entry)
             byte_count += len(entry.encoding) if isinstance(entry, SignedRequest) else 0
-            is_full = len(page) == MAX_PAGE_REQUESTS or byte_count >= self._limit_bytes
+            is_full = len(page) >= self._limit_count or byte_count >= self._limit_bytes
             if is_full or time.monotonic() - started_at >= _MAX_FILLING_S:
                 break
         return page
@@ -38,6 +39,11 @@ class PageSizer:
     def estimate_excess_upload_s(self, byte_count: int) -> float:
         """Returns the time that a page may need for its bytes beyond the limit."""
         return max(byte_count - self._limit_bytes, 0) / _SLOW_UPLINK_BYTES_PER_S
+
+    def record_storage(self, request_count: int, duration_s: float) -> None:
+        """`duration_s` is the time that `record_request` took for the requests of a page."""
+        count = int(request_count * _TARGET_STORAGE_S / max(duration_s, 1e-6))
+        self._limit_count = min(max(count, 1), MAX_PAGE_REQUESTS)
 
     def record_upload(self, byte_count: int, duration_s: float) -> None:
         """`duration_s` is the time from the start of a call to its response head."""

@@ -1,0 +1,60 @@
+"""The time of an honest operator, measured so that no faulty operator can lower it."""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from threading import Lock
+
+from vidalia.codec import U64_CODEC
+from vidalia.errors import RefusedError, UnavailableError
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
+from vidalia.json_text import get_field
+
+_LIFETIME_MS = 60_000
+_MAX_DRIFT_MS = 500
+"""A larger change between the device's two clocks is a step or a suspension."""
+_MAX_PLAUSIBLE_LEAD_MS = 200
+_TIMEOUT_S = 3
+
+
+class TimeFloor:
+    def __init__(self, pool: OperatorPool, get_time_ms: Callable[[], int]) -> None:
+        self._pool, self._get_time_ms = pool, get_time_ms
+        self._lead_ms, self._origin_ms, self._expires_at_ms = 0, 0, -math.inf
+        self._lock, self._measurement_count = Lock(), 0
+
+    def check_lead(self) -> int:
+        """Returns by how much an honest operator's clock leads the device's, or 0."""
+        previous_count = self._measurement_count
+        with self._lock:
+            now_ms = get_monotonic_ms()
+            origin_ms = self._get_time_ms() - now_ms
+            is_valid = (
+                now_ms < self._expires_at_ms and abs(origin_ms - self._origin_ms) <= _MAX_DRIFT_MS
+            )
+            # Concurrent calls share one measurement, also a failed one.
+            if not is_valid and self._measurement_count == previous_count:
+                self._lead_ms, self._origin_ms, self._expires_at_ms = 0, origin_ms, -math.inf
+                with suppress(RefusedError, UnavailableError):
+                    self._lead_ms = max(self._fetch_lead(), 0)
+                    self._expires_at_ms = now_ms + _LIFETIME_MS
+                self._measurement_count += 1
+            return self._lead_ms
+
+    def _fetch_lead(self) -> int:
+        pool, samples = self._pool, dict[str, int]()
+
+        def accept_response(status: object, api_url: str) -> int:
+            unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
+            samples[api_url] = unix_ms - self._get_time_ms()
+            leads_ms, count = sorted(samples.values()), pool.agreement_count
+            if len(leads_ms) >= pool.quorum:
+                return leads_ms[-count]
+            if len(leads_ms) >= count and leads_ms[count - 1] <= _MAX_PLAUSIBLE_LEAD_MS:
+                return leads_ms[count - 1]
+            raise UnconfirmedError("the time is unconfirmed")
+
+        timeout_s = min(_TIMEOUT_S, pool.timeout_s)
+        return pool.run_exchange(
+            Exchange("/v1/status", accept_response, needs_agreement=True, timeout_s=timeout_s)
+        )
