@@ -25,5 +25,5 @@ who skips it. These designs were considered, and none was built:
 
 ## Test
 
-`write_outcomes::report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself` in
+`registry_files::report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself` in
 `crates/vidalia/tests/cluster` is expected to fail.

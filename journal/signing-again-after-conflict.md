@@ -20,6 +20,13 @@ It signs again once, and only if a proof shows that the version existed when the
 clocks and the device's monotonic clock. The device's wall clock can be 2 s fast unnoticed, which is
 longer than a release, a transfer and a pledge take.
 
+A model that attacked the fix made 4 of 10 consecutive transfers fail with a false version and a leader
+whose clock was 400 ms ahead: the previous transfer looked later than the call. The newest request may
+now be dated up to 500 ms after the start, but only that one. Losing a pledge and gaining another takes two.
+
+The rule rests on block times. By reading, a leader whose clock is behind moves the start of the call
+later by its lag, as a slow read of the version does.
+
 ## Test
 
 `write_outcomes::keep_pledge_that_is_newer_than_a_delayed_release` in `crates/vidalia/tests/cluster`.

@@ -34,5 +34,7 @@ is. It now withholds the first such chain of a longer book, and makes the same c
 
 ## Cost
 
-On a fast link, a large file takes about four more round trips. While a commit takes over 2.5 s, batches
-do not grow. `Client::submit_batch` does not adapt: its caller chooses the size.
+On a fast link, a large file takes about four more round trips. While a commit takes over 5 s, batches
+stay at 8 KiB; a first version stopped growing at 2.5 s, which a model that attacked the fix found.
+Hedged copies still share a slow link: the 10,000 rows took about 75 s at 768 kbit/s.
+`Client::submit_batch` does not adapt: its caller chooses the size.

@@ -31,5 +31,7 @@ covers a removal, a replacement and growth.
 ## Cost
 
 A client that needs an answer without a proof makes `2f + 1` further calls, at most once a minute, and
-fails if fewer operators answer. With a stale file, or one with other URLs than the members', up to
-`2f + 1` operators must keep the history that it reads.
+fails if fewer operators answer. With a stale file, up to `2f + 1` operators must keep the history that
+it reads, and the error says so. The first version did that to every file with other names for the same
+operators, as a model that attacked the fix found. Such a file is now matched by its operators' ids, if it has them
+(`registry_files::list_holdings_of_two_operators_under_other_urls` in `crates/vidalia/tests/cluster`).

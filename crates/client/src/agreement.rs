@@ -1,7 +1,12 @@
 //! Unproved answers, which count only when more operators give them than can be faulty.
 
 use serde::de::DeserializeOwned;
-use vidalia_types::{RegistryId, api::InfoResponse, hash_parts, queries::AnswerDigest};
+use vidalia_types::{
+    RegistryId,
+    api::{ErrorResponse, InfoResponse},
+    hash_parts,
+    queries::AnswerDigest,
+};
 
 use crate::{
     Client, ReadError,
@@ -33,8 +38,20 @@ impl Client {
         select: impl Fn(T) -> U,
     ) -> Result<U, ReadError> {
         let required_count = self.fetch_required_count().await?;
-        self.fetch_confirmed_json(path, select, |_| required_count)
-            .await
+        let mut result = self
+            .fetch_confirmed_json(path, select, |_| required_count)
+            .await;
+        if required_count > self.get_agreement_count()
+            && let Err(
+                ReadError::Refused(ErrorResponse { message: text, .. })
+                | ReadError::Unavailable { last_error: text },
+            ) = &mut result
+        {
+            *text += &format!(
+                "; {required_count} operators must agree, because the registry file differs from {INFO_PATH}"
+            );
+        }
+        result
     }
 
     /// Returns the least number of listed operators that includes an honest member of the current
@@ -47,7 +64,7 @@ impl Client {
             return Ok(confirmation_count);
         }
         if let Some(committee) = self.shared.committee.get_committee() {
-            return Ok(committee.count_required_answers(&listed_urls));
+            return Ok(committee.count_required_answers(&listed_urls, &self.shared.listed_ids));
         }
         let get_count = |_: &_| confirmation_count;
         let read = Read::from_path(INFO_PATH).without_refusals();
@@ -62,7 +79,8 @@ impl Client {
                 },
                 error => error,
             })?;
-        let required_count = committee.count_required_answers(&listed_urls);
+        let required_count =
+            committee.count_required_answers(&listed_urls, &self.shared.listed_ids);
         self.shared.committee.set_committee(committee);
         Ok(required_count)
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::sync::{Mutex, OnceCell};
-use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit};
+use vidalia_types::{BlsPublicKey, OperatorId, RegistryId, api::RegistryFile, get_fault_limit};
 use vidalia_verify::{GroupKey, Verifier};
 
 use crate::{
@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
+    /// The operator ids that the registry file states.
+    pub listed_ids: BTreeSet<OperatorId>,
     pub committee: CommitteeCache,
     pub time_floor: FloorCache,
     pub clock_offset: OffsetCache,
@@ -89,12 +91,13 @@ impl Client {
         group_key: &BlsPublicKey,
         api_urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, ConfigurationError> {
-        Self::from_transport(group_key, Transport::new(api_urls, &[])?)
+        Self::from_transport(group_key, Transport::new(api_urls, &[])?, BTreeSet::new())
     }
 
     fn from_transport(
         group_key: &BlsPublicKey,
         transport: Transport,
+        listed_ids: BTreeSet<OperatorId>,
     ) -> Result<Self, ConfigurationError> {
         let shared = Shared {
             driver: Driver::new(transport),
@@ -103,6 +106,7 @@ impl Client {
             coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
+            listed_ids,
             committee: CommitteeCache::default(),
             time_floor: FloorCache::default(),
             clock_offset: OffsetCache::default(),
@@ -129,6 +133,7 @@ impl Client {
         let client = Self::from_transport(
             &registry.group_public_key,
             Transport::new(api_urls, &registry.mirrors)?,
+            ids,
         )?;
         if let Some(registry_id) = registry.registry_id {
             let result = client.shared.registry_id.set(registry_id);

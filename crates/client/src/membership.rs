@@ -1,31 +1,53 @@
 //! The number of listed operators that includes an honest one, if the registry file is stale.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vidalia_types::{api::InfoResponse, get_fault_limit};
+use vidalia_types::{
+    OperatorId,
+    api::{InfoResponse, RegistryOperator},
+    get_fault_limit,
+};
 
 /// Time after which the committee is read again.
 const COMMITTEE_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The `api_url` of each member, without a trailing slash.
+/// The `api_url`, without a trailing slash, and the id of each member.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct MemberUrls(BTreeSet<String>);
+pub(crate) struct MemberUrls(BTreeMap<String, Option<OperatorId>>);
 
 impl MemberUrls {
     pub fn from_info(info: InfoResponse) -> Self {
-        let urls = info.operators.iter();
-        Self((urls.map(|member| member.api_url.trim_end_matches('/').to_owned())).collect())
+        let get_entry = |member: &RegistryOperator| {
+            (member.api_url.trim_end_matches('/').to_owned(), member.id)
+        };
+        Self(info.operators.iter().map(get_entry).collect())
     }
 
     /// Returns the number of `listed_urls` that must give an answer without a proof. A URL that no
-    /// member has counts as faulty, in addition to the faulty members.
-    pub fn count_required_answers(&self, listed_urls: &[String]) -> usize {
-        let foreign_count = listed_urls
+    /// member has counts as faulty, in addition to the faulty members. A file without any member's URL
+    /// reaches the operators under other names, so its `listed_ids` identify the members.
+    pub fn count_required_answers(
+        &self,
+        listed_urls: &[String],
+        listed_ids: &BTreeSet<OperatorId>,
+    ) -> usize {
+        let member_count = match listed_urls
             .iter()
-            .filter(|url| !self.0.contains(*url))
-            .count();
+            .filter(|url| self.0.contains_key(*url))
+            .count()
+        {
+            0 => listed_ids
+                .iter()
+                .filter(|id| self.0.values().any(|other| *other == Some(**id)))
+                .count(),
+            count => count,
+        };
+        let foreign_count = listed_urls.len() - member_count;
         (get_fault_limit(self.0.len()) + foreign_count + 1).clamp(
             get_fault_limit(listed_urls.len()) + 1,
             count_committee_confirmations(listed_urls.len()),

@@ -5,7 +5,8 @@ use vidalia_crypto::SigningKey;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, PublicKey, REQUEST_NAMESPACE, Receipt,
     ReceiptId, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
-    limits::FORMAT_VERSION, queries::TitleQuery,
+    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
+    queries::TitleQuery,
 };
 
 use crate::{
@@ -13,6 +14,20 @@ use crate::{
     freshness::MAX_LIVE_READ_DURATION,
     request::{SignedRequest, UnsignedRequest},
 };
+
+/// Returns whether the requests on a receipt with the block times `times_ms`, newest first, precede a
+/// call at `started_at_ms`. Unless `is_complete`, there are earlier ones.
+///
+/// A leader may date a block ahead, so the newest request may be that much later. One request cannot
+/// both end the signer's holding or pledge and give it another.
+fn precedes_call(times_ms: &[u64], is_complete: bool, started_at_ms: u64) -> bool {
+    match times_ms {
+        [newest_ms, ..] if *newest_ms <= started_at_ms => true,
+        [newest_ms, ..] if *newest_ms > started_at_ms + MAX_CLOCK_LEAD_MS => false,
+        [_, previous_ms, ..] => *previous_ms <= started_at_ms,
+        _ => is_complete,
+    }
+}
 
 impl Client {
     /// Signs a request with a random nonce that expires after `ClientOptions::request_lifetime`, by
@@ -139,9 +154,11 @@ impl Client {
             let page = self
                 .fetch_title_page(id, TitleQuery::default(), target)
                 .await;
-            page.is_ok_and(|(title, _)| {
-                (title.requests.last())
-                    .is_none_or(|entry| entry.request.block.timestamp_ms <= started_at_ms)
+            page.is_ok_and(|(title, walk)| {
+                let entries = title.requests.iter().rev();
+                let times_ms =
+                    Vec::from_iter(entries.map(|entry| entry.request.block.timestamp_ms));
+                precedes_call(&times_ms, walk.0.is_none(), started_at_ms)
             })
         };
         tokio::select! {
@@ -149,5 +166,22 @@ impl Client {
             true = check_title => Some(version),
             else => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allow_clock_lead_only_for_the_newest_request() {
+        let check = |times_ms: &[u64]| {
+            [true, false].map(|is_complete| precedes_call(times_ms, is_complete, 1_000))
+        };
+        assert_eq!(check(&[1_000, 1_000]), [true; 2]);
+        assert_eq!(check(&[1_500, 1_000]), [true; 2]);
+        assert_eq!(check(&[1_501, 0]), [false; 2]);
+        assert_eq!(check(&[1_002, 1_001, 0]), [false; 2]);
+        assert_eq!(check(&[1_400]), [true, false]);
     }
 }

@@ -18,6 +18,8 @@ use super::interruption::build_interruption_error;
 /// The size of the first batch. It takes 1 s at 64 kbit/s, and hedged copies share that link.
 const MIN_BATCH_BYTES: usize = 8 * 1024;
 const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+/// Half of the time for which an operator waits for a body.
+const TARGET_DURATION_MS: usize = 5_000;
 
 /// Submits the consecutive batches of one command.
 pub struct BatchSubmitter {
@@ -35,14 +37,12 @@ impl Default for BatchSubmitter {
     }
 }
 
-/// Returns the size of the batch after one of `byte_count` that took `duration`. An operator waits
-/// 10 s for a body, so the size stops growing well before that.
+/// Returns the size of the batch after one of `byte_count` that took `duration`.
 fn compute_next_bytes(byte_count: usize, duration: Duration) -> usize {
-    let next_bytes = match duration.as_millis() {
+    let next_bytes = match duration.as_millis() as usize {
         ..500 => byte_count * 4,
-        500..2_500 => byte_count * 2,
-        2_500..6_000 => byte_count,
-        _ => byte_count / 2,
+        // Hedges make the duration of a longer upload grow faster than its size.
+        duration_ms => (byte_count * TARGET_DURATION_MS / duration_ms).min(byte_count * 2),
     };
     next_bytes.clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
 }
@@ -114,5 +114,6 @@ mod tests {
     fn reach_largest_batch_despite_latency() {
         assert_eq!(simulate_batches(12_500, 100)[5].0, MAX_BATCH_BYTES);
         assert_eq!(simulate_batches(12_500, 2_000)[9].0, MAX_BATCH_BYTES);
+        assert_eq!(simulate_batches(12_500, 3_000)[14].0, MAX_BATCH_BYTES);
     }
 }

@@ -3,11 +3,12 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    fs::File,
+    fs::{File, TryLockError},
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     rc::Rc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -26,6 +27,10 @@ use vidalia_verify::{RequestProof, parse_large_document};
 
 use super::documents::files::{parse_replaced_file, write_compact_json};
 
+/// Longest wait for other processes that hold the lock on the file.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct RequestProofFile {
     /// Add a proof of the content and the outcome of each request to this file
@@ -37,7 +42,7 @@ pub struct RequestProofFile {
     save_error: Rc<RefCell<Option<String>>>,
 }
 
-/// Refuses a path that cannot be written or holds another kind of file, before a request is sent.
+/// Refuses a path that cannot be written or locked, or holds another kind of file, before a request is sent.
 fn parse_writable_path(text: &str) -> io::Result<PathBuf> {
     let path = std::path::absolute(text)?;
     OutputFile::create_file(&path, PUBLIC_MODE, &|path| {
@@ -45,6 +50,9 @@ fn parse_writable_path(text: &str) -> io::Result<PathBuf> {
         // `lock_proof_list` needs write access.
         File::options().append(true).open(path).map(drop)
     })?;
+    if path.is_file() {
+        lock_proof_list(&path)?;
+    }
     Ok(path)
 }
 
@@ -54,9 +62,22 @@ fn lock_proof_list(path: &Path) -> io::Result<Option<File>> {
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         return Ok(None);
     }
+    let started_at = Instant::now();
     loop {
         let file = File::options().append(true).create(true).open(path)?;
-        file.lock()?;
+        while let Err(error) = file.try_lock() {
+            match error {
+                TryLockError::WouldBlock if started_at.elapsed() < LOCK_TIMEOUT => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL)
+                }
+                TryLockError::WouldBlock => {
+                    let message =
+                        format!("another process holds a lock on the file after {LOCK_TIMEOUT:?}");
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+                }
+                TryLockError::Error(error) => return Err(error),
+            }
+        }
         // The previous holder of the lock may have renamed another file to `path`.
         if file.metadata()?.ino() == path.metadata()?.ino() {
             return Ok(Some(file));

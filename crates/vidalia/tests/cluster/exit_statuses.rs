@@ -43,3 +43,12 @@ fn exit_with_4_if_standard_output_is_full() {
         .status();
     assert!(status.unwrap().success());
 }
+
+#[test]
+fn refuse_output_that_another_process_keeps_locked() {
+    let workspace = Workspace::create();
+    let file = std::fs::File::create(workspace.get_path("proofs.json")).unwrap();
+    file.lock().unwrap();
+    let command = "transfer-file sales.csv --registry absent --key key --output proofs.json";
+    workspace.check_failure(command, 2, "another process holds a lock");
+}

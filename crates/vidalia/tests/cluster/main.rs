@@ -31,6 +31,7 @@ mod proofs;
 mod read_budget;
 mod rebuild;
 mod recovery;
+mod registry_files;
 mod reruns;
 mod runbook;
 mod serving_state;

@@ -2,16 +2,12 @@
 
 use std::time::Duration;
 
-use axum::{Router, http::StatusCode, routing::get};
-use serde_json::{Value, json};
-use vidalia_client::{Client, ClientOptions, RequestLookup, get_unix_ms};
+use serde_json::Value;
+use vidalia_client::{Client, ClientOptions, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
-use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId, RequestId};
+use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId};
 
-use crate::{
-    faulty_operator::{start_proxy, start_server},
-    harness::TestCluster,
-};
+use crate::{faulty_operator::start_proxy, harness::TestCluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_pledge_that_is_newer_than_a_delayed_release() {
@@ -91,34 +87,4 @@ async fn report_outcome_of_request_whose_proof_no_operator_keeps() {
     assert_eq!(found["outcome"], "committed");
     let found = workspace.check_command(&format!("{lookup} {}", "0".repeat(64)), 3);
     assert_eq!(found["outcome"], "unknown");
-}
-
-/// The operator is faulty, and has supplied a registry file with the true key and only its own URL.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: forged list of operators")]
-async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
-    let cluster = TestCluster::start().await;
-    let written = cluster
-        .workspace
-        .check_write(1, "transfer --receipt 1 --to 2", 0);
-    let id: RequestId = serde_json::from_value(written["request_id"].clone()).unwrap();
-    let history = json!({"result": null, "first_timestamp_ms": 0, "last_timestamp_ms": u64::MAX});
-    let refusal = json!({"code": "not_found", "message": "no result"});
-    let router = Router::new()
-        .route(
-            &format!("/v1/requests/{id}/history"),
-            get(history.to_string()),
-        )
-        .fallback((StatusCode::NOT_FOUND, refusal.to_string()));
-    let client = Client::new(
-        &cluster.registry.group_public_key,
-        [start_server(router).await],
-    );
-    let expiry_ms = written["acknowledgment"]["result"]["expires_at_ms"].as_u64();
-    let lookup = client.unwrap().find_request(&id, expiry_ms).await;
-    assert_ne!(
-        lookup,
-        Ok(RequestLookup::Expired),
-        "known issue: forged list of operators"
-    );
 }
