@@ -23,6 +23,9 @@ revision, which lost blocks can cause.
 `resume_signer_of_lost_blocks_from_an_empty_disk_after_a_switch` in
 `crates/simulator/tests/serving/restarts/loss_restarts.rs`.
 
+The original script imitates an outage by moving the clocks forward, which a node now ignores across a start. A copy that also
+deletes `clock.json`, as a reboot would outdate it, passes.
+
 ## Cost
 
 None.
