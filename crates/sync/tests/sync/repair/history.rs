@@ -119,6 +119,7 @@ fn backfill_history_with_a_third_of_peers_faulty() {
         network.run_until(&mut client, |_, client| client.has_required_history());
         disk.files.lose_power(seed);
         check_history(&disk.open_log().get_reader(), &SOURCE.log.get_reader(), 1);
+        network.run_until(&mut client, |_, client| client.is_history_complete());
     }
 }
 
@@ -139,6 +140,11 @@ fn backfill_history_from_one_honest_holder() {
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
+    // An offline member may hold more.
+    network.run_for(&mut client, 60_000);
+    assert!(!client.is_history_complete());
+    (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Honest);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
 }
 
 #[test]
@@ -187,6 +193,7 @@ fn backfill_checkpoints_that_quicker_peers_withhold() {
     serve_log(&mut network, 8, &partial_log);
     network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
 }
 
 #[test]
@@ -198,6 +205,7 @@ fn fetch_checkpoints_before_completion_although_the_log_has_no_later_one() {
         let mut network = Network::new(&SOURCE, &[], 0);
         network.run_until(&mut client, |_, client| client.has_required_history());
         check_history(&log, &SOURCE.log.get_reader(), 1);
+        network.run_until(&mut client, |_, client| client.is_history_complete());
     }
 }
 
@@ -205,18 +213,18 @@ fn fetch_checkpoints_before_completion_although_the_log_has_no_later_one() {
 fn complete_after_executing_unsigned_periods_only_when_a_quorum_has_answered() {
     let (_, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[], 0);
-    network.run_until(&mut client, |_, client| client.has_required_history());
+    network.run_until(&mut client, |_, client| client.is_history_complete());
     let (block, _) = log.read_block(log.get_last_height()).unwrap().unwrap();
     client.record_execution(block.timestamp_ms + PERIOD_MS);
-    assert!(client.has_required_history());
+    assert!(client.has_required_history() && client.is_history_complete());
 
     client.record_execution(block.timestamp_ms + 200 * PERIOD_MS);
     for behavior in [Offline, Honest] {
-        assert!(!client.has_required_history());
+        assert!(!client.has_required_history() && !client.is_history_complete());
         (network.servers.values_mut()).for_each(|server| server.1 = behavior);
         network.run_for(&mut client, 10_000);
     }
-    assert!(client.has_required_history());
+    assert!(client.has_required_history() && client.is_history_complete());
 }
 
 #[test]
@@ -228,10 +236,11 @@ fn fetch_checkpoints_of_caught_up_blocks_from_holder_that_returns_later() {
     behaviors[0] = Offline;
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     network.run_for(&mut client, 60_000);
-    assert!(client.has_required_history());
+    assert!(client.has_required_history() && !client.is_history_complete());
     network.servers.values_mut().next().unwrap().1 = Honest;
     network.run_for(&mut client, 60_000);
     check_history(&log, &SOURCE.log.get_reader(), 1);
+    assert!(client.is_history_complete());
 }
 
 /// A client to which the operators 1 to 3 answer each request for a page with one block.
@@ -302,6 +311,7 @@ fn wait_for_claims_again_after_each_short_page() {
     network.servers.get_mut(&OperatorId(9)).unwrap().1 = Delay(300);
     network.run_until(&mut client, |_, pages| pages.client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
+    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
 }
 
 /// A client to which the operators 1 to 3 answer each request for a page with `bytes`.
@@ -353,6 +363,7 @@ fn refuse_page_with_frontier_of_the_greatest_height() {
     network.run_until(&mut client, |_, pages| pages.client.has_required_history());
     assert!(client.replaced_count > 0);
     check_history(&log, &source_log, 1);
+    network.run_until(&mut client, |_, pages| pages.client.is_history_complete());
 }
 
 #[test]
@@ -362,6 +373,11 @@ fn backfill_as_far_as_peers_keep_history() {
     serve_log(&mut network, 9, &copy_disk(|height, _| height >= 100).1);
     network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 100);
+    // An offline member may hold more.
+    network.run_for(&mut client, 60_000);
+    assert!(!client.is_history_complete());
+    (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Honest);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
 }
 
 #[test]
@@ -383,7 +399,7 @@ fn report_incomplete_history_until_quorum_denies_having_it() {
     assert!(!client.has_required_history());
     network.servers.values_mut().last().unwrap().1 = Deny;
     network.run_for(&mut client, 30_000);
-    assert!(client.has_required_history());
+    assert!(client.has_required_history() && !client.is_history_complete());
 }
 
 #[test]
@@ -400,6 +416,7 @@ fn prove_history_of_log_format_1_from_one_holder() {
     serve_log(&mut network, 9, &holder_disk.open_log().get_reader());
     network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &SOURCE.log.get_reader(), 1);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
 }
 
 #[test]
@@ -430,6 +447,7 @@ fn accept_unprovable_records_only_from_more_than_f_peers() {
     (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Honest);
     network.run_until(&mut client, |_, client| client.has_required_history());
     check_history(&log, &honest_log, 100);
+    network.run_until(&mut client, |_, client| client.is_history_complete());
 }
 
 #[test]
@@ -458,7 +476,7 @@ fn repair_corrupt_terms_and_history_that_no_client_reads() {
 fn repair_backfilled_segment_that_no_client_reads() {
     let (disk, log, mut client) = start_synced_client();
     let mut network = Network::new(&SOURCE, &[], 0);
-    network.run_until(&mut client, |_, client| client.has_required_history());
+    network.run_until(&mut client, |_, client| client.is_history_complete());
     let get_length =
         |name: &String| (disk.files.open_file(name).unwrap().unwrap().get_length()).unwrap();
     let names = disk.files.list_files().unwrap().into_iter();
