@@ -41,7 +41,7 @@ import {
   type SignedState,
   type SiteProof,
 } from "./formats.js";
-import { FreshReader, type ProofOptions } from "./freshness.js";
+import { FreshReader, type ProofOptions, isUnchangedSince } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
@@ -123,7 +123,7 @@ export class Client {
     );
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
-    this.#roster = new Roster(this.#pool);
+    this.#roster = new Roster(this.#pool, this.registry.operators);
     this.#finder = new RequestFinder(this.#pool, this.#roster, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
@@ -479,8 +479,8 @@ export class Client {
       ignoreFailedRead,
     );
     if (earlier?.receipt.version === version) return version;
-    const change = await this.#documents.fetchLastChange(receipt, period);
-    return change === undefined || change.timestamp_ms <= unixMs ? version : undefined;
+    const timesMs = await this.#documents.fetchChangeTimes(receipt, period);
+    return isUnchangedSince(timesMs, unixMs) ? version : undefined;
   }
 
   async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {

@@ -1,6 +1,5 @@
 /** Fetches request, title, batch and portfolio proofs, which can take several responses. */
 
-import type { Change } from "./changes.js";
 import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { RefusedError, UnavailableError, VerifyError, checkEqual } from "./errors.js";
 import type { Freshness, Integer } from "./expectation.js";
@@ -104,9 +103,18 @@ export class DocumentReader {
     return checkTitle({ ...page, current, requests: pages.reverse().flat() });
   }
 
-  /** Returns the change that produced the version at `period`, or none for a genesis version. */
-  async fetchLastChange(receipt: bigint, period: bigint): Promise<Change | undefined> {
-    return (await this.#fetchTitlePage(receipt, { period })).changes.at(-1);
+  /** Returns the block times of the last requests of the title at `period`, oldest first. */
+  async fetchChangeTimes(receipt: bigint, period: bigint): Promise<bigint[]> {
+    const { page, reached } = await this.#fetchTitlePage(receipt, { period });
+    const entries = [...page.requests];
+    if (reached && entries.length === 1) {
+      const end = {
+        version: reached.version,
+        height: (entries[0] as TitleEntry).request.block.height,
+      };
+      entries.unshift(...(await this.#fetchTitlePage(reached.id, { period }, end)).page.requests);
+    }
+    return entries.map(({ request }) => request.block.timestamp_ms);
   }
 
   async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {
@@ -218,7 +226,7 @@ export class DocumentReader {
       const page = TITLE_PROOF.parseValue(response, "proof");
       const period = selectPeriod(page.current.checkpoint.period);
       this.verifier.verifyReceiptProof(page.current, { receipt, period });
-      return { page, ...checkTitlePage(page, end?.version) };
+      return { page, reached: checkTitlePage(page, end?.version).reached };
     });
   }
 }

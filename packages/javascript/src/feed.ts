@@ -84,11 +84,8 @@ async function fetchAgreedPage(
   lastHeight: bigint,
 ): Promise<ChangePage> {
   const path = `${buildPath(query)}&last_height=${lastHeight}`;
-  const requiredCount = await roster.fetchRequiredCount();
-  const digest = await pool.fetchAgreedValue(
-    `${path}&digest=true`,
-    (response) => HASH.parseValue(getField(response, "digest"), "digest"),
-    () => requiredCount,
+  const digest = await roster.fetchAgreedValue(`${path}&digest=true`, (response) =>
+    HASH.parseValue(getField(response, "digest"), "digest"),
   );
   return pool.runExchange({
     path,

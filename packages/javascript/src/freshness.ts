@@ -57,6 +57,15 @@ function getMaximum(...values: bigint[]): bigint {
   return values.reduce((left, right) => (left > right ? left : right));
 }
 
+/**
+ * Returns whether the last of the ascending block times counts as before `unixMs`. A leader may date
+ * one change too late. Losing a role and gaining it again takes two.
+ */
+export function isUnchangedSince(changeTimesMs: readonly bigint[], unixMs: number): boolean {
+  const [previousMs, lastMs] = [changeTimesMs.at(-2) ?? 0n, changeTimesMs.at(-1) ?? 0n];
+  return previousMs <= unixMs && lastMs <= unixMs + MAX_CLOCK_LEAD_MS;
+}
+
 /** Reads checkpoints and proofs that are never older than what it has seen before. */
 export class FreshReader {
   readonly #pool: OperatorPool;

@@ -61,14 +61,12 @@ export class RequestFinder {
     const acknowledged = await Promise.all(
       requests.map(([id]) => this.#findAcknowledgment(id, firstDeadlineMs)),
     );
-    let requiredCount: Promise<number> | undefined;
     const deadlineMs = startedAtMs + timeoutMs;
     return Promise.all(
       requests.map(async (request, index) => {
         if (acknowledged[index]) return acknowledged[index];
         try {
-          requiredCount ??= this.roster.fetchRequiredCount(deadlineMs);
-          return await this.#searchHistory(request, await requiredCount, deadlineMs);
+          return await this.#searchHistory(request, deadlineMs);
         } catch (error) {
           if (error instanceof RefusedError) return { outcome: "unknown" as const };
           if (error instanceof UnavailableError) return error;
@@ -93,16 +91,12 @@ export class RequestFinder {
       .catch(() => undefined);
   }
 
-  #searchHistory(
-    [id, expiresAtMs]: RequestQuery,
-    requiredCount: number,
-    deadlineMs: number,
-  ): Promise<RequestLookup> {
-    return this.pool.fetchAgreedValue(
+  #searchHistory([id, expiresAtMs]: RequestQuery, deadlineMs: number): Promise<RequestLookup> {
+    return this.roster.fetchAgreedValue(
       `/v1/requests/${id}/history`,
       (history) => classifyHistory(history, expiresAtMs),
       // Faulty operators and one that has pruned its history must not hide what the others know.
-      ({ outcome }) => (outcome === "unknown" ? this.pool.quorum : requiredCount),
+      ({ outcome }) => outcome === "unknown",
       deadlineMs,
     );
   }

@@ -6,7 +6,9 @@ export const MAX_PAGE_REQUESTS = 400;
 export const MIN_PAGE_BYTES = 2_048;
 /** In hex, half a second at 2 Mbit/s. */
 export const MAX_PAGE_BYTES = 62_500;
+/** The time that an upload may add to the latency of a call. */
 const TARGET_UPLOAD_MS = 1_000;
+const MAX_LATENCY_MS = 4_000;
 const TARGET_STORAGE_MS = 1_000;
 const MAX_GROWTH_FACTOR = 8;
 /** In hex, 192 kbit/s. */
@@ -23,6 +25,7 @@ export function countBytes(requests: readonly SignedRequest[]): number {
 
 export class PageSizer {
   #limitCount = MAX_PAGE_REQUESTS;
+  #latencyMs = 0;
 
   constructor(private limitBytes: number) {}
 
@@ -82,7 +85,10 @@ export class PageSizer {
 
   /** `durationMs` is the time from the start of a call to its response head. */
   recordUpload(byteCount: number, durationMs: number): void {
-    const factor = Math.min(TARGET_UPLOAD_MS / durationMs, MAX_GROWTH_FACTOR);
+    // Smaller pages cannot shorten the duration of one that has about the minimum size.
+    if (byteCount < 2 * MIN_PAGE_BYTES || durationMs < this.#latencyMs)
+      this.#latencyMs = Math.min(durationMs, MAX_LATENCY_MS);
+    const factor = Math.min((this.#latencyMs + TARGET_UPLOAD_MS) / durationMs, MAX_GROWTH_FACTOR);
     const limitBytes = (factor > 1 ? Math.max : Math.min)(this.limitBytes, factor * byteCount);
     this.limitBytes = Math.min(Math.max(limitBytes, MIN_PAGE_BYTES), MAX_PAGE_BYTES);
   }

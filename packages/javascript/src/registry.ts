@@ -9,7 +9,7 @@ const MAX_OPERATORS = 128;
 export interface Registry {
   readonly group_public_key: string;
   readonly registry_id?: string;
-  readonly operators: readonly { readonly api_url: string }[];
+  readonly operators: readonly { readonly api_url: string; readonly id?: number }[];
   /** Untrusted caches, which the client prefers for checkpoints and proofs. */
   readonly mirrors?: readonly { readonly api_url: string }[];
 }
@@ -56,7 +56,12 @@ function parseValue(value: unknown): Registry {
     ...(registryId !== null && {
       registry_id: HASH.parseValue(registryId, "registry.registry_id"),
     }),
-    operators: apiUrls.map((api_url) => ({ api_url })),
+    operators: apiUrls.map((api_url, index) => {
+      const id = getField((operators as unknown[])[index], "id");
+      return typeof id === "number" || typeof id === "bigint"
+        ? { api_url, id: Number(id) }
+        : { api_url };
+    }),
     ...(mirrors.length > 0 && { mirrors: mirrorUrls.map((api_url) => ({ api_url })) }),
   };
 }

@@ -12,6 +12,7 @@ import { AccountKey, Client, type ClientOptions, Verifier } from "vidalia-client
 
 import { DocumentReader } from "../src/document-reader.js";
 import type { ProofRoute } from "../src/freshness.js";
+import { MIN_PAGE_BYTES, PageSizer, countBytes } from "../src/page-sizer.js";
 import { Semaphore } from "../src/semaphore.js";
 import { NOW_MS, REQUEST, createClient, respondNever } from "./mock-client.js";
 import { VECTORS, getDocument } from "./vectors.js";
@@ -121,4 +122,14 @@ test("record pages concurrently, and size them by the recorder", async (context)
   const client = await createBatchClient(context, receiveBody, { recordRequest });
   await client.submitRequests(Array.from({ length: 600 }, () => ({ ...REQUEST })));
   assert.ok(maxOpenCount > 1 && maxPageLength <= 60, `${maxOpenCount}, ${maxPageLength}`);
+});
+
+test("reach full pages despite a constant latency", () => {
+  const [sizer, requests] = [
+    new PageSizer(MIN_PAGE_BYTES),
+    Array.from({ length: 400 }, () => REQUEST),
+  ];
+  for (let round = 0; round < 15; round++)
+    sizer.recordUpload(countBytes(sizer.selectPage(requests)), 2_500);
+  assert.equal(sizer.selectPage(requests).length, 400);
 });

@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { Client } from "vidalia-client";
 
+import { isUnchangedSince } from "../src/freshness.js";
 import {
   NOW_MS,
   PROOF,
@@ -157,4 +158,37 @@ test("refuse the old proof of a faulty operator with a slow clock", async (conte
   const honest = routeByPath({ [path]: refuseWith("not_ready"), ...reportTime(NOW_MS + 30_000) });
   const client = await createClient(context, [faulty, honest, honest, honest], 3_000);
   await assert.rejects(client.fetchProof({ receipt: 2 }), { name: "UnavailableError" });
+});
+
+test("identify members under other URLs by their ids", async (context) => {
+  for (const [firstMember, expected] of [
+    [0, /^expired$/],
+    [1, /differs from/],
+  ] as const) {
+    const members = [0, 1, 2, 3].map((index) => ({
+      id: firstMember + index,
+      api_url: `https://${index}.example`,
+    }));
+    const behaviors = members.map((_, index) =>
+      routeByPath({
+        "/v1/info": respondWith(JSON.stringify({ operators: members })),
+        [`${REQUEST_PATH}/history`]: index < 2 ? reportHistory(0) : refuseWith("not_ready"),
+      }),
+    );
+    const registry = await startOperators(context, behaviors);
+    const operators = registry.operators.map((operator, id) => ({ ...operator, id }));
+    const client = new Client({ ...registry, operators }, { timeoutMs: 3_000 });
+    assert.match(
+      await client.findRequest(REQUEST).then(({ outcome }) => outcome, String),
+      expected,
+    );
+  }
+});
+
+test("allow one change for the clock lead of a leader", () => {
+  const cases = [[], [0n], [500n], [0n, 500n], [501n], [1n, 2n]];
+  assert.deepEqual(
+    cases.map((timesMs) => isUnchangedSince(timesMs, 0)),
+    [true, true, true, true, false, false],
+  );
 });

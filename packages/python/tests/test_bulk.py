@@ -1,5 +1,6 @@
 """Bulk work progresses past slow signers, links and mirrors, and ends in time."""
 
+import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,7 @@ from vidalia import (
     UnknownOutcomeError,
     VerifyError,
 )
+from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 
 SIGNING_ROUTES: Routes = {
     "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
@@ -162,3 +164,11 @@ def test_record_pages_concurrently_and_size_them_by_recorder() -> None:
         registry = build_registry([start_operator(stack, answer_call)])
         Client(registry, record_request=record_slowly).submit_requests(requests)
     assert max(page_lengths) <= 50
+
+
+def test_reach_full_pages_despite_constant_latency() -> None:
+    sizer = PageSizer(MIN_PAGE_BYTES)
+    for _ in range(15):
+        page = sizer.take_page(itertools.repeat(REQUEST))
+        sizer.record_upload(len(page) * len(REQUEST.encoding), 2.5)
+    assert len(page) == MAX_PAGE_REQUESTS

@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -17,12 +18,15 @@ from mock_operators import (
     build_acknowledgment,
     build_refusal,
     build_refused_status,
+    build_registry,
     report_members,
     report_time,
+    start_operator,
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import TEXTS
-from vidalia import RefusedError, SignedRequest, UnavailableError, UnknownOutcomeError
+from vidalia import Client, RefusedError, SignedRequest, UnavailableError, UnknownOutcomeError
+from vidalia.freshness import is_unchanged_since
 
 HISTORY_PATH = f"/v1/requests/{REQUEST.id.hex()}/history"
 
@@ -123,3 +127,30 @@ def test_refuse_old_proof_of_faulty_operator_with_slow_clock(create_client: Clie
     )
     with pytest.raises(UnavailableError):
         client.fetch_proof(2)
+
+
+@pytest.mark.parametrize(("first_member", "expected"), [(0, "expired"), (1, "differs from")])
+def test_identify_members_under_other_urls_by_id(first_member: int, expected: str) -> None:
+    members = [
+        {"id": first_member + index, "api_url": f"https://{index}.example"} for index in range(4)
+    ]
+    info: Routes = {"/v1/info": [(200, json.dumps({"operators": members}))]}
+    with ExitStack() as stack:
+        operators = [
+            {"id": index, "api_url": start_operator(stack, info | {HISTORY_PATH: [reply]})}
+            for index, reply in enumerate([build_history(0)] * 2 + [NOT_READY] * 2)
+        ]
+        client = Client({**build_registry([]), "operators": operators}, timeout_s=3)
+        try:
+            actual: str = client.find_request(REQUEST).outcome
+        except UnavailableError as error:
+            actual = str(error)
+    assert expected in actual
+
+
+@pytest.mark.parametrize(
+    ("offsets_ms", "expected"),
+    [([], True), ([0], True), ([500], True), ([0, 500], True), ([501], False), ([1, 2], False)],
+)
+def test_allow_one_change_for_clock_lead_of_leader(offsets_ms: list[int], expected: bool) -> None:
+    assert is_unchanged_since([NOW_MS + offset for offset in offsets_ms], NOW_MS) == expected

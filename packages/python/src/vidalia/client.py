@@ -37,7 +37,7 @@ from vidalia.formats import (
     ReceiptProof,
     SiteProof,
 )
-from vidalia.freshness import FreshReader, ProofRoute
+from vidalia.freshness import FreshReader, ProofRoute, is_unchanged_since
 from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
@@ -100,7 +100,7 @@ class Client:
             timeout_s,
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
-        self._roster = Roster(self._pool)
+        self._roster = Roster(self._pool, self.registry.operator_ids)
         self._finder = RequestFinder(self._pool, self._roster, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
@@ -446,8 +446,7 @@ class Client:
                 earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
                 if earlier.receipt.version == version:
                     return version
-            change = self._documents.fetch_last_change(receipt, period)
-            if change is None or change.timestamp_ms <= unix_ms:
+            if is_unchanged_since(self._documents.fetch_change_times(receipt, period), unix_ms):
                 return version
         return None
 

@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
-from vidalia.changes import Change
 from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
 from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_equal
 from vidalia.failover.driver import OperatorPool
@@ -75,13 +74,13 @@ class DocumentReader:
 
     def fetch_title(self, receipt: int, period: int | None) -> Title:
         schedule = _MirrorSchedule()
-        page, _, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
+        page, reached = self._fetch_title_page(U64_CODEC.parse_value(receipt, "receipt"), period)
         current, pages = page.current, [list(page.requests)]
         period, is_period_used = current.checkpoint.period, True
         while reached:
             later = pages[-1][0]
             try:
-                page, _, reached = self._fetch_title_page(
+                page, reached = self._fetch_title_page(
                     reached.id,
                     period,
                     reached.version,
@@ -100,10 +99,15 @@ class DocumentReader:
         requests = tuple(entry for entries in reversed(pages) for entry in entries)
         return check_title(replace(page, current=current, requests=requests))
 
-    def fetch_last_change(self, receipt: int, period: int) -> Change | None:
-        """Returns the change that produced the version at `period`, or None for a genesis one."""
-        changes = self._fetch_title_page(receipt, period)[1]
-        return changes[-1] if changes else None
+    def fetch_change_times(self, receipt: int, period: int) -> list[int]:
+        """Returns the block times of the last requests of the title at `period`, oldest first."""
+        page, reached = self._fetch_title_page(receipt, period)
+        requests = page.requests
+        if reached and len(requests) == 1:
+            height = requests[0].request.block.height
+            earlier = self._fetch_title_page(reached.id, period, reached.version, height)[0]
+            requests = earlier.requests + requests
+        return [entry.request.block.timestamp_ms for entry in requests]
 
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})
@@ -191,15 +195,15 @@ class DocumentReader:
         last_height: int = 0,
         *,
         allows_mirrors: bool = True,
-    ) -> tuple[TitleProof, list[Change], VersionedReceipt | None]:
+    ) -> tuple[TitleProof, VersionedReceipt | None]:
         def verify_page(
             document: Mapping[str, object], period: int
-        ) -> tuple[TitleProof, list[Change], VersionedReceipt | None]:
+        ) -> tuple[TitleProof, VersionedReceipt | None]:
             page = parse_struct(TitleProof, document, "proof")
             self._verifier.verify_receipt_proof(
                 require_object(document["current"]), receipt=receipt, period=period
             )
-            return page, *check_title_page(page, version)
+            return page, check_title_page(page, version)[1]
 
         route = ProofRoute(
             f"/v1/receipts/{receipt}/title",

@@ -74,11 +74,9 @@ def _fetch_agreed_page(
     pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
 ) -> ChangePage:
     path += f"&last_height={last_height}"
-    required_count = roster.fetch_required_count()
-    digest = pool.fetch_agreed_value(
+    digest = roster.fetch_agreed_value(
         f"{path}&digest=true",
         lambda response: HASH_CODEC.parse_value(get_field(response, "digest"), "digest"),
-        lambda _: required_count,
     )
 
     def accept_response(content: object, _: str) -> ChangePage:

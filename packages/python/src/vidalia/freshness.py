@@ -1,7 +1,7 @@
 """The period that a read requires, and what a wrong clock does to it."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
 from threading import Lock
@@ -50,6 +50,15 @@ class ProofRoute:
 _LATEST_CHECKPOINT = ProofRoute(
     "/v1/checkpoints/latest", checkpoint_fields=(), traffic="checkpoint"
 )
+
+
+def is_unchanged_since(change_times_ms: Sequence[int], unix_ms: int) -> bool:
+    """Returns whether the last of the ascending block times counts as before `unix_ms`.
+
+    A leader may date one change too late. Losing a role and gaining it again takes two.
+    """
+    *_, previous_ms, last_ms = 0, 0, *change_times_ms
+    return previous_ms <= unix_ms and last_ms <= unix_ms + _MAX_CLOCK_LEAD_MS
 
 
 class FreshReader:

@@ -104,12 +104,11 @@ class RequestFinder:
         self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
     ) -> RequestLookup | UnavailableError:
         try:
-            required_count = self._roster.fetch_required_count(deadline_ms)
-            return self._pool.fetch_agreed_value(
+            return self._roster.fetch_agreed_value(
                 f"/v1/requests/{request_id.hex()}/history",
                 lambda history: _classify_history(history, expires_at_ms),
                 # Faulty operators and one that has pruned must not hide what others know.
-                lambda lookup: self._pool.quorum if lookup.outcome == "unknown" else required_count,
+                lambda lookup: lookup.outcome == "unknown",
                 deadline_ms,
             )
         except RefusedError:

@@ -13,6 +13,8 @@ MIN_PAGE_BYTES = 2_048
 MAX_PAGE_BYTES = 62_500
 """In hex, half a second at 2 Mbit/s."""
 _TARGET_UPLOAD_S = 1
+"""The time that an upload may add to the latency of a call."""
+_MAX_LATENCY_S = 4
 _TARGET_STORAGE_S = 1
 _MAX_GROWTH_FACTOR = 8
 _SLOW_UPLINK_BYTES_PER_S = 12_000
@@ -24,6 +26,7 @@ _MAX_FILLING_S = 2
 class PageSizer:
     def __init__(self, limit_bytes: float) -> None:
         self._limit_bytes, self._limit_count = limit_bytes, MAX_PAGE_REQUESTS
+        self._latency_s = 0.0
 
     def take_page(self, entries: Iterator[T]) -> list[T]:
         """Takes no entry that is not in the page. The last one may exceed the limit of bytes."""
@@ -47,7 +50,11 @@ class PageSizer:
 
     def record_upload(self, byte_count: int, duration_s: float) -> None:
         """`duration_s` is the time from the start of a call to its response head."""
-        factor = _TARGET_UPLOAD_S / max(duration_s, _TARGET_UPLOAD_S / _MAX_GROWTH_FACTOR)
+        # Smaller pages cannot shorten the duration of one that has about the minimum size.
+        if byte_count < 2 * MIN_PAGE_BYTES or duration_s < self._latency_s:
+            self._latency_s = min(duration_s, _MAX_LATENCY_S)
+        target_s = self._latency_s + _TARGET_UPLOAD_S
+        factor = target_s / max(duration_s, target_s / _MAX_GROWTH_FACTOR)
         select_limit = max if factor > 1 else min
         limit_bytes = select_limit(self._limit_bytes, factor * byte_count)
         self._limit_bytes = min(max(limit_bytes, MIN_PAGE_BYTES), MAX_PAGE_BYTES)
