@@ -7,7 +7,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
-use vidalia_types::DecodeError;
+use vidalia_types::{Channel, DecodeError};
 
 use super::{
     frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
@@ -28,6 +28,8 @@ const SHORT_RECORD_BYTES: usize = 1024;
 /// Limit of `excess_bytes`: one incomplete record and 37 key updates. rustls updates its key once
 /// in `2^24` records.
 const MAX_EXCESS_BYTES: usize = 17 * 1024;
+/// `TC_PRIO_INTERACTIVE`, the highest `SO_PRIORITY` that needs no capability.
+const CONTROL_PRIORITY: u32 = 6;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +73,16 @@ pub fn select_bbr(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_congestion(b"bbr")
 }
 
+/// Lets the packets of a control `channel` leave this machine before all others, including those of the API.
+fn set_socket_priority(socket: &impl AsFd, channel: Channel) -> io::Result<()> {
+    match channel {
+        Channel::Control | Channel::ControlCopy => {
+            socket2::SockRef::from(socket).set_priority(CONTROL_PRIORITY)
+        }
+        Channel::Lane | Channel::Bulk => Ok(()),
+    }
+}
+
 /// A TLS connection that is registered for edge-triggered readiness.
 pub struct Connection {
     socket: TcpStream,
@@ -101,6 +113,8 @@ impl Connection {
     ) -> io::Result<Self> {
         // `doctor` reports a kernel without BBR.
         select_bbr(&session.socket).ok();
+        // A sandbox may lack the option, and the pacing of responses does not depend on it.
+        set_socket_priority(&session.socket, session.channel).ok();
         let (mut socket, mut tls) = (TcpStream::from_std(session.socket), session.tls);
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));

@@ -19,6 +19,8 @@ use tokio::{
 
 /// Shorter than the second SYN retransmission, so that a healed partition is noticed within 1 s.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// One attempt stays open for this long beside the short ones, for networks with longer round trips.
+const SLOW_CONNECT_TIMEOUT: Duration = Duration::from_millis(4_500);
 /// Time between the attempts at two addresses of one name, as in RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const MAX_ATTEMPTS: u32 = 4;
@@ -33,6 +35,25 @@ type LookupResult = Option<Result<Vec<SocketAddr>, String>>;
 struct Lookup {
     started_at: Instant,
     result: watch::Receiver<LookupResult>,
+}
+
+/// Returns the first result of `connect`. It is called again after each `CONNECT_TIMEOUT`, while the
+/// first call continues.
+async fn connect_with_retries<T, F: Future<Output = io::Result<T>>>(
+    connect: impl Fn() -> F,
+) -> io::Result<T> {
+    let retries = async {
+        sleep(CONNECT_TIMEOUT).await;
+        loop {
+            if let Ok(result) = timeout(CONNECT_TIMEOUT, connect()).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = timeout(SLOW_CONNECT_TIMEOUT, connect()) => result?,
+        result = retries => result,
+    }
 }
 
 /// Connects to `host:port` addresses. A lookup cannot be cancelled, so each name has at most one,
@@ -73,7 +94,7 @@ impl Dialer {
         let attempts = (0..MAX_ATTEMPTS).zip(addresses).map(|(index, address)| {
             Box::pin(async move {
                 sleep(index * ATTEMPT_DELAY).await;
-                timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?
+                connect_with_retries(|| TcpStream::connect(address)).await
             })
         });
         Ok(select_ok(attempts).await?.0)
@@ -159,6 +180,15 @@ mod tests {
             parse_addresses(name)
         });
         dialer.connect_socket(&name).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connect_over_round_trip_that_outlasts_connect_timeout() {
+        let connect = || async {
+            sleep(CONNECT_TIMEOUT + ATTEMPT_DELAY).await;
+            Ok(())
+        };
+        connect_with_retries(connect).await.unwrap();
     }
 
     #[tokio::test]

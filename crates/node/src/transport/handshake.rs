@@ -24,7 +24,8 @@ use super::{
 };
 use crate::listener::{accept_connection, configure_socket};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the two round trips of a handshake whenever an established connection would survive.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose sent data stays unacknowledged for this long. Without it,
 /// exponential retransmission backoff would prolong a partition after it has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);

@@ -2,6 +2,7 @@
 
 mod buffers;
 mod rate_limits;
+mod slow_links;
 
 use std::io::{Read, Write};
 
