@@ -20,7 +20,9 @@ pub(crate) struct Backoff {
     next_decay_ms: u64,
     /// Members that have returned under an increased timeout since commits were last fast.
     returned_members: BTreeSet<usize>,
-    /// Set from such a return until it restores the timeout.
+    /// Whether most round trips have been long under an increased timeout since then.
+    has_seen_slow_majority: bool,
+    /// Set from such a return or such round trips until it restores the timeout.
     is_reset_pending: bool,
     is_network_slow: bool,
 }
@@ -66,6 +68,14 @@ impl Backoff {
             && self.returned_members.insert(member)
         {
             self.is_reset_pending = true;
+        }
+    }
+
+    /// Requests a reset if `round_trip_ms` to most members is long. Once it is short to a quorum again, a
+    /// faulty leader gives no commits that would restore the timeout. This happens only once.
+    pub fn record_majority_round_trip(&mut self, timing: &Timing, round_trip_ms: u64) {
+        if round_trip_ms > timing.round_trip_ms.end && self.failure_count > FREE_FAILURES {
+            self.is_reset_pending |= !std::mem::replace(&mut self.has_seen_slow_majority, true);
         }
     }
 

@@ -119,7 +119,13 @@ impl Latency {
     /// Returns the round trip to the slowest member of the nearest quorum, this operator included.
     /// Faulty members cannot raise it above that to an honest one while all of those are reachable.
     pub fn find_quorum_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
-        self.find_quorum_percentile_ms(context, now_ms, 50)
+        self.find_round_trip_ms(context, now_ms, context.committee.get_quorum(), 50)
+    }
+
+    /// Returns the round trip to the slowest of the nearest `f + 1` other members. Faulty members
+    /// cannot lower it below that to the nearest honest one.
+    pub fn find_majority_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
+        self.find_round_trip_ms(context, now_ms, context.committee.get_fault_limit() + 2, 50)
     }
 
     /// Returns the duration of a round in which every link is as slow as it recently was once. A
@@ -127,7 +133,7 @@ impl Latency {
     /// because a faulty successor can use all the time that an honest one gets.
     pub fn estimate_slow_round_ms(&self, context: &Context, now_ms: u64) -> u64 {
         let round_trip_ms = self
-            .find_quorum_percentile_ms(context, now_ms, 99)
+            .find_round_trip_ms(context, now_ms, context.committee.get_quorum(), 99)
             .unwrap_or(0);
         let write_ms = self.estimate_write_ms();
         let (round_ms, timing) = (round_trip_ms + write_ms, &context.timing);
@@ -136,10 +142,13 @@ impl Latency {
         (round_ms + excess_ms).min(timing.round_trip_ms.end)
     }
 
-    fn find_quorum_percentile_ms(
+    /// Returns the round trip to the slowest of the nearest `member_count` members, this operator
+    /// included, with the `percent` percentile of each link.
+    fn find_round_trip_ms(
         &self,
         context: &Context,
         now_ms: u64,
+        member_count: usize,
         percent: usize,
     ) -> Option<u64> {
         let find_round_trip_ms = |(member, link): (usize, &Link)| {
@@ -154,7 +163,7 @@ impl Latency {
         let mut times_ms =
             Vec::from_iter(self.links.iter().enumerate().filter_map(find_round_trip_ms));
         times_ms.sort_unstable();
-        times_ms.get(context.committee.get_quorum() - 1).copied()
+        times_ms.get(member_count - 1).copied()
     }
 
     /// Returns the median, over the reachable members, of the time that the last round trip spent in

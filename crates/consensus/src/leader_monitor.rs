@@ -14,6 +14,8 @@ const RATE_WINDOW_COMMITS: usize = 6;
 const COMMIT_INTERVAL_SAMPLES: usize = 32;
 /// Rounds until a commit: the view change or a round in progress, and two votes.
 const ROUNDS_UNTIL_COMMIT: u64 = 3;
+/// The faulty successors of a failed leader with which a period must be on time.
+const MAX_FAULTY_SUCCESSORS: u64 = 5;
 
 /// What a leader must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +102,8 @@ pub(crate) struct LeaderMonitor {
     /// Set from a late first proposal until a fresh commit. The complaints that it has caused
     /// cannot be withdrawn, so they may end the view when nothing is overdue any more.
     was_opening_late: bool,
+    /// The views that have ended since the last fresh commit.
+    failed_view_count: u64,
     /// The leaders since the last fresh commit that were silent at the end of their view and since.
     silent_leaders: BTreeSet<usize>,
 }
@@ -115,6 +119,7 @@ impl LeaderMonitor {
             commit_intervals: Durations::default(),
             is_proposal_awaited: false,
             was_opening_late: false,
+            failed_view_count: 0,
             silent_leaders: BTreeSet::new(),
         }
     }
@@ -177,11 +182,15 @@ impl LeaderMonitor {
                 .max(self.view_start_ms + term_ms)
         };
         let takeover_ms = timeout_ms * 55 / 100 + extension_ms;
-        // Slow rounds may use the first half of the period's time, so that faulty successors cannot
-        // each use them. Unlike a successor, the leader has full blocks in progress at the period's end.
+        // Slow rounds may use only the time that the remaining faulty successors and an honest one do
+        // not need. Each of them starts a message delay after the previous deadline. Unlike a
+        // successor, the leader has full blocks in progress at the period's end.
+        let successor_count = MAX_FAULTY_SUCCESSORS.saturating_sub(self.failed_view_count) + 1;
+        let reserved_ms = successor_count * (takeover_ms + timeout_ms * 3 / 40);
+        let max_slow_lag_ms = MAX_CHECKPOINT_LAG_MS.saturating_sub(reserved_ms);
         let commit_ms = ROUNDS_UNTIL_COMMIT * observed.slow_round_ms;
         let deadline_ms = compute_deadline_ms(2 * commit_ms, commit_ms)
-            .min(compute_deadline_ms(MAX_CHECKPOINT_LAG_MS / 2, 0))
+            .min(compute_deadline_ms(max_slow_lag_ms, 0))
             .max(compute_deadline_ms(timeout_ms + extension_ms, takeover_ms));
         let can_successor_close =
             lag_ms + deadline_ms + takeover_ms <= now_ms + MAX_CHECKPOINT_LAG_MS;
@@ -244,6 +253,12 @@ impl LeaderMonitor {
             .record_contact(&self.timing, member, silence_ms);
     }
 
+    /// Records the result of `Latency::find_majority_round_trip_ms`.
+    pub fn record_majority_round_trip(&mut self, round_trip_ms: u64) {
+        self.backoff
+            .record_majority_round_trip(&self.timing, round_trip_ms);
+    }
+
     /// Records the result of `Latency::find_quorum_round_trip_ms`.
     pub fn record_round_trip(&mut self, round_trip_ms: u64) {
         self.backoff.record_round_trip(&self.timing, round_trip_ms);
@@ -283,6 +298,7 @@ impl LeaderMonitor {
         }
         self.restart_deadlines(observed.now_ms);
         self.is_proposal_awaited = true;
+        self.failed_view_count += 1;
     }
 
     fn has_used_backoff(&self) -> bool {
@@ -310,6 +326,7 @@ impl LeaderMonitor {
             return;
         }
         (self.progress_timestamp_ms, self.was_opening_late) = (highest_ms, false);
+        self.failed_view_count = 0;
         self.silent_leaders.clear();
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);

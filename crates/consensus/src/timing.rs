@@ -75,6 +75,8 @@ pub(crate) struct Timing {
     pub max_repair_pause_ms: u64,
     /// Time for the remaining operators to fetch a batch that a quorum reports.
     pub repair_grace_ms: u64,
+    /// Time that round trips may spend in queues before the responses to peers are slowed.
+    pub max_response_queue_ms: u64,
     /// How long a relayed batch is accepted after it was requested.
     pub relay_window_ms: u64,
     /// Reports older than this are ignored.
@@ -158,6 +160,7 @@ impl Timing {
             repair_timeout_ms: step_ms * 11 / 5,
             max_repair_pause_ms: 64 * step_ms,
             repair_grace_ms: 3 * step_ms,
+            max_response_queue_ms: (timeout_ms / 12).max(PERIOD_MS / 40),
             relay_window_ms: PERIOD_MS,
             max_report_age_ms: PERIOD_MS / 2,
             lane_restart_ms: 7 * step_ms,

@@ -57,7 +57,7 @@ impl Budget {
 pub(crate) struct Response {
     pub peer: OperatorId,
     pub message: Option<Message>,
-    read_bytes: usize,
+    pub read_bytes: usize,
     budget: Budget,
 }
 
@@ -125,8 +125,13 @@ impl PeerServer {
         (self.height_reports.try_take(now_ms, peer, 1)).then_some(Message::CatchUp(report))
     }
 
-    /// Returns the jobs of the requests that the budgets allow at `now_ms`.
-    pub fn start_jobs(&mut self, now_ms: u64) -> Vec<Job<StorageResult<Response>>> {
+    /// Returns the jobs of the requests that the budgets allow at `now_ms`, of the peers for
+    /// which `may_respond` holds.
+    pub fn start_jobs(
+        &mut self,
+        now_ms: u64,
+        may_respond: impl Fn(OperatorId) -> bool,
+    ) -> Vec<Job<StorageResult<Response>>> {
         self.sync.close_idle_snapshots(now_ms);
         self.polled_ms = now_ms;
         let mut jobs = Vec::new();
@@ -135,8 +140,10 @@ impl PeerServer {
                 Budget::Recent => Queue::Verify,
                 Budget::Bulk | Budget::Former => Queue::Transfer,
             };
-            let mut is_eligible =
-                |peer| (self.shared_rate).check_budget(now_ms, budget.get_share_key(peer));
+            let mut is_eligible = |peer| {
+                may_respond(peer)
+                    && (self.shared_rate).check_budget(now_ms, budget.get_share_key(peer))
+            };
             while let Some((peer, request)) = requests.try_start_request(now_ms, &mut is_eligible) {
                 let job = match request {
                     Request::CatchUp(request) => {
@@ -256,7 +263,7 @@ mod tests {
         (0..1_200).for_each(|_| server.record_sent_message(OperatorId(1), &message));
         for (peer, expected_count) in [(1, 0), (2, 1)] {
             server.push_request(OperatorId(peer), false, build_request(1));
-            assert_eq!(server.start_jobs(0).len(), expected_count);
+            assert_eq!(server.start_jobs(0, |_| true).len(), expected_count);
         }
         Ok(())
     }
@@ -273,7 +280,7 @@ mod tests {
                     server.push_request(OperatorId(peer), peer > 33, build_request(20));
                 }
             }
-            for job in server.start_jobs(now_ms) {
+            for job in server.start_jobs(now_ms, |_| true) {
                 let response = Response {
                     read_bytes: RESPONSE_BYTES,
                     ..job.run()?
@@ -304,7 +311,7 @@ mod tests {
         let mut start_jobs = |now_ms| {
             Vec::from_iter(
                 server
-                    .start_jobs(now_ms)
+                    .start_jobs(now_ms, |_| true)
                     .iter()
                     .map(|job| (job.queue, job.name)),
             )

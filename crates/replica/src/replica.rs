@@ -232,8 +232,11 @@ impl Replica {
                         .for_each(|effect| running.apply_effect(&mut self.host, now, effect));
                 }
             }
-            (CompletionKind::Served(response), _) => {
+            (CompletionKind::Served(response), state) => {
                 let response = response?;
+                if let State::Running(running) = state {
+                    running.record_response(response.peer, response.read_bytes);
+                }
                 self.host.server.finish_job(&response);
                 if let Some(message) = response.message {
                     (self.host).send_message(Recipient::Operator(response.peer), message);
@@ -472,7 +475,11 @@ impl Core for Replica {
                 self.clock.record_block_time(reading, timestamp_ms);
             }
         }
-        for job in self.host.server.start_jobs(now.monotonic_ms) {
+        let may_respond = |peer| match &self.state {
+            State::Running(running) => running.may_respond(peer),
+            _ => true,
+        };
+        for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {
             self.host.run_job(job, CompletionKind::Served);
         }
         if let Some(job) = self.host.log.try_start_write() {

@@ -52,14 +52,15 @@ fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: requests of faulty peers delay votes")]
 fn keep_leader_and_latency_while_faulty_peers_flood_it_with_requests() {
-    let report = run_case("request-flood", 16, |test| test.load_ms = 10_000);
-    assert!(
-        report.count_replaced_honest_leaders() == 0
-            && report.compute_acknowledgment_ms(6_000.., 50) <= 1_000,
-        "known issue: requests of faulty peers delay votes: {report}"
-    );
+    for seed in 0..2 {
+        let report = run_case("request-flood", 16, |test| {
+            (test.seed, test.load_ms) = (seed, 10_000)
+        });
+        assert_eq!(report.count_replaced_honest_leaders(), 0);
+        assert!(report.compute_acknowledgment_ms(6_000.., 50) <= 1_000);
+        assert!(report.compute_max_lag_ms(..) <= 1_000);
+    }
 }
 
 /// Returns the time from the end of an outage until a checkpoint. Messages for which `is_delayed` holds
@@ -99,12 +100,11 @@ fn replace_faulty_leader_on_time_after_slow_votes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a faulty leader uses an increased timeout")]
 fn replace_faulty_leader_on_time_after_a_slow_network() {
     let recovery_ms = measure_recovery_ms(|_| true);
     assert!(
         recovery_ms <= PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
-        "known issue: a faulty leader uses an increased timeout: {recovery_ms} ms"
+        "{recovery_ms} ms"
     );
 }
 

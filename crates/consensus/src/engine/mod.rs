@@ -183,7 +183,7 @@ impl Consensus {
             own_lane: OwnLane::new(&context, recent.clone(), now_ms + cut_delay_ms),
             last_poll: now,
             scheduler: Scheduler::new(recent, member_count),
-            repair: Repair::new(&mut context),
+            repair: Repair::new(&mut context, now_ms),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),
             leader: None,
@@ -312,6 +312,18 @@ impl Consensus {
     /// Returns one lane's equal share of the ordering rate.
     pub fn get_lane_bytes_per_second(&self) -> u64 {
         self.context.limits.share_bytes_per_second
+    }
+
+    /// Returns whether the link has room for a response to `peer`, which need not be a member.
+    pub fn may_respond(&self, peer: OperatorId) -> bool {
+        let member = self.context.committee.find_index(peer);
+        self.has_ended() || self.repair.serving.pacer.may_respond(member)
+    }
+
+    /// Records a response of `byte_count` that another component sends to `peer`.
+    pub fn record_response(&mut self, peer: OperatorId, byte_count: usize) {
+        let member = self.context.committee.find_index(peer);
+        (self.repair.serving.pacer).record_response(member, byte_count);
     }
 
     /// Submits to `next`, the following epoch, the own requests that this epoch did not order.
@@ -529,6 +541,7 @@ impl Consensus {
         self.own_lane
             .pacer
             .update_rate(&self.context, now_ms, compute_delay_ms);
+        (self.repair.serving.pacer).update_rate(now_ms, compute_delay_ms);
         self.send_new_view(now_ms);
         self.monitor_leader(now);
     }

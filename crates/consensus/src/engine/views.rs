@@ -161,6 +161,12 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         if let Some(round_trip_ms) = self
             .latency
+            .find_majority_round_trip_ms(&self.context, now_ms)
+        {
+            self.monitor.record_majority_round_trip(round_trip_ms);
+        }
+        if let Some(round_trip_ms) = self
+            .latency
             .find_quorum_round_trip_ms(&self.context, now_ms)
         {
             self.monitor.record_round_trip(round_trip_ms);

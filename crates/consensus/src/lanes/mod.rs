@@ -5,6 +5,7 @@ mod own;
 mod pacer;
 mod recent;
 mod repair;
+mod response_pacer;
 mod scheduler;
 mod serving;
 mod store;

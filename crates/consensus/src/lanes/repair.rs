@@ -86,7 +86,7 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context, now_ms: u64) -> Self {
         // The timeout is fixed, because the deadline of the leader depends on it. One peer may be
         // the only holder for every lane.
         let limits = FetchLimits {
@@ -106,7 +106,7 @@ impl Repair {
                 context.local.id,
                 context.rng.random(),
             ),
-            serving: ServingLimits::new(context),
+            serving: ServingLimits::new(context, now_ms),
             next_scan_ms: 0,
         }
     }

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use vidalia_consensus::*;
-use vidalia_types::{limits::PERIOD_MS, *};
+use vidalia_types::{
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+    *,
+};
 
 use crate::{
     harness::*,
@@ -52,6 +55,20 @@ fn vote_for_opening(time_ms: u64) -> (Harness, Block) {
     (harness, opening)
 }
 
+/// Lets operators 0 to 2 show round trips of 10 ms, and once of `round_trips_ms`.
+fn report_round_trips(harness: &mut Harness, round_trips_ms: [u16; 3]) {
+    for samples_ms in [[10; 3], round_trips_ms, [10; 3]] {
+        for (operator, round_trip_ms) in (0..).zip(samples_ms) {
+            let progress = Progress {
+                is_voting: true,
+                echoes_ms: vec![Some(harness.now.monotonic_ms as u16 - round_trip_ms); 4],
+                ..Progress::default()
+            };
+            harness.deliver_message(operator, Body::Progress(progress));
+        }
+    }
+}
+
 #[test]
 fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
     for (start_ms, expected_timeout_ms) in [(1_000, 600), (2_100, 500), (2_700, 330), (4_500, 600)]
@@ -65,35 +82,53 @@ fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
 }
 
 #[test]
-fn give_successor_three_of_the_slowest_recent_rounds_until_half_of_the_lag_is_used() {
-    for (start_ms, round_trips_ms, expected_timeout_ms) in [
-        (2_700, [10, 150, 150], 570),
-        (2_700, [10, 10, 900], 330),
-        (2_700, [900; 3], 740),
-        (3_000, [900; 3], 500),
-        (3_500, [900; 3], 330),
+fn give_successor_three_of_the_slowest_recent_rounds_unless_later_successors_need_the_time() {
+    for (view, start_ms, round_trips_ms, expected_timeout_ms) in [
+        (1, 2_400, [900; 3], 730),
+        (1, 2_700, [900; 3], 430),
+        (1, 3_000, [900; 3], 330),
+        (2, 2_700, [10, 150, 150], 570),
+        (2, 2_700, [10, 10, 900], 330),
+        (2, 2_700, [900; 3], 740),
+        (2, 3_000, [900; 3], 500),
+        (2, 3_500, [900; 3], 330),
     ] {
         let mut harness = Harness::start_fresh(3);
         let parent = harness.extend_chain(None, 3, 10);
         advance_to(&mut harness, start_ms);
-        for samples_ms in [[10; 3], round_trips_ms, [10; 3]] {
-            for (operator, round_trip_ms) in (0..).zip(samples_ms) {
-                let progress = Progress {
-                    is_voting: true,
-                    echoes_ms: vec![Some(start_ms as u16 - round_trip_ms); 4],
-                    ..Progress::default()
-                };
-                harness.deliver_message(operator, Body::Progress(progress));
-            }
-        }
-        let opening = harness.build_block(Some(&parent), 1, 1);
-        harness.deliver_block(&opening, Some(build_opening(1)));
+        report_round_trips(&mut harness, round_trips_ms);
+        enter_view(&mut harness, 1);
+        let opening = harness.build_block(Some(&parent), view, 1);
+        harness.deliver_block(&opening, Some(build_opening(view)));
         assert_eq!(harness.take_votes().last(), Some(&build_vote(&opening)));
         advance_to(&mut harness, start_ms + expected_timeout_ms - 10);
         assert!(!harness.has_complained(), "{round_trips_ms:?}");
         advance_to(&mut harness, start_ms + expected_timeout_ms);
         assert!(harness.has_complained(), "{round_trips_ms:?}");
     }
+}
+
+#[test]
+fn leave_time_for_an_honest_successor_after_six_stalling_leaders_despite_slow_rounds() {
+    let mut harness = Harness::start_fresh(3);
+    let parent = harness.extend_chain(None, 20, 100);
+    report_round_trips(&mut harness, [900; 3]);
+    harness.take_votes();
+    // Operator 3 itself would lead view 3.
+    for view in [1, 2, 4, 5, 6, 8] {
+        while !harness.has_complained() {
+            let next_ms = harness.now.monotonic_ms + 10;
+            advance_to(&mut harness, next_ms);
+        }
+        // The complaints take one message delay.
+        let next_ms = harness.now.monotonic_ms + 40;
+        advance_to(&mut harness, next_ms);
+        harness.take_votes();
+        let opening = harness.build_block(Some(&parent), view, 1);
+        harness.deliver_block(&opening, Some(build_opening(view)));
+    }
+    let lag_ms = harness.now.monotonic_ms - PERIOD_MS;
+    assert!(lag_ms + 330 <= MAX_CHECKPOINT_LAG_MS, "lag {lag_ms} ms");
 }
 
 #[test]

@@ -299,6 +299,18 @@ impl Running {
         }
     }
 
+    /// See `Consensus::may_respond`. A halted instance is not polled, so its debts would remain.
+    pub fn may_respond(&self, peer: OperatorId) -> bool {
+        self.signed_chain.has_conflict
+            || (self.consensus.as_ref()).is_none_or(|consensus| consensus.may_respond(peer))
+    }
+
+    pub fn record_response(&mut self, peer: OperatorId, byte_count: usize) {
+        if let Some(consensus) = &mut self.consensus {
+            consensus.record_response(peer, byte_count);
+        }
+    }
+
     /// Advances every component, and returns the time at which consensus must be polled again.
     pub fn poll_components(&mut self, host: &mut Host, now: Now) -> Option<u64> {
         self.halt_on_conflict(host);
