@@ -2,7 +2,7 @@
 
 use vidalia_merkle::{append_path, hash_leaves};
 use vidalia_storage::LogReader;
-use vidalia_types::{Height, ReceiptId, RequestId, decode, encode};
+use vidalia_types::{Height, ReceiptId, RequestId, VersionedReceipt, decode, encode};
 use vidalia_verify::{TitleEntry, TitleWalk};
 
 use crate::{
@@ -107,7 +107,7 @@ impl HistoryIndex {
     ) -> HistoryResult<Vec<TitleEntry>> {
         let mut tree = BlocksTree::new(&self.log, tree_height);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
-        let mut listing = None;
+        let (mut listing, mut searched_receipt) = (None, None);
         while let Some(reached) = walk.0
             && (reached.version > 0 || reached.id.0 >= generated_count)
             && byte_count < MAX_TITLE_PAGE_BYTES
@@ -144,10 +144,48 @@ impl HistoryIndex {
                     byte_count += REQUEST_OVERHEAD_BYTES + body_bytes;
                 }
             }
+            if indexes.is_empty() {
+                // A search that is followed by no step shows that no block has the version.
+                match searched_receipt.replace(reached) == Some(reached) {
+                    true => heights.clear(),
+                    false => self.skip_later_versions(heights, reached)?,
+                }
+            }
             entries.extend(prove_requests(&block, &indexes, &mut tree)?);
         }
         entries.reverse();
         Ok(entries)
+    }
+
+    /// Removes the last of the ascending `heights` as far as their blocks have only later versions
+    /// than that of `receipt`. It reads a logarithmic number of blocks.
+    fn skip_later_versions(
+        &self,
+        heights: &mut Vec<Height>,
+        receipt: VersionedReceipt,
+    ) -> HistoryResult<()> {
+        let has_earlier_version = |request: &ExecutedRequest| {
+            let mut changes = request.changes.iter();
+            let is_earlier = changes.any(|change| {
+                change.parts.contains(&receipt.id)
+                    || (change.receipt == Some(receipt.id)
+                        && change.version <= Some(receipt.version))
+            });
+            is_earlier.then_some(())
+        };
+        let (mut low, mut high) = (0, heights.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            match select_requests(&self.log, heights[middle], has_earlier_version)?
+                .matches
+                .is_empty()
+            {
+                true => high = middle,
+                false => low = middle + 1,
+            }
+        }
+        heights.truncate(low);
+        Ok(())
     }
 
     /// Returns the ascending heights up to `last_height` at which the index has receipt `id`.

@@ -113,3 +113,39 @@ fn page_title_within_blocks_and_beyond_one_index_lookup() {
     assert!(!page.unwrap().is_empty());
     assert_eq!(walk, end);
 }
+
+#[test]
+fn read_few_blocks_for_title_of_a_low_or_unknown_version() {
+    let (files, store) = (
+        Arc::new(MemoryFileSystem::new()),
+        Arc::new(vidalia_storage::MemoryArchive::default()),
+    );
+    let (mut log, id) = (TestLog::open(files.clone()), ReceiptId(7));
+    log.log.set_segment_blocks(1);
+    for version in 0..1_000 {
+        let receipt = VersionedReceipt { id, version };
+        let (request, _) = build_request(
+            0,
+            vec![Operation::Transfer {
+                receipt,
+                to: AccountId(2),
+            }],
+        );
+        log.append_block(&[(request, Some(Outcome::Committed))]);
+    }
+    let index =
+        HistoryIndex::open(log.log.get_reader(), files, IndexSettings::new(u64::MAX)).unwrap();
+    while !index.run_maintenance().unwrap() {}
+    let segments = log.log.get_maintenance();
+    segments.set_archive_store(store.clone());
+    segments.move_below(log.height).unwrap();
+    while segments.archive_oldest_segment().unwrap().is_some() {}
+    for (version, expected_count) in [(2, Some(2)), (5_000, None)] {
+        store.lock_state().read_count = 0;
+        let mut walk = TitleWalk(Some(VersionedReceipt { id, version }));
+        let page = index.prove_title_page(&mut walk, (log.height, log.height), 8);
+        assert_eq!(page.ok().map(|entries| entries.len()), expected_count);
+        let read_count = store.lock_state().read_count;
+        assert!(read_count < 500, "version {version}: {read_count}");
+    }
+}

@@ -292,3 +292,22 @@ fn shadow_corrupt_segment_with_backfilled_history() {
     check_history(&log, 1..=28);
     assert_eq!(log.get_reader().find_last_gap(), None);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a corrupt last write looks torn")]
+fn report_corrupt_last_vote_whose_watermark_a_power_loss_has_dropped() {
+    let disks = Disks::default();
+    let mut log = disks.write_rounds(1);
+    let (name, length) = list_segments(&disks, ".active").remove(0);
+    let file = disks.data.open_writable_file(&name).unwrap().unwrap();
+    let old_watermark = file.read_bytes(HEADER_BYTES as u64, 8).unwrap();
+    log.append(&[Record::Safety(build_safety(2))], true)
+        .unwrap();
+    file.write_at(HEADER_BYTES as u64, &old_watermark).unwrap();
+    assert!(disks.data.flip_bit(&name, 8 * (length + 10)));
+    let safety = disks.copy_files().open_log().unwrap().1.safety.unwrap();
+    assert!(
+        safety == build_safety(2) || safety.is_vote_log_incomplete,
+        "known issue: a corrupt last write looks torn"
+    );
+}

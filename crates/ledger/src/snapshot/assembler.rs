@@ -32,9 +32,11 @@ impl SnapshotAssembler {
     pub fn open(context: &LedgerContext, manifest: Manifest) -> LedgerResult<Self> {
         manifest.verify(&context.genesis.compute_registry_id())?;
         let data = &*context.data;
+        // Any later file is from a failed call, and has only copies of local chunks.
+        let oldest_number = list_numbers(data, PARTIAL_SUFFIX)?.pop();
+        remove_files(data, PARTIAL_SUFFIX, |other| Some(other) != oldest_number)?;
         let source = ChunkSource::open(context)?;
-        let number =
-            (list_numbers(data, PARTIAL_SUFFIX)?.first()).map_or(0, |last| last.saturating_add(1));
+        let number = oldest_number.map_or(0, |oldest| oldest.saturating_add(1));
         let name = format_name(number, PARTIAL_SUFFIX);
         let chunks = manifest.list_chunks();
         let assembler = Self {

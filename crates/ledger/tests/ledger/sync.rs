@@ -3,7 +3,7 @@
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use vidalia_ledger::*;
-use vidalia_storage::TermsStore;
+use vidalia_storage::{FileSystem, TermsStore};
 use vidalia_types::*;
 
 use crate::{fuzz::mutate_bytes, harness::*, workload::start_workload};
@@ -176,4 +176,21 @@ fn verify_terms_chunks_from_a_later_state() {
         );
         assert!(!manifest.verify_terms_chunk(&other_reader.read_chunk(range).unwrap()));
     }
+}
+
+#[test]
+fn keep_at_most_two_partial_snapshots_across_failed_assemblies() {
+    let source = Harness::new(40_000);
+    let manifest = read_newest_manifest(&source.disk);
+    let target = Disk::new(source.disk.genesis.clone());
+    let open_assembler = || SnapshotAssembler::open(&target.get_context(), manifest.clone());
+    let assembler = open_assembler().unwrap();
+    transfer_chunks(&source.disk, &assembler, &assembler.get_missing_chunks());
+    for success_count in [4, 5, 6, 4, 5, 6] {
+        target.data.fail_after(Some(success_count));
+        assert!(open_assembler().is_err());
+        target.data.fail_after(None);
+        assert!(target.data.list_files().unwrap().len() <= 2);
+    }
+    assert_eq!(open_assembler().unwrap().get_missing_chunks(), []);
 }

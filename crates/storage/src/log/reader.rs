@@ -20,6 +20,9 @@ use super::{
 };
 use crate::{File, StorageError, StorageResult, ignore_corruption};
 
+/// Bounds the reads of one `LogReader::widen_gap`.
+const MAX_WIDENING_STEPS: usize = 1_024;
+
 /// Reads the log concurrently with appends. It also sees records that are not yet synced.
 #[derive(Clone)]
 pub struct LogReader {
@@ -127,6 +130,21 @@ impl LogReader {
                 Some(rest) if rest.end <= height => end = rest.end,
                 _ => break,
             }
+        }
+        Ok(())
+    }
+
+    /// Reads the heights above and below the gap with `height`, as far as that finds more damage.
+    pub fn widen_gap(&self, height: Height) -> StorageResult<()> {
+        let find_gap = || (self.list_gaps().into_iter()).find(|gap| gap.contains(&height));
+        let mut gap = find_gap();
+        for _ in 0..MAX_WIDENING_STEPS {
+            let Some(Range { start, end }) = gap else {
+                break;
+            };
+            self.check_height(Height(start.0 - 1))?;
+            self.check_height(end)?;
+            gap = find_gap().filter(|wider| *wider != (start..end));
         }
         Ok(())
     }

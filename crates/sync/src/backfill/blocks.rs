@@ -15,7 +15,7 @@ use vidalia_types::{Block, Hash, Height, OperatorId};
 
 use super::{
     ancestry::{ExpectedBlocks, compare_blocks},
-    blocks_tree::add_missing_frontiers,
+    blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
     page::{Anchor, Page, Selection, verify_page},
     requirement::{Requirement, is_claim},
@@ -119,6 +119,7 @@ pub(crate) struct BlockBackfill {
     pub(crate) expected_blocks: ExpectedBlocks,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
+    unconfirmed_leaves: UnconfirmedLeaves,
     /// Accepted records that are not yet written, by descending height.
     records: Vec<Record>,
 }
@@ -137,6 +138,7 @@ impl BlockBackfill {
             has_conflict: false,
             expected_blocks: ExpectedBlocks::new(),
             should_add_frontiers: !is_pruning,
+            unconfirmed_leaves: UnconfirmedLeaves::default(),
             records: Vec::new(),
         }
     }
@@ -262,10 +264,14 @@ impl BlockBackfill {
                 return Ok(BlockEvent::Written);
             }
             let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
-            // No member may hold what a transient fault has made a gap.
-            (log.list_gaps().into_iter())
-                .filter(|gap| (1..=now_ms).contains(&get_turn_ms(gap)))
-                .try_for_each(|gap| log.recheck_gap(gap))?;
+            for gap in log.list_gaps() {
+                match get_turn_ms(&gap) {
+                    0 if log.has_damage() => log.widen_gap(gap.start)?,
+                    // No member may hold what a transient fault has made a gap.
+                    turn_ms if (1..=now_ms).contains(&turn_ms) => log.recheck_gap(gap)?,
+                    _ => {}
+                }
+            }
             let mut gaps = log.list_gaps();
             gaps.retain(|gap| !is_pruning || gap.start > Height(1));
             let mut selected = None;
@@ -328,8 +334,10 @@ impl BlockBackfill {
             .expect("pages are fetched only in a turn");
         let (heights, anchor) = (turn.get_next_heights(), turn.anchor.clone());
         let (log, lower_block) = (self.log.clone(), turn.lower_block.clone());
+        let leaves = self.unconfirmed_leaves.clone();
         context.worker.run_job("verify_history", move || {
-            let event = match verify_page(heights, anchor, &bytes) {
+            let find_frontier = |height| leaves.compute_frontier(&log, height);
+            let event = match verify_page(heights, anchor, &bytes, find_frontier) {
                 Some(page) if page.conflicts_with_log(&log, lower_block.as_ref()) => {
                     BlockEvent::Conflict
                 }
@@ -497,6 +505,7 @@ impl BlockBackfill {
             item,
             requested_ms: now_ms,
         };
+        self.unconfirmed_leaves.add_records(&page.records);
         let (turn, gap) = self.edit_turn();
         turn.holders.responses.set_value(provider, Vec::new());
         gap.requirement.record_unconfirmed_page(provider);

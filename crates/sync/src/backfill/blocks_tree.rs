@@ -1,5 +1,7 @@
 //! The blocks tree at past heights, from the frontiers in the log's execution records.
 
+use std::collections::BTreeMap;
+
 use vidalia_history::{hash_record, parse_frontier, read_frontier};
 use vidalia_merkle::Frontier;
 use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
@@ -9,6 +11,51 @@ use vidalia_types::{
 
 /// Size of the execution records that one call of `add_missing_frontiers` reads.
 const MIGRATION_STEP_BYTES: usize = 32 << 20;
+/// Most entries of `UnconfirmedLeaves`; the lowest heights are dropped.
+const MAX_UNCONFIRMED_LEAVES: usize = 1_024;
+
+/// The leaves and frontiers of pages that nothing has proved. They complete the local records below
+/// a higher page whose holder has damage too. A frontier from them must pass `TrustedHead`.
+#[derive(Clone, Default)]
+pub(super) struct UnconfirmedLeaves(BTreeMap<Height, (Hash, Option<Frontier>)>);
+
+fn build_leaf(execution: &ExecutionRecord) -> (Hash, Option<Frontier>) {
+    (hash_record(execution), parse_frontier(execution))
+}
+
+impl UnconfirmedLeaves {
+    pub(super) fn add_records(&mut self, records: &[Record]) {
+        for record in records {
+            if let Record::Executed(execution) = record {
+                (self.0).insert(execution.digest.record.height, build_leaf(execution));
+            }
+        }
+        while self.0.len() > MAX_UNCONFIRMED_LEAVES {
+            self.0.pop_first();
+        }
+    }
+
+    /// Returns the blocks tree before `height` according to `log` and these leaves.
+    pub(super) fn compute_frontier(&self, log: &LogReader, height: Height) -> Option<Frontier> {
+        let mut leaves = Vec::new();
+        for earlier in (1..height.0)
+            .rev()
+            .take(FRONTIER_INTERVAL as usize)
+            .map(Height)
+        {
+            let (leaf, frontier) = match log.read_execution(earlier) {
+                Ok(Some(execution)) => build_leaf(&execution),
+                _ => self.0.get(&earlier)?.clone(),
+            };
+            leaves.push(leaf);
+            if let Some(mut frontier) = frontier {
+                leaves.iter().rev().for_each(|leaf| frontier.push(*leaf));
+                return Some(frontier);
+            }
+        }
+        None
+    }
+}
 
 /// A trusted head of the blocks tree, and its leaves from some height on.
 #[derive(Clone)]

@@ -6,6 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use vidalia_history::{hash_record, parse_frontier, rebuild_results};
+use vidalia_merkle::Frontier;
 use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
@@ -129,12 +130,32 @@ impl Selection {
 }
 
 /// Returns the page in `bytes` if it continues the history from `anchor` down, within `heights`.
-pub(super) fn verify_page(heights: Range<Height>, anchor: Anchor, bytes: &[u8]) -> Option<Page> {
+/// `find_frontier` may know the blocks tree before a height for which the page has none.
+pub(super) fn verify_page(
+    heights: Range<Height>,
+    anchor: Anchor,
+    bytes: &[u8],
+    find_frontier: impl FnOnce(Height) -> Option<Frontier>,
+) -> Option<Page> {
     let mut entries: Vec<HistoryEntry> = decode_list(bytes)?;
     let actual_heights = (entries.iter()).map(|entry| entry.execution.digest.record.height.0);
     let expected_heights = (heights.start.0..heights.end.0).rev().take(entries.len());
     if entries.is_empty() || !actual_heights.eq(expected_heights) {
         return None;
+    }
+    if entries
+        .iter()
+        .all(|entry| entry.execution.frontier.is_none())
+        && let Some(head) = &anchor.blocks_head
+        && let Some(frontier) = find_frontier(entries.last()?.execution.digest.record.height)
+    {
+        entries.last_mut()?.execution.frontier = Some(frontier.get_roots().to_vec());
+        // The frontier may be wrong without a fault of the sender.
+        if verify_block_records(&mut entries, head).is_none() {
+            entries
+                .iter_mut()
+                .for_each(|entry| entry.execution.frontier = None);
+        }
     }
     let lowest_with_frontier = entries
         .iter()

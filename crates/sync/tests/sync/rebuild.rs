@@ -284,3 +284,24 @@ fn replace_diverged_terms_without_blaming_peers() {
     assert_eq!(progress.banned_peers, []);
     assert_eq!(progress.reused_terms_bytes, 2 * SEGMENT_TERMS * ENTRY_BYTES);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a slow rebuild never finishes")]
+fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
+    let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
+    let mut network = Network::new(&source, &[], 0);
+    let mut client = network.start_client(&disk, None, 0);
+    network.run_until(&mut client, is_in_phase(SyncPhase::Snapshot));
+    // One peer sends a chunk of 1 MiB in 4 s, which is as long as it keeps each snapshot.
+    (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Stall);
+    (network.servers).insert(OperatorId(1), (create_server(&source, 250_000), Honest));
+    for _ in 0..40 {
+        source.change_every_chunk();
+        source.write_snapshot();
+        network.run_for(&mut client, 2_000);
+    }
+    assert!(
+        network.is_finished,
+        "known issue: a slow rebuild never finishes"
+    );
+}

@@ -2,6 +2,7 @@
 
 mod account_ids;
 mod completeness;
+mod damage;
 mod deadlines;
 mod forks;
 mod history;

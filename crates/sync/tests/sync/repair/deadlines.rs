@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use vidalia_storage::{LogReader, Record};
+use vidalia_sync::RepairClient;
 use vidalia_types::{OperatorId, Period};
 
 use super::{
@@ -75,4 +76,39 @@ fn complete_before_sole_holder_has_sent_all_blocks_and_fetch_the_rest() {
 #[test]
 fn complete_before_sole_holder_has_sent_all_checkpoints_and_fetch_the_rest() {
     check_backfill_from_sole_holder(is_checkpoint, 56 * 256, 880);
+}
+
+/// Returns a log without the blocks up to `last_height`, and a network in which only operator 1
+/// holds them.
+fn start_with_sole_holder(last_height: u64) -> (LogReader, RepairClient, Network) {
+    let (disk, log) = copy_source_disk(&SOURCE, |height, record| {
+        height > last_height || is_checkpoint(record)
+    });
+    let mut behaviors = [Deny; 9];
+    behaviors[0] = Honest;
+    let client = start_client(&disk, log.clone()).1;
+    (log, client, Network::new(&SOURCE, &behaviors, 0))
+}
+
+#[test]
+fn wait_for_sole_holder_that_restarts_within_the_holder_timeout() {
+    let (log, mut client, mut network) = start_with_sole_holder(100);
+    network.servers.get_mut(&OperatorId(1)).unwrap().1 = Offline;
+    network.run_for(&mut client, 30_000);
+    assert!(!client.has_required_history());
+    network.servers.get_mut(&OperatorId(1)).unwrap().1 = Honest;
+    network.run_until(&mut client, |_, client| client.has_required_history());
+    assert_eq!(log.list_gaps(), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a switch does not wait for a sole holder")]
+fn require_blocks_of_sole_holder_that_is_offline_for_two_minutes() {
+    let (_, mut client, mut network) = start_with_sole_holder(100);
+    network.servers.get_mut(&OperatorId(1)).unwrap().1 = Offline;
+    network.run_for(&mut client, 120_000);
+    assert!(
+        !client.has_required_history(),
+        "known issue: a switch does not wait for a sole holder"
+    );
 }
