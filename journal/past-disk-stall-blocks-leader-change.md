@@ -17,11 +17,17 @@ a read of old statements had no bound either.
 
 A write counts as at most two leader timeouts, and for six. The pause is at most 3 s.
 
+That alone was a regression, which a model that attacked the fix found: with 5 s for every `fsync`, no block committed,
+because the backoff does not cover such disks. A longer duration now counts if two writes in succession show it, up to
+32 timeouts, and lasts three times as long. The votes that one stall has queued overlap, so they confirm nothing.
+
 ## Test
 
-`complain_within_seconds_after_a_long_disk_stall` and `extend_deadlines_only_for_recent_slow_writes` in
+`complain_within_seconds_after_a_long_disk_stall`, `wait_for_a_round_of_writes_that_stay_slow` and
+`extend_deadlines_only_for_recent_slow_writes` in
 `crates/consensus/tests/scripted/views.rs`; `limit_pause_after_a_stalled_read`.
 
 ## Cost
 
-If a quorum's writes take over 1.2 s, views can fail until the backoff has raised the timeout.
+If a quorum's writes take over 1.2 s, views can fail until the second one has ended. Two stalls without a quick write
+between them can still delay a leader change, by at most 58 s.

@@ -19,10 +19,12 @@ replies and 500 ms, which the restored operators gave each other.
   emptied the file or applied a restart document. No timeout ends that wait.
 - Operators that all have just started wait for the absent members for the age of their last block, at most 30 s.
 
-The first version had two faults:
+The first version had three faults:
 
 - A model that attacked it forked the registry with `rsync --inplace`, and with a backup of the previous release, which has
   no `origin.public`. The guard's change time is now also compared with the period of its block.
+- The same model stopped signing by making `origin.public` unwritable, whose failed write withheld the share. It is now only
+  reported; `keep_signing_while_only_the_origin_cannot_be_written` shows it.
 - A quorum that had restored only `data/` was still waiting when an intact operator showed its forgotten votes, so it
   needed a restart document. A cluster test timed out on that. An operator whose signed block is beyond its last vote no
   longer waits; `resume_restored_quorum_if_an_intact_operator_starts_seconds_later` shows it.
@@ -32,6 +34,11 @@ A backup of release 0.1.0 has no guard file, and gets only the wait.
 **Still open: snapshots of the volume or machine, if no intact operator answers within that wait.** Every input of the
 restored operators then equals that after a power loss from which one member does not return. In that case the
 registry must resume by itself, so no rule can both resume there and halt here.
+
+An intact operator that returns halts at the fork's first blocks. If every other operator has pruned those, it takes
+their snapshot instead, which is also still open. Comparing its signed block with the snapshot's digests was tried and
+dropped: they cover 60 s, for which the peers keep the blocks anyway. A fix would have operators that resume without a
+member store their first commit certificate, and send it to that member.
 
 Withholding the shares of the periods before the start was not built. It would leave those periods unsigned after
 each such power loss, and would not save the lost transfer.
@@ -43,7 +50,8 @@ each such power loss, and would not save the lost transfer.
 
 Two older simulator tests changed. One needs a fork, and now waits for the restored quorum to vote. The other started a
 newcomer without the restart document beside the holder of an abandoned block, and the newcomer now fetched that block
-first. It now applies the document there, as the runbook requires.
+first. It now applies the document there, as the runbook requires, and the race is an expected failure in
+`restarts/abandoned_switches.rs`.
 
 ## Cost
 

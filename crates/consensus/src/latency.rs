@@ -6,6 +6,8 @@ use crate::{Progress, context::Context};
 
 const ROUND_TRIP_SAMPLES: usize = 5;
 const WRITE_SAMPLES: usize = 32;
+/// A write counts for this multiple of its duration, which covers the rounds until a commit.
+const WRITE_LIFETIME_FACTOR: u64 = 3;
 
 /// The latest `COUNT` measurements of a duration.
 #[derive(Clone, Default)]
@@ -45,8 +47,12 @@ struct Link {
 pub(crate) struct Latency {
     links: Vec<Link>,
     writes: Durations<WRITE_SAMPLES>,
-    /// When each of `writes` was recorded, the latest first.
-    write_times_ms: VecDeque<u64>,
+    /// When each of `writes` expires, the latest first.
+    write_expiries_ms: VecDeque<u64>,
+    /// The end and the duration of the last write that began after the previous such write had ended.
+    last_separate_write: (u64, u64),
+    /// The shorter duration of the last two such writes.
+    sustained_write_ms: u64,
 }
 
 impl Latency {
@@ -54,25 +60,38 @@ impl Latency {
         Self {
             links: vec![Link::default(); member_count],
             writes: Durations::default(),
-            write_times_ms: VecDeque::new(),
+            write_expiries_ms: VecDeque::new(),
+            last_separate_write: (0, 0),
+            sustained_write_ms: 0,
         }
     }
 
-    /// Records a log write of `duration_ms`, limited to `Timing::max_write_ms`.
+    /// Records a log write of `duration_ms`. One stall delays all queued writes, so a duration above
+    /// `Timing::write_limit_ms.start` counts only as far as two writes in succession have shown it.
     pub fn record_write(&mut self, context: &Context, now_ms: u64, duration_ms: u64) {
-        (self.writes).record_sample(duration_ms.min(context.timing.max_write_ms));
-        self.write_times_ms.truncate(WRITE_SAMPLES - 1);
-        self.write_times_ms.push_front(now_ms);
+        let (timing, (previous_end_ms, previous_ms)) = (&context.timing, self.last_separate_write);
+        if previous_end_ms + duration_ms <= now_ms {
+            self.last_separate_write = (now_ms, duration_ms);
+            self.sustained_write_ms = duration_ms.min(previous_ms);
+        }
+        let limit_ms =
+            (self.sustained_write_ms).clamp(timing.write_limit_ms.start, timing.write_limit_ms.end);
+        let sample_ms = duration_ms.min(limit_ms);
+        self.writes.record_sample(sample_ms);
+        self.write_expiries_ms.truncate(WRITE_SAMPLES - 1);
+        let lifetime_ms = WRITE_LIFETIME_FACTOR * sample_ms.max(timing.write_limit_ms.start);
+        self.write_expiries_ms.push_front(now_ms + lifetime_ms);
     }
 
-    /// Drops the writes that are older than `Timing::write_lifetime_ms`. An operator that waits
-    /// for a view change writes nothing, so no new sample would replace them.
-    pub fn remove_expired_writes(&mut self, context: &Context, now_ms: u64) {
-        let is_recent = |time_ms: &u64| now_ms < time_ms + context.timing.write_lifetime_ms;
-        let recent_count = self.write_times_ms.partition_point(is_recent);
-        if recent_count < self.write_times_ms.len() {
-            self.write_times_ms.truncate(recent_count);
-            self.writes.retain_latest(recent_count);
+    /// Drops the oldest writes if they have expired. An operator that waits for a view change
+    /// writes nothing, so no new sample would replace them.
+    pub fn remove_expired_writes(&mut self, now_ms: u64) {
+        while (self
+            .write_expiries_ms
+            .pop_back_if(|expiry_ms| now_ms >= *expiry_ms))
+        .is_some()
+        {
+            self.writes.retain_latest(self.write_expiries_ms.len());
         }
     }
 

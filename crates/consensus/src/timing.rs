@@ -26,10 +26,8 @@ pub(crate) struct Timing {
     pub round_trip_ms: Range<u64>,
     /// The time to persist a vote that `T` allows for.
     pub write_ms: u64,
-    /// The longest such time by which deadlines grow. The backoff covers a slower disk.
-    pub max_write_ms: u64,
-    /// Time for which a measured write counts.
-    pub write_lifetime_ms: u64,
+    /// The longest such time by which deadlines grow after one stall, and on a disk that stays slow.
+    pub write_limit_ms: Range<u64>,
     /// Time in a view after which its leader may no longer use an increased timeout to delay periods.
     pub backoff_term_ms: u64,
     /// Time without a failed view after which one is forgotten.
@@ -133,8 +131,7 @@ impl Timing {
             timeout_ms,
             round_trip_ms: timeout_ms / 5..timeout_ms * 2 / 5,
             write_ms: timeout_ms / 10,
-            max_write_ms: 2 * timeout_ms,
-            write_lifetime_ms: 6 * timeout_ms,
+            write_limit_ms: 2 * timeout_ms..32 * timeout_ms,
             backoff_term_ms: 2 * PERIOD_MS,
             backoff_decay_ms: 5 * PERIOD_MS,
             min_absence_ms: PERIOD_MS,

@@ -74,7 +74,11 @@ impl Host {
     /// Returns the status of the ceremony, with a failed write of any file beside the key share.
     pub fn get_ceremony_status(&self) -> CeremonyStatus {
         let mut status = self.ceremony.get_status();
-        let retries = [&self.signed_block_file.retry, &self.committee_file.retry];
+        let retries = [
+            &self.signed_block_file.retry,
+            &self.signed_block_file.origin_retry,
+            &self.committee_file.retry,
+        ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());
         status

@@ -63,6 +63,9 @@ impl SignedBlock {
     }
 }
 
+/// The result of writing a slot; after a success, the error of recording the origin, if any.
+pub(crate) type SlotWriteResult = StorageResult<Option<StorageError>>;
+
 /// The reader and writer of `signed-block.public`.
 pub struct SignedBlockFile {
     directory: Arc<dyn FileSystem>,
@@ -79,6 +82,8 @@ pub struct SignedBlockFile {
     /// When the running write, or the first of the failed ones before it, started.
     pub(crate) pending_since_ms: Option<u64>,
     pub(crate) retry: WriteRetry,
+    /// An outdated origin only makes the next start wait for peers, so its failure withholds no share.
+    pub(crate) origin_retry: WriteRetry,
 }
 
 fn encode_slot(registry_id: RegistryId, block: SignedBlock) -> Vec<u8> {
@@ -139,6 +144,7 @@ impl SignedBlockFile {
             is_corrupt,
             pending_since_ms: None,
             retry: WriteRetry::default(),
+            origin_retry: WriteRetry::default(),
         })
     }
 
@@ -183,7 +189,7 @@ impl SignedBlockFile {
 
     /// Returns the job that stores `block`. The previous job must have ended. Only a block after a
     /// restart may be no higher than the stored one; it replaces both slots, of which the higher counts.
-    pub fn start_write(&mut self, block: SignedBlock) -> Job<StorageResult<()>> {
+    pub fn start_write(&mut self, block: SignedBlock) -> Job<SlotWriteResult> {
         let is_higher = block.height > self.block.height;
         let is_after_restart = block.get_restart_id() > self.block.get_restart_id();
         assert!(is_higher || is_after_restart, "height {}", block.height);
@@ -194,17 +200,20 @@ impl SignedBlockFile {
         let bytes = encode_slot(self.registry_id, block);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
             write_slot(&*directory, offset, &bytes, should_replace)?;
-            record_origin(&*directory, block)
+            Ok(record_origin(&*directory, block).err())
         })
     }
 
     /// Takes the `result` of the job, and returns the durable block. After a failure, the next
     /// write goes to the same slot.
-    pub(crate) fn finish_write(&mut self, now_ms: u64, result: StorageResult<()>) -> SignedBlock {
+    pub(crate) fn finish_write(&mut self, now_ms: u64, result: SlotWriteResult) -> SignedBlock {
         let replaced_block = self.replaced_block.take().expect("a write has started");
         self.pending_since_ms.take_if(|_| result.is_ok());
         match self.retry.record_result(now_ms, result) {
-            Some(()) => (self.is_corrupt, self.is_copied) = (false, false),
+            Some(origin_error) => {
+                (self.is_corrupt, self.is_copied) = (false, false);
+                (self.origin_retry).record_result(now_ms, origin_error.map_or(Ok(()), Err));
+            }
             None => (self.block, self.slot_index) = (replaced_block, 1 - self.slot_index),
         }
         self.block

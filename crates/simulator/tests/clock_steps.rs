@@ -210,3 +210,25 @@ fn take_over_no_later_time_than_the_own_clock_has() -> Result<(), Violation> {
     (2..4).try_for_each(|index| cluster.deliver_input(index, Input::AdoptWallClock))?;
     check_true_time(&mut cluster)
 }
+
+#[test]
+#[should_panic(expected = "known issue: a suspended operator keeps its old time")]
+fn resume_with_a_suspended_operator_after_its_peers_have_restarted() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (suspended, quorum) = (OperatorId(0), (0..3).map(OperatorId).collect());
+    (1..4).for_each(|id| cluster.stop_operator(OperatorId(id)));
+    cluster.run_for(60_000).unwrap();
+    // As after a suspension, its confirmed time is 60 s behind its correct wall clock.
+    cluster.set_clock_error(suspended, -60_000);
+    cluster.deliver_input(0, Input::AdoptWallClock).unwrap();
+    cluster.set_clock_error(suspended, 0);
+    (1..3).for_each(|id| cluster.start_operator(OperatorId(id)).unwrap());
+    let has_resumed = cluster.run_until_checkpoint(&quorum, 120_000).is_ok();
+    cluster.deliver_input(0, Input::AdoptWallClock).unwrap();
+    cluster.run_until_checkpoint(&quorum, 60_000).unwrap();
+    assert!(
+        has_resumed,
+        "known issue: a suspended operator keeps its old time"
+    );
+}

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use vidalia_dealing::byzantine::{ChunkMagnitude, create_out_of_range_dealing};
 use vidalia_governance::{Change, GovernanceOperation};
 use vidalia_storage::FileSystem;
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, Period};
 
 use super::cluster::{Cluster, read_key_file};
 use crate::{KEY_FILES, build_dealing_context};
@@ -188,4 +188,43 @@ fn replace_stored_share_that_is_not_on_agreed_polynomial() {
     assert!(cluster.find_share(0).is_none());
     cluster.run_step();
     assert!(cluster.can_sign(&[0, 1, 2]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shares of a past epoch still sign")]
+fn revoke_copied_shares_by_a_resharing() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let shares = [0, 1, 2].map(|id| cluster.find_share(id).unwrap());
+    refresh_sharing(&mut cluster);
+    assert!(
+        cluster.combine_shares(Period(0), &shares).is_none(),
+        "known issue: the shares of a past epoch still sign"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
+fn revoke_copied_decryption_key_by_a_resharing() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let copy = cluster.operators[&0].directory.copy_files();
+    refresh_sharing(&mut cluster);
+    let next_share = cluster.find_share(0);
+    cluster.start_operator(0, copy);
+    cluster.run_steps(2);
+    assert!(
+        cluster.find_share(0) != next_share,
+        "known issue: a copy of the epoch secrets yields the next share"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the group key is lost with a third of the shares")]
+fn keep_group_key_after_over_a_third_lose_their_secrets_disks() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    (0..2).for_each(|id| delete_key_ring(&mut cluster, id));
+    cluster.run_steps(300);
+    assert!(
+        cluster.can_sign(&[1, 2, 3]),
+        "known issue: the group key is lost with a third of the shares"
+    );
 }

@@ -510,7 +510,7 @@ impl Consensus {
 
     fn run_timers(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
-        self.latency.remove_expired_writes(&self.context, now_ms);
+        self.latency.remove_expired_writes(now_ms);
         if self
             .probe
             .take_if(|probe| {

@@ -406,3 +406,25 @@ fn extend_deadlines_only_for_recent_slow_writes() {
         assert_eq!(harness.has_complained(), expects_complaint);
     }
 }
+
+#[test]
+fn wait_for_a_round_of_writes_that_stay_slow() {
+    let mut harness = Harness::start_fresh(3);
+    let run_for = |harness: &mut Harness, duration_ms: u64| {
+        for _ in 0..duration_ms / 100 {
+            harness.deliver_reports(&[0, 1, 2], [0; 4]);
+            harness.advance_time(100);
+        }
+    };
+    for _ in 0..2 {
+        run_for(&mut harness, 5_000);
+        harness.consensus.record_persist_duration(5_000);
+    }
+    harness.extend_chain(None, 3, 10);
+    run_for(&mut harness, 4_000);
+    harness.has_complained();
+    run_for(&mut harness, 6_000);
+    assert!(!harness.has_complained());
+    run_for(&mut harness, 12_000);
+    assert!(harness.has_complained());
+}

@@ -6,7 +6,10 @@ use vidalia_ledger::{LedgerResult, SnapshotWriter};
 use vidalia_storage::StorageResult;
 use vidalia_sync::catch_up::FetchedBatches;
 
-use crate::{block_signatures::SignedDigest, executor::Execution, old_statements::BacklogPage};
+use crate::{
+    block_signatures::SignedDigest, executor::Execution, old_statements::BacklogPage,
+    signed_block::SlotWriteResult,
+};
 
 pub(crate) struct LoadedStatements {
     pub start_ms: u64,
@@ -20,7 +23,7 @@ pub(crate) enum RunningCompletion {
     SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
     Repair(vidalia_sync::Completion),
     Download(vidalia_sync::Completion),
-    SignedBlock(StorageResult<()>),
+    SignedBlock(SlotWriteResult),
     BacklogPage(StorageResult<BacklogPage>),
     StoredSignatures(Vec<SignedDigest>),
     Statements(StorageResult<LoadedStatements>),

@@ -105,3 +105,21 @@ fn keep_running_through_a_switch_while_secrets_are_unwritable() -> Result<(), Vi
     assert!(read_committee() != old_committee);
     Ok(())
 }
+
+#[test]
+fn keep_signing_while_only_the_origin_cannot_be_written() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.run_for(5_000)?;
+    for id in &all {
+        let secrets = &cluster.get_disks(*id).secrets;
+        secrets.remove_file("origin.public").unwrap();
+        secrets.set_capacity(Some(0));
+    }
+    cluster.run_for(3_000)?;
+    cluster.run_until_checkpoint(&all, 5_000)?;
+    let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+    let error = status.ceremony.key_files.repair_error.clone().unwrap();
+    assert!(error.contains("origin.public"), "{error}");
+    Ok(())
+}

@@ -85,3 +85,34 @@ fn resume_after_one_endorser_applies_and_the_others_follow_a_final_block() {
         "known issue: a withheld final commit divides the endorsers"
     );
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: a newcomer without the document follows an abandoned block"
+)]
+fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 7).unwrap();
+    let (holder, newcomer) = (*members.last().unwrap(), *honest.last().unwrap());
+    // The checker allows one block at each height, and these operators execute the final block.
+    for operator in [faulty, holder, newcomer] {
+        cluster.mark_byzantine(operator);
+    }
+    cluster.start_operator(holder).unwrap();
+    cluster.run_for(5_000).unwrap();
+    cluster.stop_operator(faulty);
+    let endorsers = &members - &[holder].into();
+    let (file, _) = cluster.restart_registry(&endorsers).unwrap();
+    // If all start together, the order of the first messages decides.
+    cluster.start_operator(newcomer).unwrap();
+    cluster.run_for(1_000).unwrap();
+    start_operators(&mut cluster, &endorsers).unwrap();
+    cluster.run_for(40_000).unwrap();
+    let log = cluster.get_frontend(newcomer).unwrap().get_log();
+    let stored = log.read_block(file.document.base_height.get_next());
+    assert!(
+        stored.unwrap().unwrap().0.round.is_restart(),
+        "known issue: a newcomer without the document follows an abandoned block"
+    );
+}
