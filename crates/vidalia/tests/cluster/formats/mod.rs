@@ -28,7 +28,17 @@ fn copy_fixture(name: &str) -> Workspace {
         .arg(get_fixture_path(name))
         .arg(workspace.get_path("net"));
     assert!(command.status().unwrap().success());
+    for entry in fs::read_dir(workspace.get_path("net")).unwrap() {
+        accept_secrets_copy(&entry.unwrap().path().join("secrets"));
+    }
     workspace
+}
+
+/// Confirms, as an administrator does, that a copied `signed-block.public` in `secrets` is the newest.
+fn accept_secrets_copy(secrets: &Path) {
+    if secrets.join("signed-block.public").exists() {
+        fs::write(secrets.join("origin.public"), []).unwrap();
+    }
 }
 
 /// Checks that the fixture `name` has one line for each of `samples`: its label and its bytes in

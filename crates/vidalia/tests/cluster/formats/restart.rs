@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{copy_fixture, get_fixture_path};
+use super::{accept_secrets_copy, copy_fixture, get_fixture_path};
 
 #[test]
 fn write_and_read_restart_files_of_format_version_1() {
@@ -12,6 +12,7 @@ fn write_and_read_restart_files_of_format_version_1() {
     for name in ["committee.public", "signed-block.public"] {
         fs::copy(get_expected_path(name), secrets.join(name)).unwrap();
     }
+    accept_secrets_copy(&secrets);
     let config = "--config net/operator-0/config.toml";
     for arguments in [
         format!("inspect {config} --output report.json"),
