@@ -29,7 +29,10 @@ pub fn is_initial_log_missing(
     data: &dyn FileSystem,
     secrets: &dyn FileSystem,
 ) -> StorageResult<bool> {
-    Ok(is_first_start(data, secrets)? && find_initial_log(config, data).is_none())
+    let is_movable = |initial: DiskFileSystem| {
+        rustix::fs::access(initial.get_location(), rustix::fs::Access::WRITE_OK).is_ok()
+    };
+    Ok(is_first_start(data, secrets)? && !find_initial_log(config, data).is_some_and(is_movable))
 }
 
 fn remove_log(directory: &dyn FileSystem) -> StorageResult<()> {
@@ -38,8 +41,8 @@ fn remove_log(directory: &dyn FileSystem) -> StorageResult<()> {
     directory.sync_directory()
 }
 
-/// Removes an unused log outside the data directory, and at a first start creates it there. A crash
-/// between the two leaves no log, with which the operator abstains.
+/// Removes an unused log outside the data directory, and at a first start creates it there. A failed
+/// removal or a crash after it leaves no log, with which the operator abstains.
 pub(crate) fn move_initial_log(config: &Config, directories: &Directories) -> StorageResult<()> {
     let Directories {
         data,
@@ -56,13 +59,11 @@ pub(crate) fn move_initial_log(config: &Config, directories: &Directories) -> St
     if matches!(lock, Some(Err(_))) {
         return Ok(());
     }
-    if is_first_start(&**data, &**secrets)? {
-        tracing::info!(location, "moving the initial vote log to data_directory");
-        remove_log(&initial)?;
-        return initialize_log(data.clone(), bulk.clone());
-    }
     if let Err(error) = remove_log(&initial) {
-        tracing::warn!(%error, "cannot remove an outdated vote log; remove it by hand");
+        tracing::warn!(%error, "ignoring the vote log outside data_directory; remove it by hand");
+    } else if is_first_start(&**data, &**secrets)? {
+        tracing::info!(location, "moved the initial vote log to data_directory");
+        initialize_log(data.clone(), bulk.clone())?;
     }
     Ok(())
 }

@@ -4,7 +4,6 @@
 //! from those that have the next block, and ends with a write of those pages.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -17,8 +16,9 @@ use super::{
     ancestry::{ExpectedBlocks, compare_blocks},
     blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
-    page::{Anchor, Page, Selection, verify_page},
+    page::{Anchor, Page, verify_page},
     requirement::{Requirement, is_claim},
+    selection::{Selection, find_due_gap},
     source::{MAX_LIST_LENGTH, decode_list},
     survey::{Context, Survey},
 };
@@ -263,28 +263,10 @@ impl BlockBackfill {
             if has_added_frontiers == Some(true) {
                 return Ok(BlockEvent::Written);
             }
-            let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
-            for gap in log.list_gaps() {
-                match get_turn_ms(&gap) {
-                    0 if log.has_damage() => log.widen_gap(gap.start)?,
-                    // No member may hold what a transient fault has made a gap.
-                    turn_ms if (1..=now_ms).contains(&turn_ms) => log.recheck_gap(gap)?,
-                    _ => {}
-                }
-            }
-            let mut gaps = log.list_gaps();
-            gaps.retain(|gap| !is_pruning || gap.start > Height(1));
-            let mut selected = None;
-            gaps.sort_by_key(|gap| (get_turn_ms(gap), Reverse(gap.start)));
-            for gap in gaps.iter().filter(|gap| get_turn_ms(gap) <= now_ms) {
-                selected = Selection::read(&log, gap)?.map(Box::new);
-                if selected.is_some() {
-                    break;
-                }
-            }
+            let (gaps, selected) = find_due_gap(&log, is_pruning, &turn_times_ms, now_ms)?;
             Ok(BlockEvent::GapsListed {
                 gaps,
-                selected,
+                selected: selected.map(Box::new),
                 compared_heights,
                 should_add_frontiers: has_added_frontiers.is_none(),
             })

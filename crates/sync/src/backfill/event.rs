@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
-use super::page::{Page, Selection};
+use super::{page::Page, selection::Selection};
 use crate::Item;
 
 pub(crate) enum BackfillEvent {

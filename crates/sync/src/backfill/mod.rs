@@ -9,6 +9,7 @@ mod event;
 mod lost_checkpoints;
 mod page;
 mod requirement;
+mod selection;
 mod source;
 mod survey;
 

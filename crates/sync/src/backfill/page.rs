@@ -14,7 +14,6 @@ use vidalia_types::{
 };
 
 use super::{
-    ancestry::StoredBlock,
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
@@ -42,7 +41,7 @@ impl Anchor {
     }
 
     /// Returns the anchor at `height`, once `log` has executed up to the next frontier.
-    fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
+    pub(super) fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
         let frontier_height = (height.0 - 1).next_multiple_of(FRONTIER_INTERVAL) + 1;
         if frontier_height > log.get_executed_height().0 {
             return Ok(None);
@@ -97,35 +96,6 @@ impl Page {
                             && (!log.is_height_diverged(block.height)
                                 || stored.get_restart_id() != block.get_restart_id()))
             })
-    }
-}
-
-/// The part of a gap that a turn may fill.
-pub(crate) struct Selection {
-    /// The lowest height of the gap.
-    pub(super) start: Height,
-    /// The lowest height to fetch: above `start` while the block below the gap is unavailable.
-    pub(super) lowest: Height,
-    /// The stored block below the gap, which must be the parent of the one at `start`.
-    pub(super) lower_block: Option<Block>,
-    pub(super) anchor: Anchor,
-}
-
-impl Selection {
-    /// Returns `None` if no block of `gap` can be verified now.
-    pub(super) fn read(log: &LogReader, gap: &Range<Height>) -> StorageResult<Option<Self>> {
-        let (lowest, lower_block) = match StoredBlock::read(log, Height(gap.start.0 - 1))? {
-            StoredBlock::Intact(block) => (gap.start, Some(*block)),
-            StoredBlock::Missing => (gap.start, None),
-            StoredBlock::Unavailable => (gap.start.get_next(), None),
-        };
-        let anchor = Anchor::read(log, gap.end)?.filter(|_| lowest < gap.end);
-        Ok(anchor.map(|anchor| Self {
-            start: gap.start,
-            lowest,
-            lower_block,
-            anchor,
-        }))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use reqwest::Method;
 use vidalia_devnet::ClusterPlan;
 use vidalia_node::config::Config;
 use vidalia_storage::{DiskFileSystem, FileSystem, read_atomic_file};
@@ -9,7 +10,10 @@ use vidalia_types::OperatorId;
 
 use crate::{
     founding::initialize_operator,
-    harness::{TestCluster, Workspace, list_file_names, wait_for_success, wait_until},
+    harness::{
+        Process, TestCluster, Workspace, list_file_names, send_request, wait_for_success,
+        wait_until,
+    },
 };
 
 const TARGET: OperatorId = OperatorId(0);
@@ -161,4 +165,26 @@ async fn keep_the_longer_terms_and_all_manifests_when_bulk_directory_has_copies(
     cluster.wait_until_signing().await;
     cluster.workspace.check_receipt(1, "--holder 1");
     wait_for_success(&cluster.get_url(TARGET, "/v1/changes")).await;
+}
+
+#[tokio::test]
+async fn start_without_a_vote_log_if_the_initial_one_cannot_be_removed() {
+    let workspace = Workspace::create();
+    let url = initialize_operator(&workspace, 0);
+    initialize_operator(&workspace, 1);
+    let arguments = "genesis --name grain --output 0/genesis.json 0/identity.json 1/identity.json";
+    workspace.check_command(arguments, 0);
+    let path = workspace.get_path("0/config.toml");
+    let mut config = Config::load_file(&path).unwrap();
+    config.data_directory = workspace.get_path("disk");
+    config.save_file(&path).unwrap();
+    let mut command = workspace.build_command("node --config 0/config.toml");
+    command.env("LD_PRELOAD", workspace.compile_library("read_only_data"));
+    let mut node = Process(command.spawn().unwrap());
+    let get_status = async || {
+        assert_eq!(node.0.try_wait().unwrap(), None);
+        send_request(Method::GET, &format!("{url}/v1/status"), "").await
+    };
+    wait_until("the operator answers", get_status).await;
+    assert_eq!(read_files(&workspace.get_path("0/data")).len(), 1);
 }
