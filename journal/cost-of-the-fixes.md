@@ -1,0 +1,19 @@
+# Cost of the correctness fixes on the main job
+
+100 operators as processes on one idle machine (32 cores of an AMD EPYC without AVX-512 IFMA, loopback), with
+200,000 receipts and 64 bytes of terms:
+
+    vidalia-testbed run --directory DIR --operators 100 --receipts 200000 --accounts 20000 \
+        --terms-bytes 64 --rate 5000 --seconds 30 --report FILE
+
+The two commits ran alternately, without a warm-up. Every run committed all 150,000 transfers, with no unknown
+outcome, failed proof, violation or replaced leader.
+
+| Commit | Submission to proof, p99 (ms) | Acknowledgment, p99 (ms) | Largest checkpoint lag (ms) | Operators' CPU time (s) |
+|---|---|---|---|---|
+| `d8fc6ec` | 3,132; 3,035; 2,781 | 1,516; 1,378; 1,052 | 467; 432; 406 | 834; 824; 813 |
+| `01c19f9` | 3,385; 2,957; 3,027 | 1,702; 1,376; 1,364 | 528; 473; 553 | 819; 815; 812 |
+
+The medians of the proof and the acknowledgment are within the range of `d8fc6ec`. The largest lag was higher in
+all three runs, by about 100 ms at the median; the cause was not examined. The machine was close to saturation, so
+the figures do not predict those of separate machines. Each fix's own file names its other costs.
