@@ -23,6 +23,8 @@ longer than a release, a transfer and a pledge take.
 A model that attacked the fix made 4 of 10 consecutive transfers fail with a false version and a leader
 whose clock was 400 ms ahead: the previous transfer looked later than the call. The newest request may
 now be dated up to 500 ms after the start, but only that one. Losing a pledge and gaining another takes two.
+That still failed 2 of 10 in one run, so the start time also advances by the lead that the conflict's own
+block shows.
 
 The rule rests on block times. By reading, a leader whose clock is behind moves the start of the call
 later by its lag, as a slow read of the version does.

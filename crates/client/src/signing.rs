@@ -15,6 +15,12 @@ use crate::{
     request::{SignedRequest, UnsignedRequest},
 };
 
+/// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
+/// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
+fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
+    operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
+}
+
 /// Returns whether the requests on a receipt with the block times `times_ms`, newest first, precede a
 /// call at `started_at_ms`. Unless `is_complete`, there are earlier ones.
 ///
@@ -136,11 +142,14 @@ impl Client {
         started_at: Instant,
         conflict: &Acknowledgment,
     ) -> Option<u32> {
-        let (started_at_ms, current) = tokio::try_join!(
+        let elapsed_ms = started_at.elapsed().as_millis() as u64;
+        let (operator_ms, current) = tokio::try_join!(
             self.fetch_operator_time(started_at, 0),
             self.fetch_proof(id, ProofTarget::from_acknowledgment(conflict)),
         )
         .ok()?;
+        let started_at_ms =
+            compute_start_time(operator_ms, conflict.block.record.timestamp_ms, elapsed_ms);
         let version = current.receipt.version;
         // This proof needs no history, but misses a change in the period of `started_at_ms`.
         let earlier_period = Period(Period::from_timestamp(started_at_ms).0.checked_sub(1)?);
@@ -172,6 +181,12 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn advance_start_time_only_by_a_proved_lead() {
+        assert_eq!(compute_start_time(1_000, 1_550, 200), 1_350);
+        assert_eq!(compute_start_time(1_000, 1_550, 5_000), 1_000);
+    }
 
     #[test]
     fn allow_clock_lead_only_for_the_newest_request() {

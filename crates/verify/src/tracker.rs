@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
     AccountId, Receipt, ReceiptId, ReceiptStatus,
-    queries::{Change, ChangeFilter, ChangeKind, ChangePage},
+    queries::{Change, ChangeFilter, ChangeKind, ChangePage, MAX_FILTER_PLEDGEES},
 };
 
 use crate::{PortfolioProof, changes::iterate_changed_receipts, is_in_portfolio};
@@ -48,10 +48,14 @@ impl AccountTracker {
         }
     }
 
-    /// Returns the filter that selects the next change of every tracked receipt.
+    /// Returns the filter that selects the next change of every tracked receipt. With more than
+    /// `MAX_FILTER_PLEDGEES` pledgees, it selects all changes.
     pub fn build_filter(&self) -> ChangeFilter {
         let pledgees = self.receipts.values().filter_map(|receipt| receipt.pledgee);
         let pledgees = BTreeSet::from_iter(pledgees.filter(|pledgee| *pledgee != self.account));
+        if pledgees.len() > MAX_FILTER_PLEDGEES {
+            return ChangeFilter::default();
+        }
         ChangeFilter {
             account: Some(self.account),
             released_by: Vec::from_iter(pledgees),
@@ -62,7 +66,7 @@ impl AccountTracker {
     /// the changes that concern the account. It stops after a pledge whose release that filter would
     /// miss.
     pub fn apply_page(&mut self, page: ChangePage) -> Vec<Change> {
-        let (pledgees, mut applied) = (self.build_filter().released_by, Vec::new());
+        let (filter, mut applied) = (self.build_filter(), Vec::new());
         self.cursor = page.next_cursor;
         for change in page.changes {
             if !self.apply_change(&change) {
@@ -70,10 +74,12 @@ impl AccountTracker {
             }
             let has_new_pledgee = (change.receipt)
                 .and_then(|id| self.receipts.get(&id)?.pledgee)
-                .is_some_and(|pledgee| pledgee != self.account && !pledgees.contains(&pledgee));
+                .is_some_and(|pledgee| {
+                    pledgee != self.account && !filter.released_by.contains(&pledgee)
+                });
             let next_cursor = change.cursor.saturating_add(1);
             applied.push(change);
-            if has_new_pledgee {
+            if has_new_pledgee && filter.account.is_some() {
                 self.cursor = next_cursor;
                 break;
             }
@@ -107,5 +113,41 @@ impl AccountTracker {
         let ids = tracked.receipts.keys().chain(self.receipts.keys());
         (tracked.gaps).extend(ids.filter(|id| tracked.receipts.get(id) != self.receipts.get(id)));
         Vec::from_iter(tracked.gaps)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::{CommodityId, SiteId, Unit};
+
+    use super::*;
+
+    fn build_filter(pledgee_count: u32) -> ChangeFilter {
+        let build_receipt = |pledgee: u32| Receipt {
+            id: ReceiptId(pledgee.into()),
+            holder: AccountId(0),
+            pledgee: Some(AccountId(pledgee)),
+            quantity: 1,
+            version: 0,
+            terms_index: 0,
+            site: SiteId(0),
+            commodity: CommodityId(0),
+            unit: Unit::Gram,
+            status: ReceiptStatus::Active,
+        };
+        let receipts = (1..=pledgee_count).map(build_receipt);
+        let tracker = AccountTracker {
+            account: AccountId(0),
+            cursor: 0,
+            receipts: receipts.map(|receipt| (receipt.id, receipt)).collect(),
+            gaps: BTreeSet::new(),
+        };
+        tracker.build_filter()
+    }
+
+    #[test]
+    fn select_whole_feed_if_pledgees_exceed_the_filter_limit() {
+        assert_eq!(build_filter(256).released_by.len(), 256);
+        assert_eq!(build_filter(257), ChangeFilter::default());
     }
 }
