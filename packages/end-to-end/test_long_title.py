@@ -2,15 +2,13 @@
 
 import json
 from collections.abc import Iterator
-from contextlib import suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from threading import Thread
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
 import pytest
 
 from devnet import Devnet
+from operator_proxy import start_proxy
 from programs import Application, JsonObject
 from vidalia import AccountKey, Client
 
@@ -25,31 +23,20 @@ def expiring_registry(devnet: Devnet) -> Iterator[JsonObject]:
     with Client(registry) as client:
         for _ in range(TRANSFER_COUNT):
             client.transfer_receipt(key, RECEIPT, ACCOUNT)
-    http = httpx.Client(base_url=registry["operators"][0]["api_url"], trust_env=False, timeout=60)
 
-    def forward_call(path: str) -> tuple[int, bytes]:
+    def forward_call(http: httpx.Client, path: str, _: bytes) -> httpx.Response:
         if "/title" not in path:
-            return (response := http.get(path)).status_code, response.content
+            return http.get(path)
         period = int(parse_qs(urlsplit(path).query).get("period", ["0"])[0])
         if period in used_periods:
             http.get(f"/v1/checkpoints/{period + 1}?wait_ms=30000")
-            return 410, json.dumps({"code": "period_expired", "message": ""}).encode()
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
         if (response := http.get(path)).is_success:
             used_periods.add(response.json()["current"]["checkpoint"]["period"])
-        return response.status_code, response.content
+        return response
 
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            with suppress(OSError):
-                status, content = forward_call(self.path)
-                self.send_response(status)
-                self.end_headers()
-                self.wfile.write(content)
-
-    with http, ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
-        yield registry | {"operators": [{"api_url": f"http://127.0.0.1:{server.server_port}"}]}
-        server.shutdown()
+    with start_proxy(registry, forward_call) as proxied_registry:
+        yield proxied_registry
 
 
 def test_fetch_title_across_expired_periods_in_python(expiring_registry: JsonObject) -> None:

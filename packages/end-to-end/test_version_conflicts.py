@@ -1,8 +1,12 @@
 """After a version conflict, a write is signed again only for the state at the start of the call."""
 
+import json
+
+import httpx
 import pytest
 
 from devnet import Devnet
+from operator_proxy import start_proxy
 from programs import Application
 from vidalia import (
     AccountKey,
@@ -105,3 +109,34 @@ def test_sign_again_after_stale_read_with_fast_clock_in_javascript(
         console.log(result.outcome, String(callCount));
     """
     assert applications["javascript"].run_source(source) == "committed 2\n"
+
+
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 876), ("python", 976)])
+def test_sign_again_when_block_times_lead_stated_time(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    key, submissions = read_key(devnet, 76), list[bytes]()
+    with Client(devnet.registry_file.read_bytes()) as client:
+        record = client.transfer_receipt(key, receipt, key.account).block.record
+        for period_count in (1, 2):
+            client.fetch_checkpoint(record.timestamp_ms // 2_000 + period_count)
+    time_errors_ms = [60_000]
+
+    def state_old_version_and_time(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if body:
+            submissions.append(body)
+            return http.post(path, content=body)
+        response = http.get(path)
+        if path == f"/v1/receipts/{receipt}":
+            return httpx.Response(200, json=response.json() | {"version": 0})
+        if path == "/v1/status" and submissions and time_errors_ms:
+            unix_ms = response.json()["unix_ms"] - time_errors_ms.pop()
+            return httpx.Response(200, json={"unix_ms": unix_ms})
+        return response
+
+    with start_proxy(devnet.read_registry(), state_old_version_and_time) as registry:
+        registry_file = applications[language].directory / "proxied-registry.json"
+        registry_file.write_text(json.dumps(registry))
+        arguments = [registry_file, devnet.write_key_file(key.account), receipt, 6]
+        acknowledgment = applications[language].run_example("transfer", *arguments)
+    assert (acknowledgment["result"]["outcome"], time_errors_ms) == ("committed", [])

@@ -471,7 +471,9 @@ export class Client {
     monotonicMs: number,
     conflict: Acknowledgment,
   ): Promise<number | undefined> {
-    const unixMs = await this.#clock.fetchOperatorTime(monotonicMs);
+    // Unlike the operators' time, this one includes a constant lead of the leader's clock.
+    const leaderMs = Number(conflict.block.record.timestamp_ms) - (getMonotonicMs() - monotonicMs);
+    const unixMs = Math.max(await this.#clock.fetchOperatorTime(monotonicMs), leaderMs);
     const period = getPeriod(conflict.block.record.timestamp_ms);
     const { version } = (await this.fetchProof({ receipt, period })).receipt;
     // Unlike a title, this needs no history.

@@ -438,8 +438,10 @@ class Client:
         self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
     ) -> int | None:
         """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
+        # Unlike the operators' time, this one includes a constant lead of the leader's clock.
+        leader_ms = conflict.block.record.timestamp_ms - (get_monotonic_ms() - monotonic_ms)
         with suppress(RefusedError, UnavailableError):
-            unix_ms = self._clock.fetch_operator_time(monotonic_ms)
+            unix_ms = max(self._clock.fetch_operator_time(monotonic_ms), leader_ms)
             period = get_period(conflict.block.record.timestamp_ms)
             version = self.fetch_proof(receipt, period=period).receipt.version
             with suppress(RefusedError, UnavailableError):  # Unlike a title, this needs no history.
