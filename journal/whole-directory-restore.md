@@ -17,14 +17,15 @@ replies and 500 ms, which the restored operators gave each other.
 - A restore of files cannot keep their creation and change times. `origin.public` records them. After a
   mismatch, the operator votes only once `f + 1` members without one have answered, or an administrator has
   emptied the file or applied a restart document. No timeout ends that wait.
-- Operators that all have just started wait for the absent members for the age of their last block, at most 30 s.
+- Operators that all have just started wait for the absent members for the age of their last block, at most 5 s.
 
-The first version had three faults:
+The first version had four faults:
 
 - A model that attacked it forked the registry with `rsync --inplace`, and with a backup of the previous release, which has
   no `origin.public`. The guard's change time is now also compared with the period of its block.
 - The same model stopped signing by making `origin.public` unwritable, whose failed write withheld the share. It is now only
   reported; `keep_signing_while_only_the_origin_cannot_be_written` shows it.
+- It waited up to 30 s. In 9 of 1,200 random simulator runs, periods were then still late 10 s after a joint outage.
 - A quorum that had restored only `data/` was still waiting when an intact operator showed its forgotten votes, so it
   needed a restart document. A cluster test timed out on that. An operator whose signed block is beyond its last vote no
   longer waits; `resume_restored_quorum_if_an_intact_operator_starts_seconds_later` shows it.
@@ -55,6 +56,6 @@ first. It now applies the document there, as the runbook requires, and the race 
 
 ## Cost
 
-After an outage of all operators from which one does not return, signing resumes up to 30 s later. If two thirds of the
+After an outage of all operators from which one does not return, signing resumes up to 5 s later. If two thirds of the
 operators move or `chown` their secrets directory at once, administrators must empty `origin.public`; so must the
 only operator of a copied registry. Each write of the signed block reads three files' metadata or content more.

@@ -143,7 +143,7 @@ fn keep_transfer_if_intact_operators_answer_restored_machines_late() -> Result<(
     let scenario = build_idle_scenario(0, 7);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
     restore_quorum(&mut cluster, |disks, backup| *disks = backup)?;
-    cluster.run_for(9_000)?;
+    cluster.run_for(4_000)?;
     start_operators(&mut cluster, &list_operators(5..7))?;
     cluster.run_for(5_000)?;
     cluster.run_until_halted(&all)?;
@@ -166,7 +166,7 @@ fn resume_after_a_joint_outage_from_which_one_operator_does_not_return() -> Resu
     stop_operators(&mut cluster, &list_operators(0..4));
     cluster.run_for(600_000)?;
     start_operators(&mut cluster, &quorum)?;
-    cluster.run_until_checkpoint(&quorum, 35_000)?;
+    cluster.run_until_checkpoint(&quorum, 10_000)?;
     // An operator that has kept running answers for the chain, so nobody waits.
     stop_operators(&mut cluster, &list_operators(0..2));
     cluster.run_for(60_000)?;
