@@ -21,6 +21,14 @@ A partition can still begin just before that block, and a faulty leader need not
 `handover_pending` until a quorum of the next committee has reported its last height, and the joining procedure keeps it
 running until then.
 
+A model that attacked this fix found that the members deposed the waiting leader every 3 s. Its deadline for the final block now
+starts when the wait ends; `keep_the_leader_while_the_switch_is_deferred` shows that.
+
+**Still open:** execution never replaces a ceremony whose switch is ready. If over a third of the next committee is lost for good
+after reporting, the old committee signs on, where it used to halt, but no resharing or change of members can run again, and a
+restart document ends at `restart_unconfirmed`. A fix changes an execution rule, so it needs a new protocol version, and was not
+attempted. `replace_newcomers_that_are_lost_after_the_switch_is_ready` is the expected failure.
+
 ## Test
 
 Both tests of `crates/simulator/tests/serving/handover.rs`. The original script expects the switch during the partition, so a

@@ -26,6 +26,10 @@ pub(crate) struct Origin {
     /// The time from the end of the signed block's period to the last change of the guard file. Any
     /// restore of that file adds the age of the backup.
     write_lag_ms: Option<i128>,
+    /// Whether `IDENTITY_FILE` has changed since that period, or the guard file has kept an earlier
+    /// modification time. A restore does one of the two, and a late write of a node does neither.
+    #[borsh(skip)]
+    has_restore_evidence: bool,
 }
 
 impl Origin {
@@ -41,9 +45,14 @@ impl Origin {
         };
         let guard = read_times(guard_name)?;
         let changed_ms = guard.map(|times| (times.changed_ns / 1_000_000) as i128);
+        let identity_changed_ns = read_times(IDENTITY_FILE)?.map(|times| times.changed_ns);
+        let is_later = |left_ns: u128, right_ns| left_ns > right_ns + LAG_TOLERANCE_MS * 1_000_000;
+        let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
         Ok(Self {
+            has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
+                || guard.is_some_and(|times| is_later(times.changed_ns, times.modified_ns)),
             guard_created_ns: guard.map(|times| times.created_ns),
-            identity_changed_ns: read_times(IDENTITY_FILE)?.map(|times| times.changed_ns),
+            identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
                 .map(|ms| ms - i128::from(period.get_end_ms())),
         })
@@ -57,10 +66,12 @@ impl Origin {
     }
 
     /// Returns whether `origin.public` is corrupt or describes other files. An administrator empties
-    /// it to accept a copy. Earlier releases have no such file, and wrote the guard on time.
+    /// it to accept a copy. Earlier releases have no such file, and wrote the guard late only in a halt.
     pub fn is_copied(self, directory: &dyn FileSystem) -> StorageResult<bool> {
         let Some(file) = directory.open_file(FILE_NAME)? else {
-            return Ok(self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128));
+            return Ok(
+                self.has_restore_evidence && self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128)
+            );
         };
         Ok(file.get_length()? > 0 && !self.is_recorded(directory)?)
     }
@@ -90,7 +101,18 @@ mod tests {
             guard_created_ns: Some(1),
             identity_changed_ns: Some(2),
             write_lag_ms: Some(write_lag_ms),
+            has_restore_evidence: true,
         }
+    }
+
+    #[test]
+    fn accept_late_write_of_an_earlier_release() -> StorageResult<()> {
+        let origin = Origin {
+            has_restore_evidence: false,
+            ..build_origin(60_000)
+        };
+        assert!(!origin.is_copied(&MemoryFileSystem::new())?);
+        Ok(())
     }
 
     #[test]

@@ -256,6 +256,8 @@ impl File for DiskFile {
         Ok(FileTimes {
             created_ns: created.map_or(metadata.ino().into(), |time| time.as_nanos()),
             changed_ns: changed.as_nanos(),
+            modified_ns: Duration::new(metadata.mtime() as u64, metadata.mtime_nsec() as u32)
+                .as_nanos(),
         })
     }
 

@@ -57,13 +57,15 @@ pub trait FileSystem: Send + Sync {
     fn get_location(&self) -> String;
 }
 
-/// The times of a file that no program can set, in nanoseconds. Only their equality has a meaning.
+/// The times of a file, in nanoseconds. No program can set the first two.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FileTimes {
     /// The inode number instead, if the file system keeps no creation time.
     pub created_ns: u128,
     /// The last change of the content, the owner, the mode or the links.
     pub changed_ns: u128,
+    /// The last write, unless a program has set this time, as one that restores a backup does.
+    pub modified_ns: u128,
 }
 
 /// An open file with at most one writer. Writes are durable after `sync`.

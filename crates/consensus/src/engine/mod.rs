@@ -273,8 +273,12 @@ impl Consensus {
         self.overrides.is_abstaining = is_abstaining;
     }
 
-    /// While `is_deferred`, this operator proposes no final block. It still votes for one.
-    pub fn set_switch_deferred(&mut self, is_deferred: bool) {
+    /// While `is_deferred`, this operator proposes no final block and expects none from the leader.
+    /// It still votes for one.
+    pub fn set_switch_deferred(&mut self, now: Now, is_deferred: bool) {
+        if let Some(ready_ms) = self.switch_ready_ms.as_mut().filter(|_| is_deferred) {
+            *ready_ms = now.monotonic_ms;
+        }
         self.overrides.is_switch_deferred = is_deferred;
     }
 

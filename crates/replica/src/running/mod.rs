@@ -323,7 +323,7 @@ impl Running {
         }
         let should_defer_switch = self.should_defer_switch(host, now);
         if let Some(consensus) = &mut self.consensus {
-            consensus.set_switch_deferred(should_defer_switch);
+            consensus.set_switch_deferred(now, should_defer_switch);
             consensus.set_abstaining(!self.serving_state.has_capability(Capability::Vote));
         }
         self.poll_ceremony(host, now);

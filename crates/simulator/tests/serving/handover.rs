@@ -114,3 +114,50 @@ fn keep_history_of_newcomers_that_fall_behind_after_their_reports() -> Result<()
     }
     Ok(())
 }
+
+/// Stops the newcomers after their reports, and runs until the switch is ready.
+fn open_with_deferred_switch(scenario: &Scenario) -> Result<(Cluster<'_>, OperatorSet), Violation> {
+    let mut cluster = Cluster::open_with(scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 6_000;
+    })?;
+    let newcomers = prepare_switch(&mut cluster)?;
+    stop_operators(&mut cluster, &newcomers);
+    cluster.run_until(10_000, |cluster| {
+        cluster.get_governance(OBSERVER).unwrap().is_switch_ready()
+    })?;
+    Ok((cluster, newcomers))
+}
+
+#[test]
+fn keep_the_leader_while_the_switch_is_deferred() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let (mut cluster, _) = open_with_deferred_switch(&scenario)?;
+    let get_view = |cluster: &Cluster| {
+        let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+        status.consensus.as_ref().unwrap().view
+    };
+    let view = get_view(&cluster);
+    cluster.run_for(15_000)?;
+    assert_eq!(get_view(&cluster), view);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: no proposal replaces a ready switch")]
+fn replace_newcomers_that_are_lost_after_the_switch_is_ready() {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let (mut cluster, lost) = open_with_deferred_switch(&scenario).unwrap();
+    let added = OperatorSet::from_iter((0..MEMBER_COUNT).map(|_| cluster.create_newcomer()));
+    cluster.propose_membership(&added, &lost);
+    cluster.run_for(40_000).unwrap();
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    assert!(
+        added
+            .iter()
+            .all(|id| governance.find_identity(*id).is_some())
+    );
+    assert!(
+        cluster.has_switched(OBSERVER),
+        "known issue: no proposal replaces a ready switch"
+    );
+}
