@@ -95,6 +95,11 @@ impl Latency {
         }
     }
 
+    /// Returns the shortest recent write, which shows the time that no smaller block would save.
+    pub fn find_min_write_ms(&self) -> Option<u64> {
+        self.writes.find_percentile_ms(0)
+    }
+
     pub fn estimate_write_ms(&self) -> u64 {
         self.writes.find_percentile_ms(90).unwrap_or(0)
     }

@@ -87,6 +87,8 @@ pub(crate) struct Timing {
     pub window_ms: u64,
     /// The window closes while a committed block has waited this long for its execution.
     pub max_execution_delay_ms: u64,
+    /// The window shrinks after a write that takes this much longer than the shortest recent one.
+    pub max_write_excess_ms: u64,
     /// Time over which the committed rate is measured.
     pub load_ms: u64,
     /// A batch holds at most this much time of an equal share.
@@ -165,6 +167,7 @@ impl Timing {
 
             window_ms: timeout_ms * 5 / 3,
             max_execution_delay_ms: timeout_ms / 2,
+            max_write_excess_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 5,
             load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,

@@ -42,12 +42,25 @@ fn sign_on_time_despite_seven_stalling_leaders_in_a_row() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a saturated CPU makes a period late")]
 fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
-    let report = run_case("healthy", 7, |test| test.hardware.cpu_millicores = 300);
+    for (name, seed) in ["healthy", "overload", "overload-frozen"]
+        .into_iter()
+        .flat_map(|name| [(name, 0), (name, 1)])
+    {
+        let report = run_case(name, 7, |test| {
+            (test.seed, test.hardware.cpu_millicores) = (seed, 300)
+        });
+        assert!(report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a starved CPU makes a period late")]
+fn sign_on_time_with_a_tenth_of_a_core() {
+    let report = run_case("healthy", 7, |test| test.hardware.cpu_millicores = 100);
     assert!(
         report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
-        "known issue: a saturated CPU makes a period late: {report}"
+        "known issue: a starved CPU makes a period late: {report}"
     );
 }
 

@@ -1,7 +1,7 @@
 //! Bounds on simulated time under open-loop load. `scripts/check-mutations` shows that each test
 //! fails without the mechanism that it covers.
 
-use vidalia_simulator::{Hardware, LoadReport, LoadTest, run_load_test};
+use vidalia_simulator::{Hardware, LoadFault, LoadReport, LoadTest, run_load_test};
 use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
 
 const OPERATOR_COUNT: u16 = 16;
@@ -129,7 +129,7 @@ fn replace_slow_leader_and_spend_little_on_slow_operators() {
 #[should_panic(expected = "known issue: slow leaders in a row delay proofs")]
 fn prove_on_time_in_every_seed_with_slow_operators() {
     // Any change of the order of events moves the late proofs to other seeds.
-    for first_seed in (0..30).step_by(3) {
+    for first_seed in (0..120).step_by(3) {
         let runs = Runs::run_case("slow", |test| test.seed += first_seed);
         let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
         assert!(
@@ -171,8 +171,11 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
 #[should_panic(expected = "known issue: writes expire long after a partition has ended")]
 fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
     let mut test = LoadTest::find_case("partition", OPERATOR_COUNT).unwrap();
-    // No write expires within 6 s of the end of the partition.
-    (test.seed, test.load_ms) = (1, ONSET_MS + 25_000);
+    // Every write has 5 s left at the end of the partition, which suffices if the oldest go first.
+    let partition = LoadFault::Partition {
+        duration_ms: 15_000,
+    };
+    (test.faults, test.load_ms) = (vec![LoadFault::Equivocation, partition], ONSET_MS + 25_000);
     let report = run_load_test(&test).unwrap();
     assert!(
         report.count_unknown_outcomes() == 0,

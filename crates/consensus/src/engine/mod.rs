@@ -515,6 +515,7 @@ impl Consensus {
     fn run_timers(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
         self.latency.remove_expired_writes(now_ms);
+        (self.lanes.window_scale).increase_if_due(&self.context.timing, now_ms);
         if self
             .probe
             .take_if(|probe| {

@@ -11,6 +11,7 @@ mod serving;
 mod store;
 mod verdict;
 mod verification;
+mod window_scale;
 
 pub use self::verdict::VerifiedBatches;
 pub(crate) use own::OwnLane;

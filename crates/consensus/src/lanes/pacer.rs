@@ -52,7 +52,7 @@ impl Pacer {
     }
 
     /// Returns the backlog beyond which a client is served sooner by another operator. It is short if
-    /// the rate limits a lane that has far more in flight than the average one.
+    /// the rate limits a lane that has far more in flight than the average one, and shrinks with the window.
     pub fn compute_backlog_limit(&self, context: &Context, lanes: &Lanes) -> usize {
         let own_bytes = context
             .own_member
@@ -63,9 +63,11 @@ impl Pacer {
             true => context.timing.max_batch_ms.max(1),
             false => context.timing.window_ms,
         };
-        self.bytes_per_second
+        let byte_count = self
+            .bytes_per_second
             .saturating_mul(duration_ms)
-            .div_ceil(1_000) as usize
+            .div_ceil(1_000);
+        lanes.window_scale.scale_bytes(byte_count as usize)
     }
 
     /// Adapts the rate, once in a round interval, to the result of `find_queue_delay_ms`.

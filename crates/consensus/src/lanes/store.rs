@@ -11,6 +11,7 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
+use super::window_scale::WindowScale;
 use crate::{
     ForkEvidence,
     context::Context,
@@ -203,6 +204,7 @@ pub(crate) struct Lanes {
     pub has_long_rounds: bool,
     /// Set while execution is behind.
     pub is_window_closed: bool,
+    pub window_scale: WindowScale,
     /// The sum of `byte_count` over `lanes`.
     pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
@@ -232,13 +234,15 @@ impl Lanes {
             has_long_rounds: false,
             forked_bytes: 0,
             is_window_closed: false,
+            window_scale: WindowScale::default(),
             byte_count: 0,
             required: BTreeMap::new(),
         }
     }
 
     /// Returns the bytes by which `lane` may grow after `added_bytes` more in it and in all lanes:
-    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window.
+    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window. Both
+    /// limits are scaled by `window_scale`.
     ///
     /// A closed window still admits a batch now and then. Otherwise a leader could hide an omission
     /// by keeping execution busy.
@@ -258,6 +262,8 @@ impl Lanes {
             return usize::from(lane_bytes == 0 && is_starved);
         }
         let idle_bytes = usize::from(!lane.is_forked(now_ms)) * context.limits.window_bytes / 2;
+        let [idle_bytes, quota_bytes] =
+            [idle_bytes, quota_bytes].map(|bytes| self.window_scale.scale_bytes(bytes));
         idle_bytes
             .saturating_sub(self.byte_count.saturating_sub(self.forked_bytes) + added_bytes.1)
             .max(quota_bytes.saturating_sub(lane_bytes))
