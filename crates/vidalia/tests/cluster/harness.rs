@@ -17,6 +17,8 @@ use vidalia_node::{config::Config, files::read_json};
 use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_types::{OperatorId, api::RegistryFile};
 
+use crate::isolation::share_machine;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia");
 pub const RECEIPT_COUNT: u64 = 200;
 pub const ACCOUNT_COUNT: u32 = 50;
@@ -54,6 +56,7 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn create() -> Self {
+        share_machine();
         Self {
             directory: tempfile::tempdir().unwrap(),
             ports: PortRange::reserve_ports().unwrap(),

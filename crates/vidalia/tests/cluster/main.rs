@@ -22,6 +22,7 @@ mod harness;
 mod health;
 mod http_api;
 mod import;
+mod isolation;
 mod keys;
 mod main_job;
 mod output_files;

@@ -10,6 +10,7 @@ use vidalia_storage::SEGMENT_TERMS;
 use vidalia_types::OperatorId;
 
 use crate::harness::{TestCluster, send_request, wait_for_success, wait_until};
+use crate::isolation::ExclusiveMachine;
 
 const TARGET: OperatorId = OperatorId(3);
 const PEER: OperatorId = OperatorId(0);
@@ -183,6 +184,7 @@ async fn fetch_deferred_terms_after_kill_although_snapshot_is_stored() {
 
 #[tokio::test]
 async fn keep_new_terms_after_kill_with_deferred_terms_and_later_snapshots() {
+    let _machine = ExclusiveMachine::acquire();
     let plan = ClusterPlan {
         parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
         ..ClusterPlan::default()
@@ -209,6 +211,7 @@ async fn keep_new_terms_after_kill_with_deferred_terms_and_later_snapshots() {
 
 #[tokio::test]
 async fn fetch_deferred_terms_from_operators_that_joined_after_the_snapshot() {
+    let _machine = ExclusiveMachine::acquire();
     let plan = ClusterPlan {
         parameters: vec!["switch_deadline_ms=2000".parse().unwrap()],
         ..ClusterPlan::default()

@@ -21,6 +21,7 @@ use super::{
     release::ReleasedRegistry,
 };
 use crate::harness::{TestCluster, Workspace, wait_until};
+use crate::isolation::ExclusiveMachine;
 
 /// Moves receipt `id` between accounts 1 and 2 until `should_stop`.
 async fn transfer_repeatedly(
@@ -90,6 +91,7 @@ fn approve_version_2(workspace: &Workspace) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn activate_version_2_under_load_with_one_member_offline() {
+    let _machine = ExclusiveMachine::acquire();
     let mut cluster = UpgradedCluster::start(ReleasedRegistry::copy_files(), &MEMBERS).await;
     let (online, offline) = (&MEMBERS[..3], MEMBERS[3]);
     for operator in MEMBERS {

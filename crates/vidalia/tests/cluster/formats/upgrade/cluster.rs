@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::json;
+use tokio::sync::{Mutex, MutexGuard};
 use vidalia_cli::output::Progress;
 use vidalia_devnet::{ClusterPlan, LocalCluster, build_node_command};
 use vidalia_node::files::write_json;
@@ -18,11 +19,14 @@ pub struct UpgradedCluster {
     // Declared first, so that the processes end before their directory and ports are released.
     pub processes: LocalCluster,
     pub release: ReleasedRegistry,
-    _port_reservation: TcpListener,
+    _port_reservation: (TcpListener, MutexGuard<'static, ()>),
 }
 
 /// The state names the operators' ports, so tests take turns by holding the port before them.
-async fn reserve_ports(processes: &LocalCluster) -> TcpListener {
+/// The tests of one process queue without a timeout, because each holder has its own.
+async fn reserve_ports(processes: &LocalCluster) -> (TcpListener, MutexGuard<'static, ()>) {
+    static QUEUE: Mutex<()> = Mutex::const_new(());
+    let guard = QUEUE.lock().await;
     let layout = processes.get_layout();
     let reserve = async {
         loop {
@@ -38,7 +42,7 @@ async fn reserve_ports(processes: &LocalCluster) -> TcpListener {
             assert!(TcpListener::bind(address).is_ok(), "{address} is in use");
         }
     }
-    reservation
+    (reservation, guard)
 }
 
 impl UpgradedCluster {
