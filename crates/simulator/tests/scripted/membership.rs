@@ -54,3 +54,22 @@ fn sync_genesis_state_after_most_founders_have_left() -> Result<(), Violation> {
     cluster.run_until_checkpoint(&[successors[0], newcomer].into(), 10_000)?;
     cluster.check_history()
 }
+
+#[test]
+#[should_panic(expected = "known issue: a member whose peers were all replaced cannot rejoin")]
+fn rejoin_without_identity_files_after_all_peers_were_replaced() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
+    cluster.stop_operator(absent);
+    let successors = [(); 3].map(|()| cluster.create_newcomer());
+    cluster.propose_membership(&successors.into(), &retired.into());
+    (cluster.run_until(60_000, |cluster| cluster.has_switched(successors[0]))).unwrap();
+    (cluster.run_until_checkpoint(&successors.into(), 5_000)).unwrap();
+    retired.into_iter().for_each(|id| cluster.stop_operator(id));
+    cluster.start_operator(absent).unwrap();
+    if let Err(violation) = cluster.run_until_checkpoint(&[absent].into(), 60_000) {
+        assert_eq!(cluster.list_peers(absent), Some(retired.into()));
+        panic!("known issue: a member whose peers were all replaced cannot rejoin: {violation}");
+    }
+}
