@@ -5,7 +5,7 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from threading import Barrier, Event, Lock
+from threading import Barrier, Event, Lock, get_ident
 from types import SimpleNamespace
 
 import pytest
@@ -172,3 +172,13 @@ def test_reach_full_pages_despite_constant_latency() -> None:
         page = sizer.take_page(itertools.repeat(REQUEST))
         sizer.record_upload(len(page) * len(REQUEST.encoding), 2.5)
     assert len(page) == MAX_PAGE_REQUESTS
+
+
+def test_record_up_to_one_full_page_on_thread_of_caller() -> None:
+    requests = [SignedRequest(index.to_bytes(32), REQUEST.encoding) for index in range(400)]
+    threads: list[int] = []
+    with ExitStack() as stack:
+        registry = build_registry([start_operator(stack, lambda _, body: refuse_requests(body))])
+        client = Client(registry, record_request=lambda _: threads.append(get_ident()))
+        client.submit_requests(requests)
+    assert threads == [get_ident()] * 400

@@ -81,7 +81,8 @@ class Client:
         """`registry` is the content of a `registry.json` from a source that the caller trusts.
 
         `record_request` gets each request before it is sent. Store it to resolve a write after an
-        interruption. Bulk submissions call it from several threads.
+        interruption. `submit_operations`, and `submit_requests` of over 400 requests, call it on
+        other threads.
         """
         self.registry = parse_registry(registry)
         self.verifier = Verifier(self.registry.group_public_key, get_time_ms=get_time_ms)
@@ -338,7 +339,13 @@ class Client:
 
     def submit_requests(self, requests: Sequence[SignedRequest]) -> list[SubmitResult]:
         """Submits independent `requests`, which may execute in any order. Returns their results."""
-        return cast(list[SubmitResult], self._submit_entries(requests))
+        record_request = self._record_request
+        if record_request and len(requests) <= MAX_PAGE_REQUESTS:
+            # A recorder may be bound to the caller's thread, as a `sqlite3` connection is.
+            for request in requests:
+                record_request(request)
+            record_request = None
+        return cast(list[SubmitResult], self._submit_entries(requests, record_request))
 
     def submit_operations(
         self, key: AccountSigner, operation_lists: Sequence[Sequence[Operation]]
@@ -356,7 +363,7 @@ class Client:
                 return error
 
         # This thread signs: many threads would contend for the interpreter lock at each signature.
-        return self._submit_entries(map(sign_entry, operation_lists))
+        return self._submit_entries(map(sign_entry, operation_lists), self._record_request)
 
     def fetch_versions(self, receipts: Sequence[int]) -> list[VersionedReceipt]:
         """Returns the version of each receipt as one operator states it, and 0 if it knows none.
@@ -405,7 +412,9 @@ class Client:
         return self.write_receipt(key, receipt, Release)
 
     def _submit_entries(
-        self, entries: Iterable[SignedRequest | Exception]
+        self,
+        entries: Iterable[SignedRequest | Exception],
+        record_request: Callable[[SignedRequest], object] | None,
     ) -> list[SubmitResult | Exception]:
         """Takes each of `entries` just before it is sent. An exception is its own result."""
         taken: list[SignedRequest | Exception] = []
@@ -419,10 +428,10 @@ class Client:
             page: list[SignedRequest | Exception],
         ) -> list[tuple[SignedRequest, PageResult]]:
             requests = [entry for entry in page if isinstance(entry, SignedRequest)]
-            if self._record_request and requests:
+            if record_request and requests:
                 started_at = time.monotonic()
                 for request in requests:
-                    self._record_request(request)
+                    record_request(request)
                 self._bulk_sizer.record_storage(len(requests), time.monotonic() - started_at)
             submission = Submission(self._pool, self.verifier, self._bulk_sizer, requests)
             return list(zip(requests, submission.submit_page(), strict=True))
