@@ -22,7 +22,10 @@ replies and 500 ms, which the restored operators gave each other.
 The first version had four faults:
 
 - A model that attacked it forked the registry with `rsync --inplace`, and with a backup of the previous release, which has
-  no `origin.public`. The guard's change time is now also compared with the period of its block.
+  no `origin.public`. Comparing the guard's change time with the period of its block caught both. But that model then
+  halted the registry with a plain power loss, which `fdatasync` lets roll that time back, and with a kill on slow disks. The
+  comparison now serves only without `origin.public`. Otherwise a change time beyond the modification time shows a restore in place.
+  The script for slow disks waited for a rewrite of `origin.public`, which no longer occurs; a copy kills at fixed times instead.
 - The same model stopped signing by making `origin.public` unwritable, whose failed write withheld the share. It is now only
   reported; `keep_signing_while_only_the_origin_cannot_be_written` shows it.
 - It waited up to 30 s. In 9 of 1,200 random simulator runs, periods were then still late 10 s after a joint outage.
@@ -30,7 +33,8 @@ The first version had four faults:
   needed a restart document. A cluster test timed out on that. An operator whose signed block is beyond its last vote no
   longer waits; `resume_restored_quorum_if_an_intact_operator_starts_seconds_later` shows it.
 
-A backup of release 0.1.0 has no guard file, and gets only the wait.
+A backup of release 0.1.0 has no guard file, and gets only the wait. So does a restore that overwrites only that
+file, in place and without its modification time.
 
 **Still open: snapshots of the volume or machine, if no intact operator answers within that wait.** Every input of the
 restored operators then equals that after a power loss from which one member does not return. In that case the

@@ -23,8 +23,12 @@ pub(crate) struct Origin {
     guard_created_ns: Option<u128>,
     /// The change time of `IDENTITY_FILE`, which shows a copy over all files.
     identity_changed_ns: Option<u128>,
-    /// The time from the end of the signed block's period to the last change of the guard file. Any
-    /// restore of that file adds the age of the backup.
+    /// The change time of the guard file if it has kept an earlier modification time, which shows a
+    /// restore in place. A write sets both, so no kill or power loss separates them.
+    guard_restored_ns: Option<u128>,
+    /// The time from the end of the signed block's period to the last change of the guard file. It
+    /// is not recorded, because neither that time nor the record is synced with the block.
+    #[borsh(skip)]
     write_lag_ms: Option<i128>,
     /// Whether `IDENTITY_FILE` has changed since that period, or the guard file has kept an earlier
     /// modification time. A restore does one of the two, and a late write of a node does neither.
@@ -48,9 +52,11 @@ impl Origin {
         let identity_changed_ns = read_times(IDENTITY_FILE)?.map(|times| times.changed_ns);
         let is_later = |left_ns: u128, right_ns| left_ns > right_ns + LAG_TOLERANCE_MS * 1_000_000;
         let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
+        let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
         Ok(Self {
+            guard_restored_ns: restored.map(|times| times.changed_ns),
             has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
-                || guard.is_some_and(|times| is_later(times.changed_ns, times.modified_ns)),
+                || restored.is_some(),
             guard_created_ns: guard.map(|times| times.created_ns),
             identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
@@ -58,11 +64,10 @@ impl Origin {
         })
     }
 
-    fn is_equivalent(self, other: Self) -> bool {
-        let lags_ms = self.write_lag_ms.zip(other.write_lag_ms);
+    fn matches_record(self, other: Self) -> bool {
         self.guard_created_ns == other.guard_created_ns
             && self.identity_changed_ns == other.identity_changed_ns
-            && lags_ms.is_none_or(|(left, right)| left.abs_diff(right) <= LAG_TOLERANCE_MS)
+            && (self.guard_restored_ns).is_none_or(|ns| other.guard_restored_ns == Some(ns))
     }
 
     /// Returns whether `origin.public` is corrupt or describes other files. An administrator empties
@@ -78,7 +83,13 @@ impl Origin {
 
     fn is_recorded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
         let recorded = ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?;
-        Ok((recorded.flatten()).is_some_and(|recorded| self.is_equivalent(recorded)))
+        Ok((recorded.flatten()).is_some_and(|recorded| self.matches_record(recorded)))
+    }
+
+    /// Durably removes `origin.public` before the guard file is replaced, which is then no copy.
+    pub fn remove_file(directory: &dyn FileSystem) -> StorageResult<()> {
+        directory.remove_file(FILE_NAME)?;
+        directory.sync_directory()
     }
 
     /// Makes `origin.public` describe these files, unless it does.
@@ -100,6 +111,7 @@ mod tests {
         Origin {
             guard_created_ns: Some(1),
             identity_changed_ns: Some(2),
+            guard_restored_ns: None,
             write_lag_ms: Some(write_lag_ms),
             has_restore_evidence: true,
         }
@@ -135,7 +147,13 @@ mod tests {
         };
         assert_eq!(check_lags([-2_000, 4_000]), [Some(false), Some(true)]);
         build_origin(60_000).store_file(&directory)?;
-        assert_eq!(check_lags([61_000, 64_000]), [Some(false), Some(true)]);
+        // A power loss lowers the lag, and a kill before the record's write raises it.
+        assert_eq!(check_lags([30_000, 90_000]), [Some(false); 2]);
+        let restored = Origin {
+            guard_restored_ns: Some(3),
+            ..build_origin(60_000)
+        };
+        assert!(restored.is_copied(&directory)?);
         directory.create_file(FILE_NAME)?;
         assert_eq!(check_lags([0, 64_000]), [Some(false); 2]);
         Ok(())

@@ -175,6 +175,7 @@ impl SignedBlockFile {
     /// Durably replaces both slots with the restart `block`, which may be lower than they are.
     pub(crate) fn replace_block(self, block: SignedBlock) -> StorageResult<()> {
         let bytes = encode_slot(self.registry_id, block);
+        Origin::remove_file(&*self.directory)?;
         replace_file(&*self.directory, FILE_NAME, |file| {
             SLOT_OFFSETS
                 .into_iter()
@@ -199,6 +200,9 @@ impl SignedBlockFile {
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
         let bytes = encode_slot(self.registry_id, block);
         Job::new(Queue::SignedBlock, "sync_signed_block", move || {
+            if should_replace {
+                Origin::remove_file(&*directory)?;
+            }
             write_slot(&*directory, offset, &bytes, should_replace)?;
             Ok(record_origin(&*directory, block).err())
         })

@@ -40,7 +40,14 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
         for entry in fs::read_dir(&backup).unwrap().filter(|_| should_unlink) {
             fs::remove_file(directory.join(entry.unwrap().file_name())).unwrap();
         }
+        let guard = directory.join("signed-block.public");
+        let modified = fs::metadata(&guard).and_then(|metadata| metadata.modified());
         copy_files(&backup, directory, prefix);
+        // `rsync -a --inplace` keeps this time.
+        if !prefix.is_empty() {
+            let file = fs::File::options().write(true).open(guard).unwrap();
+            file.set_modified(modified.unwrap()).unwrap();
+        }
     }
     for id in operators {
         cluster.processes.start_operator(id).unwrap();
