@@ -6,9 +6,10 @@ as unknown. The changes that followed had been checked only in the simulator.
 ## Rerun
 
 Ten real operators of release `d8fc6ec` ran in a network namespace that dropped 1% of all packets, with the degraded workload of
-scenario 201 at 3,000 writes a second. Three of them equivocated and sent invalid signatures. No write was unknown, the
-proof p99 was 2.3 s, and the longest lag was 126 ms. The run had no added delay and no rate limit, so it does not
-replace one with 100 machines.
+scenario 201 at 3,000 writes a second. Three of them equivocated and sent invalid signatures. In two runs, no write was unknown, the
+proof p99 was 2.3 and 2.9 s, and no lag exceeded 0.7 s. Two runs of a debug build with paced responses gave 2.7 and 3.0 s, and 0.9 s. The
+slowest single proof of a run took 2.9 to 8.0 s. The machine was shared, and the runs had no added delay and no rate
+limit, so they do not replace one with 100 machines.
 
 ## What remains
 
