@@ -161,6 +161,12 @@ impl RepairClient {
         self.blocks.has_conflict
     }
 
+    /// Returns the height of a stored block that is wrong despite its checksum. The caller must
+    /// append a `Record::Diverged` for it, after which the backfill replaces it.
+    pub fn take_altered_height(&mut self) -> Option<Height> {
+        self.blocks.altered_height.take()
+    }
+
     /// Handles a response, and ignores other messages.
     pub fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
         let Message::Response { item, bytes } = message else {

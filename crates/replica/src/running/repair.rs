@@ -1,5 +1,6 @@
 //! Repairs of corrupt terms and of gaps in the history, while the operator is live.
 
+use vidalia_storage::Record;
 use vidalia_sync::Action;
 use vidalia_types::Now;
 
@@ -21,6 +22,11 @@ impl Running {
             }
         }
         self.signed_chain.has_conflict |= self.repair.has_abandoned_block();
+        if let Some(height) = self.repair.take_altered_height() {
+            tracing::error!(%height, "the log holds a block that is not the parent of the next one");
+            host.log
+                .append_record(Record::Diverged(height..height.get_next()));
+        }
         if self.repair.is_rebuild_required() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }

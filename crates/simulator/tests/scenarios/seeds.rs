@@ -6,7 +6,8 @@ use vidalia_simulator::{Scenario, Setup, run_scenario, run_schedule};
 fn keep_every_promise_in_the_fixed_seeds() {
     // In seed 26860, a faulty leader inherits an increased timeout.
     // In seed 42015, honest operators have different timeouts when three faulty ones lead in a row.
-    for seed in (0..60).chain([26_860, 42_015]) {
+    // In seed 1077, the backfill finds an altered block that no replay has executed.
+    for seed in (0..60).chain([1_077, 26_860, 42_015]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
 }

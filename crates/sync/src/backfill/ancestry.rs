@@ -37,26 +37,54 @@ pub(crate) enum ExpectedBlock {
 /// The expectations that have not been compared with the log.
 pub(crate) type ExpectedBlocks = BTreeMap<Height, ExpectedBlock>;
 
-/// Returns the heights of `expected` that need no further comparison, or `None` if `log` has
-/// another block at one of them.
+/// Why a stored block differs from the one of the operator's chain.
+pub(crate) enum Mismatch {
+    /// The block at this height is damaged despite its checksum, because its stored child names the
+    /// right parent. The backfill replaces it once the height is marked as diverged.
+    Altered(Height),
+    /// A restart has abandoned the block.
+    Abandoned,
+}
+
+/// Compares `stored` with the block of the operator's chain at its height, which has `hash`.
+pub(super) fn find_mismatch(
+    log: &LogReader,
+    stored: &Block,
+    (registry_id, hash): (&RegistryId, BlockHash),
+) -> Option<Mismatch> {
+    if stored.compute_hash(registry_id) == hash || log.is_height_diverged(stored.height) {
+        return None;
+    }
+    Some(match log.read_block(stored.height.get_next()) {
+        Ok(Some((child, _))) if child.parent.data.block_hash == hash => {
+            Mismatch::Altered(stored.height)
+        }
+        _ => Mismatch::Abandoned,
+    })
+}
+
+/// Returns the heights of `expected` that need no further comparison, unless `log` has another
+/// block at one of them.
 pub(super) fn compare_blocks(
     log: &LogReader,
     expected: &ExpectedBlocks,
-) -> StorageResult<Option<Vec<Height>>> {
+) -> StorageResult<Result<Vec<Height>, Mismatch>> {
     let mut compared_heights = Vec::new();
     for (&height, expected) in expected {
-        let is_expected = match (StoredBlock::read(log, height)?, expected) {
+        let mismatch = match (StoredBlock::read(log, height)?, expected) {
             (StoredBlock::Unavailable, _) => continue,
-            (StoredBlock::Missing, _) => true,
-            (StoredBlock::Intact(block), ExpectedBlock::Restart) => block.round.is_restart(),
+            (StoredBlock::Missing, _) => None,
+            (StoredBlock::Intact(block), ExpectedBlock::Restart) => {
+                (!block.round.is_restart()).then_some(Mismatch::Abandoned)
+            }
             (StoredBlock::Intact(block), ExpectedBlock::Hash(registry_id, hash)) => {
-                block.compute_hash(registry_id) == *hash
+                find_mismatch(log, &block, (registry_id, *hash))
             }
         };
-        if !is_expected {
-            return Ok(None);
+        if let Some(mismatch) = mismatch {
+            return Ok(Err(mismatch));
         }
         compared_heights.push(height);
     }
-    Ok(Some(compared_heights))
+    Ok(Ok(compared_heights))
 }

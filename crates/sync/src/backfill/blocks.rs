@@ -13,7 +13,7 @@ use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{Block, Hash, Height, OperatorId};
 
 use super::{
-    ancestry::{ExpectedBlocks, compare_blocks},
+    ancestry::{ExpectedBlocks, Mismatch, compare_blocks},
     blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
     page::{Anchor, Page, verify_page},
@@ -114,8 +114,10 @@ pub(crate) struct BlockBackfill {
     turn: Option<Turn>,
     has_required_history: bool,
     is_complete: bool,
-    /// Set by `BlockEvent::Conflict`. That page is not stored, so the next process finds it again.
+    /// Set by `Mismatch::Abandoned`. That page is not stored, so the next process finds it again.
     pub(crate) has_conflict: bool,
+    /// Set by `Mismatch::Altered`.
+    pub(crate) altered_height: Option<Height>,
     pub(crate) expected_blocks: ExpectedBlocks,
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
@@ -136,6 +138,7 @@ impl BlockBackfill {
             has_required_history: false,
             is_complete: false,
             has_conflict: false,
+            altered_height: None,
             expected_blocks: ExpectedBlocks::new(),
             should_add_frontiers: !is_pruning,
             unconfirmed_leaves: UnconfirmedLeaves::default(),
@@ -253,8 +256,9 @@ impl BlockBackfill {
         let should_add_frontiers = self.should_add_frontiers;
         let expected_blocks = self.expected_blocks.clone();
         self.run_job(context, "find_history_gap", move || {
-            let Some(compared_heights) = compare_blocks(&log, &expected_blocks)? else {
-                return Ok(BlockEvent::Conflict);
+            let compared_heights = match compare_blocks(&log, &expected_blocks)? {
+                Ok(heights) => heights,
+                Err(mismatch) => return Ok(BlockEvent::Mismatch(mismatch, None)),
             };
             let has_added_frontiers = match should_add_frontiers {
                 true => ignore_corruption(add_missing_frontiers(&log))?,
@@ -319,11 +323,12 @@ impl BlockBackfill {
         let leaves = self.unconfirmed_leaves.clone();
         context.worker.run_job("verify_history", move || {
             let find_frontier = |height| leaves.compute_frontier(&log, height);
-            let event = match verify_page(heights, anchor, &bytes, find_frontier) {
-                Some(page) if page.conflicts_with_log(&log, lower_block.as_ref()) => {
-                    BlockEvent::Conflict
-                }
-                page => BlockEvent::Verified(peer, item, page.map(Box::new)),
+            let page = verify_page(heights, anchor, &bytes, find_frontier);
+            let mismatch =
+                (page.as_ref()).and_then(|page| page.find_mismatch(&log, lower_block.as_ref()));
+            let event = match mismatch {
+                Some(mismatch) => BlockEvent::Mismatch(mismatch, Some(item)),
+                None => BlockEvent::Verified(peer, item, page.map(Box::new)),
             };
             Ok(Event::Backfill(BackfillEvent::Blocks(event)))
         });
@@ -354,7 +359,20 @@ impl BlockBackfill {
             BlockEvent::Verified(peer, item, Some(page)) => {
                 self.handle_verified_page(context, peer, item, page)
             }
-            BlockEvent::Conflict => self.has_conflict = true,
+            BlockEvent::Mismatch(Mismatch::Abandoned, _) => self.has_conflict = true,
+            BlockEvent::Mismatch(Mismatch::Altered(height), page_item) => {
+                self.altered_height = Some(height);
+                match (page_item, &self.step) {
+                    (None, _) => {}
+                    (Some(item), Step::Fetching { item: needed, .. }) if item == *needed => {
+                        context.worker.fetcher.remove_item(&item);
+                        self.end_turn(context);
+                    }
+                    // Another page came first.
+                    (Some(_), _) => return,
+                }
+                self.step = Step::Paused(context.now_ms + CHECK_INTERVAL_MS);
+            }
             BlockEvent::Written => self.step = Step::Paused(context.now_ms),
         }
     }

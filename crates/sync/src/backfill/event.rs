@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
-use super::{page::Page, selection::Selection};
+use super::{ancestry::Mismatch, page::Page, selection::Selection};
 use crate::Item;
 
 pub(crate) enum BackfillEvent {
@@ -24,8 +24,8 @@ pub(crate) enum BlockEvent {
     },
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),
-    /// A valid page or an `ExpectedBlock` shows that a restart has abandoned a stored block.
-    Conflict,
+    /// The valid page for an item, or else an `ExpectedBlock`, differs from a stored block.
+    Mismatch(Mismatch, Option<Item>),
     Written,
 }
 

@@ -14,6 +14,7 @@ use vidalia_types::{
 };
 
 use super::{
+    ancestry::{Mismatch, find_mismatch},
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
@@ -71,31 +72,34 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// Returns whether `log` has another block at a height of this page, or `lower_block` is at the
-    /// height below it and is not its parent. A restart has then abandoned the stored block.
-    pub(super) fn conflicts_with_log(&self, log: &LogReader, lower_block: Option<&Block>) -> bool {
+    /// Compares the blocks of this page with those of `log`, and the parent of its lowest one with
+    /// `lower_block` if that is at the height below it.
+    pub(super) fn find_mismatch(
+        &self,
+        log: &LogReader,
+        lower_block: Option<&Block>,
+    ) -> Option<Mismatch> {
         let Anchor {
             height,
             registry_id,
             parent,
             ..
         } = &self.anchor;
-        let has_other_parent = lower_block.is_some_and(|lower| {
-            lower.height.get_next() == *height
-                && lower.compute_hash(registry_id) != parent.data.block_hash
-        });
-        has_other_parent
-            || self.records.iter().any(|record| {
-                let Record::Committed { block, .. } = record else {
-                    return false;
-                };
-                // A wrong block of a diverged height is replaced, unless it precedes a restart.
-                !log.is_height_archived(block.height)
-                    && matches!(log.read_block(block.height), Ok(Some((stored, _)))
-                        if stored.compute_hash(registry_id) != block.compute_hash(registry_id)
-                            && (!log.is_height_diverged(block.height)
-                                || stored.get_restart_id() != block.get_restart_id()))
-            })
+        let compare_record = |record: &Record| {
+            let Record::Committed { block, .. } = record else {
+                return None;
+            };
+            let is_local = !log.is_height_archived(block.height);
+            let (stored, _) = is_local.then(|| log.read_block(block.height))?.ok()??;
+            if stored.get_restart_id() != block.get_restart_id() {
+                return Some(Mismatch::Abandoned);
+            }
+            find_mismatch(log, &stored, (registry_id, block.compute_hash(registry_id)))
+        };
+        self.records.iter().find_map(compare_record).or_else(|| {
+            let lower = lower_block.filter(|lower| lower.height.get_next() == *height)?;
+            find_mismatch(log, lower, (registry_id, parent.data.block_hash))
+        })
     }
 }
 
