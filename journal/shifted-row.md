@@ -11,3 +11,6 @@ Found by a model that tested the clerk's commands.
 - **Cost:** A file whose rows end in a separator that its header lacks is refused.
 - **Limit:** A shifted row that also omits its trailing empty cells is identical to a valid row.
   Only `--expect-total` detects it.
+  No fix was tried: refusing short rows would refuse valid files too. The test
+  `refuse_shifted_row_that_omits_its_trailing_empty_cells` is expected to fail; it reads `25,401` as 25 kg
+  in pledge to account 401.

@@ -40,3 +40,16 @@ does not fail a write.
 A conflict costs `n - f` status reads, a further proof and a title page. If the first read was stale or
 false, the receipt changed in the last 2 s and no operator has its title, the caller gets
 `version_conflict` and must repeat the call.
+
+## Still open
+
+A command names a receipt, not a version, so two cases remain. No fix was tried. Each has a test in
+`crates/vidalia/tests/cluster/write_races.rs` that is expected to fail.
+
+- The read of the version is delayed while the pledge is replaced. The first request then names the later
+  pledge and ends it: `keep_pledge_that_is_newer_than_a_release_with_a_delayed_read`.
+- The earlier pledge has ended before the call, and another borrower's commits in its first 500 ms. The
+  allowance for a leader's clock lets the retry end it: `keep_pledge_that_commits_just_after_a_release_began`.
+  The test tries up to 20 receipts, because a loaded machine can miss the 500 ms.
+
+The tests use `release` in the Rust client. By reading, `enforce` and the packages follow the same rules.

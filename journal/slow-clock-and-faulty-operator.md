@@ -26,3 +26,11 @@ operator still gets proofs.
 ## Cost
 
 A client that reads live proofs makes `f + 1` status calls a minute, and `n - f` with a slow clock.
+
+## Still open
+
+A write takes no such bound. If the first operator that it asks confirms the device's wrong clock, the
+request gets a wrong expiry, honest operators refuse it, and the outcome is unknown. That answer is not
+false, but a write should succeed with a wrong clock and one faulty operator. No fix was tried.
+`commit_write_although_the_first_operator_confirms_a_wrong_clock` in `crates/vidalia/tests/cluster/write_races.rs`
+is expected to fail with a clock that is 60 s slow. The same write commits if that operator is honest.

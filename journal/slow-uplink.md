@@ -38,3 +38,11 @@ On a fast link, a large file takes about four more round trips. While a commit t
 stay at 8 KiB; a first version stopped growing at 2.5 s, which a model that attacked the fix found.
 Hedged copies still share a slow link: the 10,000 rows took about 75 s at 768 kbit/s.
 `Client::submit_batch` does not adapt: its caller chooses the size.
+
+## Still open
+
+The Rust library sends a whole page, or all concurrent single submissions, at once. With mock operators that
+allow 10 s for a body, 87 requests of 300 KB in total at 200 kbit/s gave 87 unknown outcomes from `submit_batch`
+and 86 from concurrent `submit_request` calls. Sent three at a time, all were acknowledged in 12.8 s, within their
+lifetime of 20 s. No answer is false. No fix was tried. Both tests in `crates/client/tests/failover/slow_uplink.rs`
+are expected to fail. By reading, concurrent single submissions of the packages have the same limit.

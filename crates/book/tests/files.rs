@@ -555,6 +555,20 @@ fn refuse_row_with_more_cells_than_header() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a shifted row is read as valid")]
+fn refuse_shifted_row_that_omits_its_trailing_empty_cells() {
+    let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
+    // Row B shows that the file omits an empty pledgee. Row A means 25,401 kg without a pledgee.
+    let rows = "A,2024-10-14,42,corn,2,kg,25,401\nB,2024-10-14,43,corn,2,kg,980";
+    let book = parse(&format!("{header}\n{rows}"));
+    assert!(
+        !book.errors.is_empty(),
+        "known issue: a shifted row is read as valid: {:?}",
+        book.rows[0].value
+    );
+}
+
+#[test]
 fn refuse_ambiguous_receipt_heading_without_site() {
     let format = FileFormat::default();
     let error = parse_transfers(b"Receipt,Commodity,To\n1001,corn,43", &format, None).unwrap_err();

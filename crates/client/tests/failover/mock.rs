@@ -34,6 +34,8 @@ pub enum Behavior {
     Dropping,
     /// Is honest, behind a link of 2 Mbit/s that all operators share.
     Throttled,
+    /// Is honest, behind a shared link of 200 kbit/s. Like an operator, it allows 10 s for a body.
+    SlowUplink,
     Garbage,
     Refusing(ErrorCode),
     /// Signs with another key, alters holders and reports a false version and registry id.
@@ -125,9 +127,12 @@ async fn answer_call(
     operator.call_count.fetch_add(1, Ordering::Relaxed);
     let behavior = *operator.behavior.lock();
     if matches!(behavior, Behavior::Throttled) {
-        for segment in body.chunks(25_000) {
-            let _link = operator.link.lock().await;
-            tokio::time::sleep(Duration::from_micros(4 * segment.len() as u64)).await;
+        operator.simulate_upload(&body, 25_000, 4).await;
+    }
+    if matches!(behavior, Behavior::SlowUplink) {
+        let upload = operator.simulate_upload(&body, 500, 40);
+        if (tokio::time::timeout(Duration::from_secs(10), upload).await).is_err() {
+            return build_refusal(ErrorCode::MalformedRequest);
         }
     }
     let is_genuine = !matches!(behavior, Behavior::Forging);
@@ -194,6 +199,17 @@ fn build_refusal(code: ErrorCode) -> Response {
 }
 
 impl Operator {
+    /// Occupies the shared link for each segment of `body` in turn.
+    async fn simulate_upload(&self, body: &[u8], segment_bytes: usize, micros_per_byte: u64) {
+        for segment in body.chunks(segment_bytes) {
+            let _link = self.link.lock().await;
+            tokio::time::sleep(Duration::from_micros(
+                micros_per_byte * segment.len() as u64,
+            ))
+            .await;
+        }
+    }
+
     fn build_info(&self, is_genuine: bool) -> InfoResponse {
         let describe_member = |url: &String| RegistryOperator {
             api_url: url.clone(),

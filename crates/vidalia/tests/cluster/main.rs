@@ -39,3 +39,4 @@ mod serving_state;
 mod spreadsheets;
 mod trader;
 mod write_outcomes;
+mod write_races;
