@@ -18,3 +18,8 @@ repeat, and its cause is not established. The mirror then waited 1 s before it r
 only the first and last 150.
 
 **Test.** `stream_periods_that_are_signed_after_a_later_one` in crates/vidalia/tests/cluster/checkpoint_stream.rs.
+
+**Still open.** The HTTP API promises each later checkpoint to a reader that keeps up, on a mirror too. The middle of a long gap
+can be signed, as when only the mirror was cut off, and its stream omits those periods. No fix was tried.
+`stream_signed_period_in_the_middle_of_a_long_gap` in crates/vidalia/tests/cluster/mirror_gap.rs is expected to fail: of a mock
+operator's gap of 400 periods, the stream has the 399th and lacks the 200th.

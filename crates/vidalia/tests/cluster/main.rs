@@ -25,6 +25,7 @@ mod import;
 mod isolation;
 mod keys;
 mod main_job;
+mod mirror_gap;
 mod output_files;
 mod parameters;
 mod process;
