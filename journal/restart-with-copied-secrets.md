@@ -25,5 +25,5 @@ loss. The commands refuse to run as another user than the owner of `committee.pu
 
 ## Cost
 
-One copied secrets directory among the reports makes the document declare a loss. If the copy is the newest, deleting
+One copied secrets directory among the reports makes the document declare a loss. If the copy is the newest, truncating
 `origin.public` avoids that.

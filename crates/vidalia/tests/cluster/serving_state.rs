@@ -98,9 +98,12 @@ async fn refuse_reads_after_missing_a_transfer_while_disconnected() {
     })
     .await;
     assert_statuses(&url, &CURRENT_STATE_PATHS, 503).await;
-    for path in ["/v1/checkpoints/latest", "/v1/governance", &proof_path] {
-        wait_for_success(&format!("{url}{path}")).await;
-    }
+    // A restarted operator proves the periods from its last checkpoint on.
+    let latest = wait_for_success(&format!("{url}/v1/checkpoints/latest")).await;
+    let proof_path = format!("/v1/receipts/1/proof?period={}", latest.json["period"]);
+    assert_statuses(&url, &["/v1/governance", &proof_path], 200).await;
+    let stream = crate::harness::create_http_client().get(format!("{url}/v1/checkpoints/stream"));
+    assert_eq!(stream.send().await.unwrap().status(), 200);
     assert_statuses(&url, &CURRENT_STATE_PATHS, 503).await;
 
     for operator in PEERS {

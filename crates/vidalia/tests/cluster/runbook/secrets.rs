@@ -27,13 +27,18 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
     let mut cluster = TestCluster::start().await;
     (cluster.workspace).check_write(1, "transfer --receipt 1 --to 2", 0);
     cluster.processes.stop_cluster().unwrap();
-    let operators = [0, 1, 2].map(OperatorId);
+    let operators = [0, 1, 2, 3].map(OperatorId);
     let directories = operators.map(|id| cluster.edit_config(id, |_| {}).secrets_directory);
     // One is replaced, as by a backup of the previous release. One is overwritten in place, and in
-    // one only the guard file is. The first and the last need a backup that is some seconds old.
+    // two only the guard file is overwritten or replaced. Some need a backup that is seconds old.
     tokio::time::sleep(Duration::from_secs(7)).await;
     fs::remove_file(directories[0].join("origin.public")).unwrap();
-    let restores = [("", true), ("", false), ("signed-block", false)];
+    let restores = [
+        ("", true),
+        ("", false),
+        ("signed-block", false),
+        ("signed-block", true),
+    ];
     for (directory, (prefix, should_unlink)) in directories.iter().zip(restores) {
         let backup = directory.with_extension("backup");
         copy_files(directory, &backup, prefix);
@@ -44,7 +49,7 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
         let modified = fs::metadata(&guard).and_then(|metadata| metadata.modified());
         copy_files(&backup, directory, prefix);
         // `rsync -a --inplace` keeps this time.
-        if !prefix.is_empty() {
+        if !prefix.is_empty() && !should_unlink {
             let file = fs::File::options().write(true).open(guard).unwrap();
             file.set_modified(modified.unwrap()).unwrap();
         }
@@ -52,7 +57,6 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
     for id in operators {
         cluster.processes.start_operator(id).unwrap();
     }
-    cluster.processes.start_operator(TARGET).unwrap();
     for id in operators {
         let url = cluster.get_url(id, "/v1/status");
         wait_until("the operator names the copy", async || {
@@ -66,9 +70,11 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
             "{finding}"
         );
     }
-    cluster.processes.kill_operators(&operators[..1]).unwrap();
-    fs::write(directories[0].join("origin.public"), []).unwrap();
-    cluster.processes.start_operator(operators[0]).unwrap();
+    for (id, directory) in operators.into_iter().zip(&directories).take(2) {
+        cluster.processes.kill_operators(&[id]).unwrap();
+        fs::write(directory.join("origin.public"), []).unwrap();
+        cluster.processes.start_operator(id).unwrap();
+    }
     cluster.wait_until_signing().await;
     cluster.workspace.check_receipt(1, "--holder 2");
 }
