@@ -1,7 +1,8 @@
 //! One memory budget for the partial frames and queued unicast frames of all links of an event loop.
 //!
 //! Above the budget, the links with the highest average usage lose their buffers. Ranking by current
-//! usage would let many faulty peers with medium buffers evict every large honest frame.
+//! usage would let many faulty peers with medium buffers evict every large honest frame. A link within
+//! half of an equal share keeps its buffers, whatever its average.
 
 use std::{
     cmp::Reverse,
@@ -101,6 +102,8 @@ pub fn select_evictions<'a, K>(
         return Vec::new();
     }
     let mut candidates = Vec::from_iter(usages.filter(|(_, usage)| usage.sampled_bytes > 0));
+    let max_protected_bytes = budget_bytes / (2 * candidates.len());
+    candidates.retain(|(_, usage)| usage.sampled_bytes > max_protected_bytes);
     candidates.sort_by_key(|(_, usage)| Reverse(usage.average_bytes as u64));
     let evictions = candidates.into_iter().map_while(|(key, usage)| {
         let is_above_budget = total_bytes > budget_bytes;
@@ -126,6 +129,30 @@ mod tests {
         usages[0].record_sample(16 << 20, 2 * SECOND);
         let evictions = select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES);
         assert_eq!(evictions, [1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn keep_small_buffer_when_idle_links_fill_the_budget_at_once() {
+        let mut usages = Vec::from_iter((0..=33).map(|_| MemoryUsage::default()));
+        // An honest link has carried large batches, and now holds one vote.
+        (0..20).for_each(|_| usages[0].record_sample(256 << 10, SECOND));
+        usages[0].record_sample(300, SECOND / 20);
+        for usage in &mut usages[1..] {
+            usage.record_sample(4 << 20, SECOND / 20);
+        }
+        let evictions = select_evictions(usages.iter().enumerate(), CORE_BUDGET_BYTES);
+        assert_eq!(evictions, Vec::from_iter(1..=10));
+    }
+
+    #[test]
+    fn keep_largest_frame_while_many_links_stay_just_below_an_equal_share() {
+        let mut usages = Vec::from_iter((0..=75).map(|_| MemoryUsage::default()));
+        for usage in &mut usages[1..] {
+            (0..20).for_each(|_| usage.record_sample(BULK_BUDGET_BYTES / 77, SECOND));
+        }
+        usages[0].record_sample(16 << 20, 2 * SECOND);
+        let evictions = select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES);
+        assert_eq!(evictions, [1, 2, 3]);
     }
 
     #[test]

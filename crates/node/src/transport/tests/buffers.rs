@@ -1,33 +1,52 @@
 //! The memory that many peers together can occupy.
 
 use super::*;
-use crate::transport::{connection::Connection, link::Link};
+use crate::transport::{connection::Connection, link::Link, memory::CORE_BUDGET_BYTES};
+
+/// Returns how many of `sender_count` among `peer_count` peers keep their connections of `channel`
+/// while each withholds the end of a frame of nearly the largest size.
+fn count_partial_frames(channel: Channel, peer_count: u8, sender_count: u8) -> usize {
+    let (mut network, _socket) = start_alone(peer_count);
+    let frame_bytes = channel.get_max_message_bytes() - 1_024;
+    let frame = frame::encode_frame(&vec![0u8; frame_bytes], usize::MAX).unwrap();
+    let mut senders = Vec::from_iter((0..sender_count).map(|index| {
+        let session = network.dial_directly(2 * index + 1, REGISTRY_ID, channel);
+        (session.unwrap(), &frame[..frame_bytes])
+    }));
+    let mut last_write_at = Instant::now();
+    network.run_until(|_| {
+        senders.retain_mut(|(session, remaining)| {
+            *remaining = &remaining[session.tls.writer().write(remaining).unwrap()..];
+            if session.tls.wants_write() {
+                last_write_at = Instant::now();
+                _ = session.tls.write_tls(&mut session.socket);
+            }
+            !is_closed(&mut session.socket)
+        });
+        last_write_at.elapsed() > 3 * SETTLING_TIME
+    });
+    senders.len()
+}
 
 #[test]
 fn limit_partial_frames_of_all_peers_together() {
     // The odd ids share one of two bulk threads.
-    for (channel, peer_count, expected_count) in [(Channel::Lane, 28, 24), (Channel::Bulk, 10, 8)] {
-        let (mut network, _socket) = start_alone(2 * peer_count);
-        let frame_bytes = channel.get_max_message_bytes() - 1_024;
-        let frame = frame::encode_frame(&vec![0u8; frame_bytes], usize::MAX).unwrap();
-        let mut senders = Vec::from_iter((0..peer_count).map(|index| {
-            let session = network.dial_directly(2 * index + 1, REGISTRY_ID, channel);
-            (session.unwrap(), &frame[..frame_bytes])
-        }));
-        let mut last_write_at = Instant::now();
-        network.run_until(|_| {
-            senders.retain_mut(|(session, remaining)| {
-                *remaining = &remaining[session.tls.writer().write(remaining).unwrap()..];
-                if session.tls.wants_write() {
-                    last_write_at = Instant::now();
-                    _ = session.tls.write_tls(&mut session.socket);
-                }
-                !is_closed(&mut session.socket)
-            });
-            last_write_at.elapsed() > 3 * SETTLING_TIME
-        });
-        assert_eq!(senders.len(), expected_count, "{channel:?}");
+    for (channel, sender_count, expected_count) in [(Channel::Lane, 28, 24), (Channel::Bulk, 10, 8)]
+    {
+        let frame_count = count_partial_frames(channel, 2 * sender_count, sender_count);
+        assert_eq!(frame_count, expected_count, "{channel:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: faulty peers can occupy most of a memory budget")]
+fn leave_half_of_the_memory_budget_to_the_honest_peers() {
+    let byte_count =
+        count_partial_frames(Channel::Lane, 60, 20) * Channel::Lane.get_max_message_bytes();
+    assert!(
+        byte_count <= CORE_BUDGET_BYTES / 2,
+        "known issue: faulty peers can occupy most of a memory budget: {byte_count} bytes"
+    );
 }
 
 #[test]
