@@ -225,15 +225,30 @@ def test_cover_every_check_with_a_defect() -> None:
     assert covered_names == {check.__name__ for checks in CHECKS.values() for check in checks}
 
 
-def test_accept_unknown_write_unless_reverted() -> None:
+def test_accept_unknown_write_unless_applied_or_reverted() -> None:
     assumptions = Assumptions(exempt_intervals_ms=((3000, 3500),))
     timeout = create_timeout(PLEDGE, 3000)
     assert not list_failed_checks(create_record(extra=timeout), assumptions)
-    assert not list_failed_checks(
-        create_record(extra=timeout, final_proof=PLEDGED_PROOF), assumptions
+    applied = create_record(extra=timeout, final_proof=PLEDGED_PROOF)
+    assert list_failed_checks(applied, assumptions) == {"write_progress"}
+    acknowledged = create_record(
+        extra=timeout, retry=create_submission(PLEDGE, 70), final_proof=PLEDGED_PROOF
     )
+    assert not list_failed_checks(acknowledged, assumptions)
     reverted = create_record(extra=timeout, second_proof=create_proof(2, ReceiptState(2, 4, 2)))
-    assert list_failed_checks(reverted, assumptions) == {"proof_model"}
+    assert list_failed_checks(reverted, assumptions) == {"proof_model", "write_progress"}
+
+
+def test_require_checkpoint_after_long_outage_only_for_period_with_block() -> None:
+    assumptions = Assumptions(exempt_intervals_ms=((3000, 400_000),))
+    late_proofs: dict[str, Exchange | None] = {
+        "first_proof": None,
+        "second_proof": create_proof(2, TRANSFERRED_STATE, lag_ms=400_000),
+        "final_proof": create_proof(3, TRANSFERRED_STATE, lag_ms=400_000),
+    }
+    for height, is_required in [(25, True), (45, False)]:
+        record = create_record(transfer=create_submission(TRANSFER, height), **late_proofs)
+        assert ("checkpoint_backfill" in list_failed_checks(record, assumptions)) == is_required
 
 
 @pytest.mark.parametrize(

@@ -174,13 +174,15 @@ def check_checkpoint_lag(evidence: Evidence) -> Iterator[str]:
 
 
 def check_checkpoint_backfill(evidence: Evidence) -> Iterator[str]:
-    """Requires each period's checkpoint, unless an outage outlasted the backfill window."""
+    """Requires each period's checkpoint, unless it has no known block and left the backfill."""
+    block_periods = {time_ms // PERIOD_MS for time_ms in evidence.timestamps_ms.values()}
     for period in list_periods(evidence):
         if period not in evidence.period_received_ms:
             later_times_ms = [
                 time_ms for other, time_ms in evidence.period_received_ms.items() if other > period
             ]
-            if min(later_times_ms, default=0) < get_period_end_ms(period + BACKFILL_PERIOD_COUNT):
+            backfill_end_ms = get_period_end_ms(period + BACKFILL_PERIOD_COUNT)
+            if period in block_periods or min(later_times_ms, default=0) < backfill_end_ms:
                 yield f"no operator served a checkpoint of period {period}"
 
 
@@ -191,10 +193,25 @@ def check_block_timestamps(evidence: Evidence) -> Iterator[str]:
 
 
 def check_write_progress(evidence: Evidence) -> Iterator[str]:
+    """An exempt interval lets a request expire, but one that has committed must be acknowledged."""
+    proved_versions: dict[int, int] = defaultdict(int)
+    for proof in evidence.proofs:
+        receipt = proof.response["receipt"]
+        proved_versions[receipt["id"]] = max(proved_versions[receipt["id"]], receipt["version"])
+    acknowledged_versions = {
+        (request.write.receipt, request.write.version)
+        for request in evidence.requests.values()
+        if any(result.outcome == "committed" for result in evidence.executions.get(request.id, ()))
+    }
     for request in evidence.list_unknown_requests():
-        sent_ms = evidence.first_sent_ms[request.id]
-        if not evidence.assumptions.is_exempt(sent_ms, request.write.expires_at_ms):
+        sent_ms, write = evidence.first_sent_ms[request.id], request.write
+        if not evidence.assumptions.is_exempt(sent_ms, write.expires_at_ms):
             yield f"request {request.id}, sent at {sent_ms}, has no acknowledgment"
+        elif (
+            write.version < proved_versions[write.receipt]
+            and (write.receipt, write.version) not in acknowledged_versions
+        ):
+            yield f"receipt {write.receipt} left version {write.version} without an acknowledgment"
 
 
 def check_refusal_reason(evidence: Evidence) -> Iterator[str]:

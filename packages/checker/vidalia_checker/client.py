@@ -35,6 +35,8 @@ class Client:
     async def submit_request(
         self, encoding: bytes, request_id: str, deadline_ms: int, copy_count: int
     ) -> Json:
+        """Also fetches the acknowledgment of a request that has executed, whatever its age."""
+
         def verify_response(response: Json) -> Json:
             return self.verifier.verify_acknowledgment(response.get("acknowledgment"), request_id)
 

@@ -67,7 +67,7 @@ async def run_phases(client: Client, options: RecordOptions) -> Trailer:
     min_period, deadline_ms = audit_start_ms // PERIOD_MS, audit_start_ms + options.timeout_ms
     receipts = [workload.receipt for workload in workloads]
     await asyncio.gather(
-        *(client.fetch_proof(receipt, min_period, deadline_ms) for receipt in receipts),
+        *(audit_receipt(workload, min_period, deadline_ms) for workload in workloads),
         *(
             audit_operator(client.transport, operator, receipt, min_period, deadline_ms)
             for operator, receipt in zip(client.transport.operators, itertools.cycle(receipts))
@@ -111,6 +111,12 @@ async def poll_operators(client: Client) -> None:
             height = random.choice([heights[-1], random.choice(heights)])
             transport.start_calls("block", {"height": height}, operator_count)
         await asyncio.sleep(interval_s)
+
+
+async def audit_receipt(workload: ReceiptWorkload, min_period: int, deadline_ms: int) -> None:
+    """Fetches a proof of `min_period` or later, and the acknowledgments of the writes in it."""
+    if proof := await workload.client.fetch_proof(workload.receipt, min_period, deadline_ms):
+        await workload.fetch_missing_acknowledgments(proof["receipt"]["version"], deadline_ms)
 
 
 async def audit_operator(

@@ -8,6 +8,7 @@ from dataclasses import replace
 from .client import Client
 from .ledger import (
     Operation,
+    Request,
     Write,
     corrupt_signature,
     decode_request,
@@ -21,6 +22,7 @@ from .transport import get_time_ms, sleep_until
 
 # The short lifetime ends within an outage and leaves unknown outcomes; the long one spans it.
 LIFETIMES_MS = (15_000, 55_000)
+LOOKUP_TIMEOUT_MS = 3_000
 DAY_MS = 86_400_000
 
 
@@ -34,6 +36,8 @@ class ReceiptWorkload:
         self.account_count: int = initial_proof["state"]["accounts"]["size"]
         self.state = get_receipt_state(initial_proof)
         self.past_requests: deque[bytes] = deque(maxlen=24)
+        # The requests without an outcome, each of which may have committed.
+        self.unknown_requests: dict[bytes, Request] = {}
 
     async def run_steps(self, mean_interval_ms: float) -> None:
         steps = [self.send_valid, self.send_race, self.send_rejected, self.send_unexecutable]
@@ -104,6 +108,30 @@ class ReceiptWorkload:
         self.transport.start_calls("submit", {"request": encoding.hex()})
         self.transport.start_calls("result", {"request_id": request_id})
 
+    def record_outcome(self, encoding: bytes, acknowledgment: Json) -> None:
+        """A commit also shows that no other request for its version has committed."""
+        request = self.unknown_requests.pop(encoding, None) if acknowledgment else None
+        if request and acknowledgment["result"]["outcome"] == "committed":
+            self.unknown_requests = {
+                other_encoding: other
+                for other_encoding, other in self.unknown_requests.items()
+                if other.write.version != request.write.version
+            }
+
+    async def fetch_missing_acknowledgments(self, proved_version: int, deadline_ms: int) -> None:
+        """Repeats unknown requests until each version below `proved_version` has its commit."""
+        while get_time_ms() < deadline_ms and (
+            candidates := [
+                (encoding, request)
+                for encoding, request in self.unknown_requests.items()
+                if request.write.version < proved_version
+            ]
+        ):
+            for encoding, request in candidates:
+                end_ms = min(deadline_ms, get_time_ms() + LOOKUP_TIMEOUT_MS)
+                acknowledgment = await self.client.submit_request(encoding, request.id, end_ms, 1)
+                self.record_outcome(encoding, acknowledgment)
+
     async def submit_requests(self, encodings: list[bytes], copy_count: int = 1) -> None:
         """Submits `encodings` concurrently, and updates `state` once their effects are final."""
         requests = [decode_request(encoding, self.registry_id) for encoding in encodings]
@@ -117,10 +145,14 @@ class ReceiptWorkload:
             )
         )
         self.past_requests.extend(encodings)
+        self.unknown_requests.update(zip(encodings, requests, strict=True))
+        for encoding, acknowledgment in zip(encodings, acknowledgments, strict=True):
+            self.record_outcome(encoding, acknowledgment)
         if not all(acknowledgments):
             min_period = expiry_ms // PERIOD_MS
             if proof := await self.client.fetch_proof(self.receipt, min_period, self.end_ms):
                 self.state = get_receipt_state(proof)
+                await self.fetch_missing_acknowledgments(self.state.version, self.end_ms)
             for encoding in encodings:
                 self.replay_request(encoding)
             return
