@@ -42,7 +42,7 @@ pub struct LoadReport {
     pub blocks: Vec<BlockSample>,
     /// The views that had a proposal during the load.
     pub views: BTreeMap<View, ViewSample>,
-    /// For the end of each period, the time until the median honest operator had its checkpoint.
+    /// For the end of each period, the time until every honest operator had its checkpoint.
     pub lags_ms: BTreeMap<u64, u64>,
     pub call_counts: CallCounts,
     /// Means over the load and the honest operators.

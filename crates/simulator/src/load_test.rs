@@ -20,6 +20,8 @@ pub enum LoadFault {
     DroppedRequests,
     /// Withholds votes, and asks the leader for the batches of the latest blocks in every tick.
     RequestFlood,
+    /// Withholds votes, and sends the leader unrequested responses as fast as the links carry them.
+    ResponseFlood,
     /// Sends conflicting messages to the two halves of the committee.
     Equivocation,
     Byzantine(FaultKind),
@@ -99,6 +101,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
             vec![Byzantine(FaultKind::FaultyLane(LaneMode::Flood))],
         ),
         "request-flood" => (Hardware::DEGRADED, vec![RequestFlood]),
+        "response-flood" => (Hardware::DEGRADED, vec![ResponseFlood]),
         "stall" => (Hardware::REFERENCE, vec![stall]),
         "withheld-votes" => (
             Hardware::REFERENCE,
@@ -138,7 +141,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 23] = [
+    pub const CASE_NAMES: [&str; 24] = [
         "healthy",
         "frozen",
         "degraded",
@@ -155,6 +158,7 @@ impl LoadTest {
         "partition",
         "flood",
         "request-flood",
+        "response-flood",
         "stall",
         "withheld-votes",
         "subset-after-ban",

@@ -1,9 +1,9 @@
 //! Operators that prune keep the blocks of a signing outage until clients can have them signed.
 
-use vidalia_checkpoint::{Message as SigningMessage, Subject};
-use vidalia_replica::{Input, Message};
+use vidalia_checkpoint::{Message as SigningMessage, SignatureRequest, Subject};
+use vidalia_replica::{Input, Message, RestartError};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::{OperatorId, Period};
+use vidalia_types::{Height, OperatorId, Period, Recipient, limits::MAX_CHECKPOINT_LAG_MS};
 
 fn check_signature_after_outage(should_restart: bool) -> Result<(), Violation> {
     let scenario = Scenario {
@@ -155,4 +155,63 @@ fn keep_blocks_of_a_period_whose_signing_has_timed_out() -> Result<(), Violation
     cluster.run_until(180_000, |cluster| {
         matches!(get_frontend(cluster).get_log().read_block(height), Ok(None))
     })
+}
+
+#[test]
+fn sign_on_time_while_requests_for_unsigned_blocks_hold_pruning() -> Result<(), Violation> {
+    let scenario = Scenario {
+        should_prune_history: true,
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let (faulty, honest) = (OperatorId(3), OperatorSet::from([0, 1, 2].map(OperatorId)));
+    let mut cluster = Cluster::open(&scenario)?;
+    let log = cluster.get_frontend(OperatorId(0)).unwrap().get_log();
+    cluster.run_until(120_000, |_| log.get_first_height() > Height(32))?;
+    let epoch = cluster
+        .get_governance(faulty)
+        .unwrap()
+        .get_committee()
+        .epoch;
+    let requests = (1..=32).map(|height| SignatureRequest {
+        epoch,
+        subject: Subject::Height(Height(height)),
+        held_shares: 0,
+    });
+    let request = Message::Signing(SigningMessage::Requests(requests.collect()));
+    let mut first_heights = Vec::new();
+    // The requests hold pruning from when the digests leave the memory until 11 minutes after the start.
+    for _ in 0..360 {
+        cluster.inject_message(faulty, Recipient::All, &request)?;
+        let period = Period::from_timestamp(cluster.get_unix_ms() - MAX_CHECKPOINT_LAG_MS + 200);
+        cluster
+            .run_for(period.get_end_ms() + MAX_CHECKPOINT_LAG_MS - 100 - cluster.get_unix_ms())?;
+        for operator in &honest {
+            let frontend = cluster.get_frontend(*operator).unwrap();
+            assert!(frontend.get_recent_checkpoint(period).is_some(), "{period}");
+        }
+        first_heights.push(log.get_first_height());
+    }
+    assert_eq!(first_heights[270], first_heights[60]);
+    assert!(first_heights[359].0 > first_heights[270].0 + 1_000);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: pruning prevents a reset of block time")]
+fn reset_block_time_after_the_jump_was_pruned() {
+    let scenario = Scenario {
+        should_prune_history: true,
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let operators = OperatorSet::from_iter((0..4).map(OperatorId));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    (cluster.start_with_future_clocks(&operators, 86_400_000)).unwrap();
+    cluster.run_for(150_000).unwrap();
+    operators.iter().for_each(|id| cluster.stop_operator(*id));
+    if let Err(error) = cluster.restart_registry(&operators) {
+        assert!(matches!(error, RestartError::NoTimeReset { .. }), "{error}");
+        panic!("known issue: pruning prevents a reset of block time: {error}");
+    }
 }

@@ -1,9 +1,9 @@
 //! The leader timeout grows until the honest members alone commit on a slow network.
 
 use vidalia_consensus::Body;
-use vidalia_replica::Message;
+use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::{OperatorId, Recipient};
+use vidalia_types::{OperatorId, ReceiptId, Recipient};
 
 fn sign_with_delay(operator_count: u16, delay_ms: u64, timeout_ms: u64) -> Result<(), Violation> {
     let mut scenario = Scenario::new(0, Setup::new(operator_count));
@@ -34,6 +34,36 @@ fn sign_with_one_way_delays_of_several_seconds() {
     let is_failure =
         |(count, delay_ms): &(u16, u64)| sign_with_delay(*count, *delay_ms, 400_000).is_err();
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_failure)), []);
+}
+
+#[test]
+fn refuse_old_state_but_prove_named_periods_on_a_slow_network() -> Result<(), Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 0;
+    let operators = OperatorSet::from_iter((0..4).map(OperatorId));
+    // A block is seven one-way delays old when its successor executes, and older after a view change.
+    for (delay_ms, expects_refusal) in [(400, false), (700, true)] {
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.set_filter(move |_| Delivery::Delay { delay_ms });
+        cluster.run_for(10_000)?;
+        cluster.run_until_checkpoint(&operators, 120_000)?;
+        let frontend = cluster.get_frontend(OperatorId(0)).unwrap();
+        let mut refusal_count = 0;
+        for _ in 0..1_200 {
+            cluster.run_for(100)?;
+            let status = frontend.get_status();
+            refusal_count += u32::from(
+                (status.restrictions.get_restrictions()).contains(&Restriction::NoRecentBlock),
+            );
+            assert!(
+                frontend
+                    .prove_receipt(ReceiptId(0), status.latest_period)
+                    .is_ok()
+            );
+        }
+        assert_eq!(refusal_count > 0, expects_refusal, "{delay_ms} ms");
+    }
+    Ok(())
 }
 
 /// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain, and

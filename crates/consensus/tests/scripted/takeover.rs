@@ -84,6 +84,9 @@ fn shorten_timeout_of_successor_only_while_overdue_period_can_be_on_time() {
 #[test]
 fn give_successor_three_of_the_slowest_recent_rounds_unless_later_successors_need_the_time() {
     for (view, start_ms, round_trips_ms, expected_timeout_ms) in [
+        (1, 2_400, [10, 150, 150], 730),
+        (1, 2_700, [10, 150, 150], 430),
+        (1, 2_700, [10, 10, 900], 330),
         (1, 2_400, [900; 3], 730),
         (1, 2_700, [900; 3], 430),
         (1, 3_000, [900; 3], 330),

@@ -19,6 +19,7 @@ use vidalia_storage::BlockLog;
 use vidalia_types::{
     Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId,
     Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId, RestartDocument,
+    StateRoot,
 };
 use vidalia_verify::{
     Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
@@ -56,6 +57,10 @@ pub(crate) struct Checker {
     chain: Chain,
     statements: Statements,
     pub checkpoints: BTreeMap<Period, Checkpoint>,
+    /// The roots of the blocks that restart documents have declared lost.
+    lost_roots: Vec<StateRoot>,
+    /// The period of the first checkpoint that was signed in this run.
+    first_period: Option<Period>,
     acknowledgments: BTreeMap<RequestId, Acknowledgment>,
     pub acknowledged_heights: AcknowledgedHeights,
     proofs: Vec<ReceiptProof>,
@@ -97,6 +102,8 @@ impl Checker {
             chain: Chain::new(&genesis.test_state.unwrap_or(TEST_STATE)),
             statements: Statements::default(),
             checkpoints: BTreeMap::new(),
+            lost_roots: Vec::new(),
+            first_period: None,
             acknowledgments: BTreeMap::new(),
             acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
@@ -159,7 +166,8 @@ impl Checker {
                 .first_shares
                 .retain(|subject, _| !matches!(subject, Subject::Height(height) if *height > base));
             self.acknowledged_heights = AcknowledgedHeights::default();
-            self.chain.digests.retain(|height, _| *height <= base);
+            let lost_digests = self.chain.digests.split_off(&base.get_next());
+            (self.lost_roots).extend(lost_digests.values().map(|digest| digest.state_root));
             self.chain.model.remove_blocks_above(base);
             self.chain.model_height = self.chain.model_height.min(base);
         }
@@ -243,6 +251,12 @@ impl Checker {
             return Ok(());
         }
         let status = frontend.get_status();
+        // A removed operator ignores the heights that peers report, so it never learns of a later restart.
+        if (status.state_root).is_some_and(|root| self.lost_roots.contains(&root))
+            && (frontend.get_governance()).is_some_and(|governance| governance.is_retired(operator))
+        {
+            return Ok(());
+        }
         if let Some(committed) = self
             .commits
             .lock()
@@ -329,6 +343,27 @@ impl Checker {
         Property::Promise3.require_equal(expected, checkpoint, || {
             format!("the checkpoint of period {period}")
         })
+    }
+
+    /// Checks a `checkpoint` of any age that `operator` has just combined or received.
+    pub fn observe_publication(
+        &mut self,
+        operator: OperatorId,
+        checkpoint: Checkpoint,
+    ) -> Result<(), Violation> {
+        if self.untrusted.contains(&operator) || self.group_key.is_none() {
+            return Ok(());
+        }
+        self.first_period.get_or_insert(checkpoint.period);
+        self.observe_checkpoint(checkpoint)
+    }
+
+    /// Returns a period between the first published one and `end` that has a block and no checkpoint.
+    pub fn find_unsigned_block_period(&self, end: Period) -> Option<Period> {
+        let periods = self.first_period?..end;
+        (self.chain.digests.values())
+            .map(|digest| Period::from_timestamp(digest.record.timestamp_ms))
+            .find(|period| periods.contains(period) && !self.checkpoints.contains_key(period))
     }
 
     pub fn observe_acknowledgment(

@@ -157,10 +157,10 @@ impl Cluster<'_> {
     }
 
     /// Lets the pinned requests for which `should_release` holds go to any operator.
-    fn release_requests(&mut self, should_release: impl Fn(&Request, &Machine) -> bool) {
+    fn release_requests(&mut self, should_release: impl Fn(&Self, &Request, &Machine) -> bool) {
         let is_released = |write: &Write| {
             (self.writes.find_pinned_machine(write))
-                .is_some_and(|index| should_release(&write.request, &self.machines[index]))
+                .is_some_and(|index| should_release(self, &write.request, &self.machines[index]))
         };
         let writes = self
             .writes
@@ -175,9 +175,20 @@ impl Cluster<'_> {
         }
     }
 
+    /// Returns whether the running `machine` holds the block that has executed request `id`.
+    fn has_result_block(&self, machine: &Machine, id: &RequestId) -> bool {
+        let result = self.checker.get_model().get_result(id);
+        (machine.get_frontend().zip(result)).is_some_and(|(frontend, result)| {
+            matches!(
+                frontend.get_log().read_execution(result.height),
+                Ok(Some(_))
+            )
+        })
+    }
+
     /// Lets the requests that are pinned to an operator outside `operators` go to any.
     pub(crate) fn release_requests_outside(&mut self, operators: &OperatorSet) {
-        self.release_requests(|_, machine| !operators.contains(&machine.operator));
+        self.release_requests(|_, _, machine| !operators.contains(&machine.operator));
     }
 
     /// Runs the clients for one tick. `is_loading` lets them create requests.
@@ -201,8 +212,9 @@ impl Cluster<'_> {
         if self.scenario.should_prune_history {
             // Peers that prune do not keep a block for an operator that was down.
             let now_ms = self.queue.now_ms;
-            self.release_requests(|request, machine| {
+            self.release_requests(|cluster, request, machine| {
                 now_ms >= request.expires_at_ms
+                    && !cluster.has_result_block(machine, &request.id)
                     && (machine.process.as_ref())
                         .is_none_or(|process| process.boot_unix_ms > request.created_ms)
             });

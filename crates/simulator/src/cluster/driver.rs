@@ -279,7 +279,9 @@ impl Cluster<'_> {
                         .or_default();
                     *until_ms = (now_ms + duration_ms).max(*until_ms);
                 }
-                Action::PublishCheckpoint(_) => {}
+                Action::PublishCheckpoint(checkpoint) => {
+                    (self.checker).observe_publication(self.machines[index].operator, checkpoint)?
+                }
                 Action::Notify => self.notify_clients(index)?,
             }
         }

@@ -82,7 +82,7 @@ fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
     let mut operators = Vec::from_iter((0..test.operator_count).map(OperatorId));
     let attacks_leader = |fault: &LoadFault| match fault {
         LoadFault::Byzantine(kind) => !kind.needs_leader(),
-        _ => *fault == LoadFault::RequestFlood,
+        _ => matches!(fault, LoadFault::RequestFlood | LoadFault::ResponseFlood),
     };
     if let Some(leader_count) = test.faulty_leader_count {
         operators = Cluster::open(&scenario)?.report.initial_leaders;
@@ -111,7 +111,9 @@ fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
             LoadFault::Equivocation => FaultKind::Equivocation {
                 recipients: split_committee(test),
             },
-            LoadFault::RequestFlood => FaultKind::WithheldVotes(WithholdingMode::AllPeers),
+            LoadFault::RequestFlood | LoadFault::ResponseFlood => {
+                FaultKind::WithheldVotes(WithholdingMode::AllPeers)
+            }
             LoadFault::Earlier {
                 kind,
                 at_ms,
@@ -190,6 +192,11 @@ impl LoadRun<'_> {
             {
                 self.send_flood_requests()?;
             }
+            if elapsed_ms >= self.test.onset_ms
+                && self.test.faults.contains(&LoadFault::ResponseFlood)
+            {
+                self.send_flood_responses()?;
+            }
             self.cluster.run_until_tick()?;
             self.record_blocks();
             self.record_requests()?;
@@ -203,7 +210,7 @@ impl LoadRun<'_> {
     fn has_every_proof(&self) -> bool {
         let last_period = self.periods.iter().flatten().max();
         self.cluster.writes.pending.is_empty()
-            && last_period.is_none_or(|period| self.find_checkpoint_ms(*period).is_some())
+            && last_period.is_none_or(|period| self.get_slowest_checkpoint_ms(*period) < u64::MAX)
     }
 
     /// Byzantine leaders are steered to the lead. Otherwise the leader becomes one of the faulty.
@@ -243,6 +250,7 @@ impl LoadRun<'_> {
                 }
                 LoadFault::Equivocation
                 | LoadFault::RequestFlood
+                | LoadFault::ResponseFlood
                 | LoadFault::Byzantine(_)
                 | LoadFault::Earlier { .. } => {}
             }
@@ -251,9 +259,6 @@ impl LoadRun<'_> {
 
     /// Sends the requests of one tick of `LoadFault::RequestFlood`.
     fn send_flood_requests(&mut self) -> Result<(), Violation> {
-        let Some(&[leader, ..]) = self.cluster.list_leaders().as_deref() else {
-            return Ok(());
-        };
         let last_height = self.find_median_height().0;
         for height in last_height.saturating_sub(FLOOD_BLOCK_COUNT)..last_height {
             let message =
@@ -261,9 +266,28 @@ impl LoadRun<'_> {
                     height: Height(height),
                     indices: (0..self.test.operator_count).collect(),
                 }));
-            for operator in self.faulty.iter().filter(|operator| **operator != leader) {
-                (self.cluster).inject_message(*operator, Recipient::Operator(leader), &message)?;
-            }
+            self.send_to_leader(&message)?;
+        }
+        Ok(())
+    }
+
+    /// Sends the responses of one tick of `LoadFault::ResponseFlood`.
+    fn send_flood_responses(&mut self) -> Result<(), Violation> {
+        let bytes_per_ms = self.test.hardware.megabits_per_second as usize * 125;
+        let message = Message::Sync(vidalia_sync::Message::Response {
+            item: vidalia_sync::Item::Terms { start: 0, end: 1 },
+            bytes: Some(vec![0; bytes_per_ms * TICK_INTERVAL_MS as usize]),
+        });
+        self.send_to_leader(&message)
+    }
+
+    /// Sends `message` from every other faulty operator to the leader.
+    fn send_to_leader(&mut self, message: &Message) -> Result<(), Violation> {
+        let Some(&[leader, ..]) = self.cluster.list_leaders().as_deref() else {
+            return Ok(());
+        };
+        for operator in self.faulty.iter().filter(|operator| **operator != leader) {
+            (self.cluster).inject_message(*operator, Recipient::Operator(leader), message)?;
         }
         Ok(())
     }
@@ -344,16 +368,23 @@ impl LoadRun<'_> {
         })
     }
 
-    /// Returns when the median honest operator had the checkpoint of `period` or a later one.
+    /// Returns when `operator` had the checkpoint of `period` or a later one, or else `u64::MAX`.
+    fn get_checkpoint_ms(&self, operator: OperatorId, period: Period) -> u64 {
+        let times_ms = &self.cluster.machines[usize::from(operator.0)].checkpoint_times_ms;
+        (times_ms.range(period..).next()).map_or(u64::MAX, |(_, time_ms)| *time_ms)
+    }
+
+    /// Returns that time for the median honest operator, from which a client that hedges gets its proof.
     fn find_checkpoint_ms(&self, period: Period) -> Option<u64> {
-        let median_ms = self.find_median(|operator| {
-            let times_ms = &self.cluster.machines[usize::from(operator.0)].checkpoint_times_ms;
-            times_ms
-                .range(period..)
-                .next()
-                .map_or(u64::MAX, |(_, time_ms)| *time_ms)
-        });
+        let median_ms = self.find_median(|operator| self.get_checkpoint_ms(operator, period));
         (median_ms < u64::MAX).then_some(median_ms)
+    }
+
+    /// Returns that time for the slowest honest operator, which promise 5 bounds.
+    fn get_slowest_checkpoint_ms(&self, period: Period) -> u64 {
+        (self.iterate_honest_operators())
+            .map(|operator| self.get_checkpoint_ms(operator, period))
+            .fold(0, u64::max)
     }
 
     /// The request counts follow in `into_report`, when the checker has seen every block.
@@ -427,11 +458,10 @@ impl LoadRun<'_> {
                 request.proof_ms = checkpoint_ms.max(request.acknowledgment_ms) + PROOF_FETCH_MS;
             }
         }
-        let ended = checkpoint_times_ms
-            .iter()
-            .filter(|(period, _)| period.get_end_ms() < end_ms);
+        let ended = (checkpoint_times_ms.keys()).filter(|period| period.get_end_ms() < end_ms);
         report.lags_ms = ended
-            .map(|(period, time_ms)| {
+            .map(|period| {
+                let time_ms = self.get_slowest_checkpoint_ms(*period).min(now_ms);
                 (
                     period.get_end_ms() - start_ms,
                     time_ms - period.get_end_ms(),

@@ -16,11 +16,18 @@ impl Cluster<'_> {
         }
         let operators = self.scenario.list_honest_operators().into_iter();
         let frontends: Vec<_> = operators.filter_map(|id| self.get_frontend(id)).collect();
-        self.find_unsigned_period(&frontends)
+        self.find_unsigned_block_period(self.checker.get_latest_period().unwrap_or_default())
+            .or_else(|| self.find_unsigned_period(&frontends))
             .or_else(|| self.find_unsettled_member(&frontends))
     }
 
-    /// Periods that an outage has missed must be signed afterwards, unless an operator whose share
+    /// Every period before `end` that has a block must be signed, also with pruning and state syncs.
+    pub(crate) fn find_unsigned_block_period(&self, end: Period) -> Option<String> {
+        let period = self.checker.find_unsigned_block_period(end)?;
+        Some(format!("period {period} has a block and is not signed"))
+    }
+
+    /// Missed periods without a block must be signed too, unless an operator whose share
     /// may be needed has skipped their states by fetching a snapshot.
     fn find_unsigned_period(&self, frontends: &[Frontend]) -> Option<String> {
         if frontends

@@ -48,7 +48,6 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         stopped: OperatorSet::new(),
         wiped: OperatorSet::new(),
         next_members: None,
-        should_prune_history: scenario.should_prune_history,
         is_upgrading: false,
         backups: BTreeMap::new(),
         remaining_ceremony_count: choose_item(&mut rng, &[0, 0, 1, 1, 1, 2]),
@@ -130,7 +129,6 @@ struct Schedule<'a> {
     stopped: OperatorSet,
     /// The members after the proposed change, until it is complete.
     next_members: Option<OperatorSet>,
-    should_prune_history: bool,
     /// Whether the administrators approve protocol version 2.
     is_upgrading: bool,
     /// An earlier copy of the disks of some operators.

@@ -70,14 +70,15 @@ impl Schedule<'_> {
         if let Some(id) = former.iter().find(has_share) {
             return Some(format!("former member {id} keeps its share"));
         }
-        self.cluster.find_missing_answer(&members)
+        (self.cluster.find_missing_answer(&members))
+            .or_else(|| self.cluster.find_unsigned_block_period(period))
     }
 
-    /// Restarts each honest member that knows no honest peer, current or former, with the members in
-    /// `peers.identity_files`, as the runbook requires.
+    /// Restarts each honest operator that knows no honest peer, current or former, with the members in
+    /// `peers.identity_files`, as the runbook requires. A removed one needs them to erase its share.
     fn configure_isolated_members(&mut self) -> Result<(), Violation> {
         let members = self.list_honest_members();
-        for operator in members.iter().copied() {
+        for operator in &self.operators - &self.faulty {
             let is_isolated = self
                 .cluster
                 .list_peers(operator)

@@ -16,7 +16,7 @@ impl Schedule<'_> {
         for _ in 0..self.rng.random_range(1..=2) {
             let members = self.list_honest_members();
             match self.rng.random_range(0..5) {
-                0 if !self.should_prune_history => self.sign_future_periods(&members)?,
+                0 => self.sign_future_periods(&members)?,
                 1 | 2 => self.restore_all_backups(&members)?,
                 _ => self.wipe_many_disks(&members)?,
             }

@@ -14,7 +14,9 @@ fn keep_every_promise_in_the_fixed_seeds() {
 
 #[test]
 fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
-    for seed in 0..30 {
+    // In seed 2102994, an operator is removed while it is offline, and all its peers stop.
+    // In seed 2104233, a removed operator holds blocks that a restart declares lost.
+    for seed in (0..30).chain([2_102_994, 2_104_233]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
     }
 }

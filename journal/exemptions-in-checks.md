@@ -1,0 +1,45 @@
+# Exemptions and medians in the checks
+
+A model that wrote none of these checks went through what they excuse.
+
+## Made stricter
+
+| Check | Before | Now |
+|---|---|---|
+| Signed periods | Schedules required no missed period to be signed, and scenarios none after a state sync. | Every period with a block, also under pruning. |
+| Checkpoints | The newest four of each operator were verified. | So is each that an honest operator publishes. |
+| Lag in load tests | The median honest operator | The slowest one, with unchanged bounds |
+| A pinned request under pruning | It could move after any downtime of its operator. | Only if that operator also lacks the block. |
+| A reset of block time | Never drawn under pruning | Drawn. A jump that is already pruned is an open halt: `reset_block_time_after_the_jump_was_pruned`. |
+| The independent checker's `write_progress` | Excused any request that overlapped an outage | A write that a proof shows as committed needs its acknowledgment, for which the client keeps asking. |
+| Its `checkpoint_backfill` | Excused all but the last 150 periods of an outage | Excuses only those without a known block. |
+
+## Two failing schedules
+
+Both failed for a demand that the documents do not make, and are now among the fixed seeds.
+
+- **2102994.** An operator was removed while offline, and all its peers had stopped, so it kept its share. This is
+  the open bug of `rejoin_without_identity_files_after_all_peers_were_replaced`. Like an isolated member, it now gets
+  `peers.identity_files`, and must then erase the share.
+- **2104233.** A removed operator still reported the root of a block that a later restart declared lost. The checker now accepts
+  exactly such a root, and only from an operator that knows of its removal.
+
+## Kept
+
+| Exemption | Reason |
+|---|---|
+| Periods may be late for 10 s after an outage. | Connections, the query for forgotten votes and an increased timeout need that time. `replace_faulty_leader_on_time_after_slow_votes` shows the open part. |
+| The median of three seeds for proofs with slow operators | `prove_on_time_in_every_seed_with_slow_operators` is expected to fail. |
+| A proof's latency counts the median honest operator. | A client asks further operators while it waits. |
+| Checkpoints may vanish under pruning. | That is the setting's purpose. |
+| Periods may end early by a clock step that operators followed, for the rest of the run. | Steps of up to 2 s are followed by design. The allowance was not narrowed to the current offset. |
+
+## Two suspicions that were no bugs
+
+- **Refusals on a slow network.** With four simulated operators, `no_recent_block` applied for none of the time at one-way delays of
+  400 ms, 22% at 600 ms, 40% at 700 ms and 95% at 1 s. A block is seven delays old when its successor executes. The
+  refusal of a state over 5 s old is itself a promise, and the deadlines assume a healthy network. Named periods stayed
+  provable: `refuse_old_state_but_prove_named_periods_on_a_slow_network`.
+- **A late period while pruning is held.** A member asked for pruned blocks for 12 minutes, which held pruning for
+  over 9. No period was late: `sign_on_time_while_requests_for_unsigned_blocks_hold_pruning`. That run has no model of the
+  disk, so it does not show what removing the retained segments costs.
