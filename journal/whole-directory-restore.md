@@ -40,10 +40,7 @@ file, in place and without its modification time.
 restored operators then equals that after a power loss from which one member does not return. In that case the
 registry must resume by itself, so no rule can both resume there and halt here.
 
-An intact operator that returns halts at the fork's first blocks. If every other operator has pruned those, it takes
-their snapshot instead, which is also still open. Comparing its signed block with the snapshot's digests was tried and
-dropped: they cover 60 s, for which the peers keep the blocks anyway. A fix would have operators that resume without a
-member store their first commit certificate, and send it to that member.
+An intact operator that returns halts at the fork's first blocks, and [also if those are pruned](pruned-fork.md).
 
 Withholding the shares of the periods before the start was not built. It would leave those periods unsigned after
 each such power loss, and would not save the lost transfer.

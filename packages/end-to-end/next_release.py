@@ -14,8 +14,8 @@ _EDITS = {
             (2..=MAX_SPLIT_PARTS).contains(&quantities.len())
                 && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(3))),"""
     },
-    # Peer version 3 adds a field to the report of versions.
-    "crates/node/src/transport/hello.rs": {"<u16> = 2..=2;": "<u16> = 2..=3;"},
+    # Peer version 4 adds a field to the report of versions.
+    "crates/node/src/transport/hello.rs": {"<u16> = 2..=3;": "<u16> = 3..=4;"},
     "crates/replica/src/message.rs": {
         "}\n\nimpl Message {": "NamedVersions(String, VersionReport) } impl Message {",
         "| Self::Versions(_)": "| Self::Versions(_) | Self::NamedVersions(..)",
@@ -29,14 +29,9 @@ _EDITS = {
             host.send_message(Recipient::Operator(to), named);"""
     },
     "crates/node/src/driver.rs": {
-        "impl PeerMessage for Message {": """impl PeerMessage for Message {
-            fn get_peer_versions(&self) -> std::ops::RangeInclusive<u16> {
-                match self {
-                    Self::Versions(_) => 2..=2,
-                    Self::NamedVersions(..) => 3..=3,
-                    _ => 2..=3,
-                }
-            }"""
+        "_ => PEER_VERSIONS,": """Self::Versions(_) => 3..=3,
+            Self::NamedVersions(..) => 4..=4,
+            _ => PEER_VERSIONS,"""
     },
 }
 

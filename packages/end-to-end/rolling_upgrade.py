@@ -76,7 +76,7 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
     propose = "governance propose protocol-version 3 --json"
     for index in (0, 1):
         administrators.restart_operator(index, next_binary)
-    administrators.wait_for_output(0, "status", "3 with 1 peers, 2 with operators 2, 3")
+    administrators.wait_for_output(0, "status", "4 with 1 peers, 3 with operators 2, 3")
     for command in ("status", "governance list"):
         expected = "and 1 others support it; operators 2, 3 support up to version 2"
         administrators.wait_for_output(0, command, expected)

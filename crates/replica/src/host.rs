@@ -8,19 +8,22 @@ use vidalia_ceremony::{Ceremony, CeremonyStatus};
 use vidalia_consensus::LocalOperator;
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
+use vidalia_peers::RateLimiter;
 use vidalia_sync::SyncClient;
 use vidalia_types::{
-    BlsPublicKey, Committee, Exclusions, Height, Job, Now, OperatorIdentity, Recipient,
+    BlsPublicKey, Committee, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
     RestartDocument,
 };
 
 use crate::{
-    Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
+    Action, Completion, CompletionKind, Frontend, HaltMessage, Message, PeerDirectory, Settings,
     block_signatures::SignatureWriter,
+    halts::HaltProofs,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
     peer_server::PeerServer,
     signed_block::SignedBlockFile,
+    value_file::ValueFile,
 };
 
 pub(crate) struct Host {
@@ -32,6 +35,9 @@ pub(crate) struct Host {
     pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
+    pub halt_file: ValueFile<HaltProofs>,
+    /// Limits the requests of each peer for a proof from `halt_file`.
+    pub halt_requests: RateLimiter<OperatorId>,
     pub signed_block_file: SignedBlockFile,
     /// The last document that this operator has endorsed or applied.
     pub restart_record: Option<RestartDocument>,
@@ -78,6 +84,7 @@ impl Host {
             &self.signed_block_file.retry,
             &self.signed_block_file.origin_retry,
             &self.committee_file.retry,
+            &self.halt_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());
@@ -107,6 +114,17 @@ impl Host {
         let peers = self.peers.current.iter().map(|peer| peer.id);
         for peer in Vec::from_iter(peers.filter(|peer| committee.find_index(*peer).is_none())) {
             self.send_message(Recipient::Operator(peer), message.clone());
+        }
+    }
+
+    /// Sends `peer` the last halt below `height`, if there is one.
+    pub fn serve_halt_proof(&mut self, now: Now, peer: OperatorId, height: Height) {
+        if self.halt_requests.try_take(now.monotonic_ms, peer, 1)
+            && let Some(proof) =
+                (self.halt_file.get_value()).find_proof(height, &self.collect_exclusions())
+        {
+            let message = Message::Halt(HaltMessage::Proof(Box::new(*proof)));
+            self.send_message(Recipient::Operator(peer), message);
         }
     }
 

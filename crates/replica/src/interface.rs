@@ -68,6 +68,7 @@ pub(crate) enum CompletionKind {
     Ceremony(vidalia_ceremony::Completion),
     SignaturesWritten(StorageResult<()>),
     CommitteeWritten(StorageResult<()>),
+    HaltsWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),
 }

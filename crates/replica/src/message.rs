@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_sync::catch_up;
 use vidalia_types::Channel;
 
-use crate::{TimeMessage, VersionReport};
+use crate::{HaltMessage, TimeMessage, VersionReport};
 
 /// A message between operators.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,7 @@ pub enum Message {
     Forward(Vec<u8>),
     Versions(VersionReport),
     Time(TimeMessage),
+    Halt(HaltMessage),
 }
 
 impl Message {
@@ -29,7 +30,7 @@ impl Message {
             | Self::Forward(_)
             | Self::Time(_) => Channel::Control,
             Self::CatchUp(message) => message.get_channel(),
-            Self::Sync(_) => Channel::Bulk,
+            Self::Sync(_) | Self::Halt(_) => Channel::Bulk,
         }
     }
 

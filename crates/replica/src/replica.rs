@@ -8,13 +8,14 @@ use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
 use vidalia_devnet_state::write_test_state;
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
+use vidalia_peers::RateLimiter;
 use vidalia_storage::{BlockLog, LogReader, Recovered};
 use vidalia_sync::{SyncClient, SyncServer, catch_up};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
-    Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message,
-    PeerDirectory, Phase, Restriction, Status,
+    Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage,
+    Input, Message, PeerDirectory, Phase, Restriction, Status,
     block_signatures::SignatureWriter,
     host::Host,
     known_committee::CommitteeFile,
@@ -26,6 +27,7 @@ use crate::{
     running::{Rebuild, Running},
     serving_state::ServingConditions,
     signed_block::SignedBlockFile,
+    value_file::ValueFile,
 };
 
 /// Longest time between two polls.
@@ -33,6 +35,8 @@ const POLL_INTERVAL_MS: u64 = 25;
 const STATUS_INTERVAL_MS: u64 = 100;
 /// The ceremony's status takes time quadratic in the committee size, so it is refreshed less often.
 const CEREMONY_STATUS_INTERVAL_MS: u64 = 500;
+/// An honest peer sends about one.
+const HALT_REQUESTS_PER_SECOND: u64 = 4;
 
 enum State {
     /// A job loads a snapshot.
@@ -178,6 +182,9 @@ impl Replica {
                     .server
                     .push_request(from, is_former, Request::Sync(message))
             }
+            (Message::Halt(HaltMessage::Request(height)), ..) => {
+                self.host.serve_halt_proof(now, from, height)
+            }
             (message, ..) if is_former => {
                 if matches!(message, Message::Consensus(message) if matches!(message.body, Body::Progress(_)))
                     && let Some(report) = self.host.server.try_report_height(now.monotonic_ms, from)
@@ -244,6 +251,9 @@ impl Replica {
             }
             (CompletionKind::CommitteeWritten(result), _) => {
                 (self.host.committee_file).finish_write(now.monotonic_ms, result)
+            }
+            (CompletionKind::HaltsWritten(result), _) => {
+                self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
             (CompletionKind::SignaturesWritten(result), _) => {
                 (self.host.block_signatures).finish_write(now.monotonic_ms, result)
@@ -346,6 +356,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     signed_block_file.sync_block()?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
+    let halt_file = ValueFile::open_file(secrets.clone(), registry_id)?;
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     if let Some(store) = &settings.archive {
@@ -387,6 +398,8 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         settings,
         ceremony,
         committee_file,
+        halt_file,
+        halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         signed_block_file,
         restart_record,
     };
@@ -487,6 +500,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::SignaturesWritten);
+        }
+        if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::HaltsWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
             self.publish_status(now);

@@ -7,7 +7,7 @@ use vidalia_types::{Channel, RegistryId};
 
 /// The versions of the framing and the peer messages that this release speaks. It overlaps that of
 /// the previous release (`docs/protocol/versions.md`).
-pub const PEER_VERSIONS: RangeInclusive<u16> = 2..=2;
+pub const PEER_VERSIONS: RangeInclusive<u16> = 2..=3;
 /// Length of an encoded `Hello`.
 pub const HELLO_BYTES: usize = 46;
 /// The hello of release 0.1.0 has this version, and ends after `channel`.

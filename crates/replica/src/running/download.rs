@@ -7,7 +7,7 @@ use vidalia_sync::{Action, Item, Message as SyncMessage};
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::Download};
-use crate::{Message, host::Host};
+use crate::host::Host;
 
 impl Running {
     pub(super) fn poll_download(&mut self, host: &mut Host, now: Now) {
@@ -28,7 +28,7 @@ impl Running {
             download.running_job_count += jobs.count();
             for action in actions {
                 match action {
-                    Action::Send { to, message } => host.send_message(to, Message::Sync(message)),
+                    Action::Send { to, message } => self.send_sync_message(host, to, message),
                     Action::Run(job) => self.run_job(host, job, RunningCompletion::Download),
                     Action::AddPeers(peers) => host.add_peers(peers),
                     _ => unreachable!("a staging client does not emit {action:?}"),
@@ -61,10 +61,7 @@ impl Running {
             &self.governance.get_rules().parameters,
             (self.summary.height, min_height),
         ) {
-            host.send_message(
-                Recipient::Operator(peer),
-                Message::Sync(SyncMessage::ListOffers),
-            );
+            self.send_sync_message(host, Recipient::Operator(peer), SyncMessage::ListOffers);
         }
         if let Some(height) = self.survey.try_select_height(now.monotonic_ms) {
             if let Some(snapshot) = &mut self.snapshot {

@@ -153,9 +153,13 @@ impl Running {
 
     /// Distrusts what was executed after the latest snapshot, up to `height`, and rebuilds.
     pub(super) fn abandon_diverged_state(&mut self, host: &mut Host, height: Height) {
+        self.mark_diverged_heights(host, height);
+        self.start_rebuild(host, Rebuild::Diverged);
+    }
+
+    pub(super) fn mark_diverged_heights(&self, host: &mut Host, height: Height) {
         let heights = self.snapshot_height.get_next()..height.get_next();
         host.log.append_record(Record::Diverged(heights));
-        self.start_rebuild(host, Rebuild::Diverged);
     }
 
     fn schedule_snapshot(&mut self, host: &Host, sealed: SealedPeriods) {

@@ -7,6 +7,7 @@ mod download;
 mod epoch_anchor;
 mod execution;
 mod forwarding;
+mod halts;
 mod handover;
 mod old_statements;
 mod repair;
@@ -26,6 +27,7 @@ use vidalia_checkpoint::{Subject, ThresholdSigner};
 use vidalia_consensus::Consensus;
 use vidalia_governance::Governance;
 use vidalia_ledger::{Ledger, LedgerReader};
+use vidalia_peers::RateLimiter;
 use vidalia_storage::{Record, Recovered};
 use vidalia_sync::{RepairClient, SnapshotSurvey, catch_up::CatchUpClient};
 use vidalia_types::{
@@ -34,7 +36,7 @@ use vidalia_types::{
 
 use self::completion::RunningCompletion;
 use crate::{
-    Capability, CompletionKind, FatalError, Message, ServingState, Status, Submission,
+    Capability, CompletionKind, FatalError, HaltMessage, Message, ServingState, Status, Submission,
     executor::Executor, host::Host, known_committee::KnownEpoch, log_writer::Effect,
     old_statements::BacklogScan, versions::VersionExchange,
 };
@@ -84,6 +86,10 @@ pub(crate) struct Running {
     /// The height of the latest snapshot, whose root is certified.
     snapshot_height: Height,
     forward_limiter: task_state::ForwardLimiter,
+    /// Limits the signature checks of each peer's `HaltProof`s.
+    halt_limiter: RateLimiter<OperatorId>,
+    /// While set, `rebuild` waits.
+    fork_check: Option<task_state::ForkCheck>,
     /// As of the start of the current poll.
     serving_state: ServingState,
     recovery: task_state::RecoveryProgress,
@@ -154,6 +160,8 @@ impl Running {
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
             forward_limiter: task_state::ForwardLimiter::default(),
+            halt_limiter: RateLimiter::new(1, 1),
+            fork_check: None,
             serving_state: ServingState::default(),
             recovery: task_state::RecoveryProgress::default(),
             executed_request_count: 0,
@@ -163,7 +171,7 @@ impl Running {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.job_count == 0
+        self.job_count == 0 && self.fork_check.is_none()
     }
 
     fn run_job<T: 'static>(
@@ -194,12 +202,18 @@ impl Running {
         message: Message,
     ) {
         self.versions.record_message(now.monotonic_ms, from);
+        if let Some(check) = &mut self.fork_check {
+            check.last_message_ms = now.monotonic_ms;
+        }
         match message {
+            Message::Halt(HaltMessage::Proof(proof)) => {
+                self.handle_halt_proof(host, now, from, &proof)
+            }
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
-            Message::Time(_) => {}
+            Message::Time(_) | Message::Halt(HaltMessage::Request(_)) => {}
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
             Message::Versions(report) => {
@@ -313,7 +327,8 @@ impl Running {
 
     /// Advances every component, and returns the time at which consensus must be polled again.
     pub fn poll_components(&mut self, host: &mut Host, now: Now) -> Option<u64> {
-        self.halt_on_conflict(host);
+        self.halt_on_conflict(host, now);
+        self.poll_fork_check(host, now);
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }

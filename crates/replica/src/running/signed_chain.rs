@@ -51,14 +51,14 @@ impl Running {
 
     /// Ends consensus for good after a conflict. The state and the log stay, as evidence. A block
     /// whose hash nothing has checked may be wrong itself, so its state is rebuilt instead.
-    pub(super) fn halt_on_conflict(&mut self, host: &mut Host) {
+    pub(super) fn halt_on_conflict(&mut self, host: &Host, now: Now) {
         let chain = &mut self.signed_chain;
         if let (Some(consensus), Some(height)) = (&self.consensus, chain.uncertified_height)
             && consensus.has_conflict()
             && consensus.get_committed_height() == height
             && height != host.signed_block_file.get_block().height
         {
-            return self.abandon_diverged_state(host, height);
+            return self.start_fork_check(host, now);
         }
         if let Some(consensus) =
             (self.consensus).take_if(|consensus| chain.has_conflict || consensus.has_conflict())

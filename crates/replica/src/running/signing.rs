@@ -33,7 +33,8 @@ impl Running {
 
     pub(super) fn publish_checkpoints(&mut self, host: &mut Host) {
         if !self.executor.is_creating_view() {
-            for checkpoint in self.unpublished_checkpoints.drain(..) {
+            for checkpoint in std::mem::take(&mut self.unpublished_checkpoints) {
+                self.record_halt(host, checkpoint);
                 host.frontend.publish_checkpoint(checkpoint);
                 host.actions.push(Action::PublishCheckpoint(checkpoint));
                 host.actions.push(Action::Notify);
@@ -71,7 +72,7 @@ impl Running {
                     certified,
                 } => {
                     tracing::error!(%height, %local, %certified, "the local state root differs from the certified one");
-                    return self.abandon_diverged_state(host, self.summary.height);
+                    return self.start_fork_check(host, now);
                 }
             }
         }

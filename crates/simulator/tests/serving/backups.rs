@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use vidalia_replica::Message;
+use vidalia_replica::{HaltMessage, HaltProof, Input, Message};
 use vidalia_simulator::{Delivery, Disks};
 use vidalia_storage::FileSystem;
 
@@ -196,12 +196,23 @@ fn check_fork_adoption(should_prune_history: bool, fork_duration_ms: u64) -> boo
     cluster.run_for(400_000).unwrap();
     start_operators(&mut cluster, &restored).unwrap();
     cluster.run_for(fork_duration_ms).unwrap();
+    if should_prune_history {
+        // The evidence of the fork must be durable.
+        stop_operators(&mut cluster, &restored);
+        start_operators(&mut cluster, &restored).unwrap();
+    }
     cluster.start_operator(intact).unwrap();
     let is_signing = |cluster: &mut Cluster| {
         let frontend = cluster.get_frontend(intact).unwrap();
         frontend.get_status().signing
     };
-    cluster.run_until(60_000, is_signing).is_ok()
+    if cluster.run_until(60_000, is_signing).is_ok() {
+        return true;
+    }
+    assert_restriction(&cluster, &[intact].into(), "conflicting_chain");
+    let status = cluster.get_frontend(intact).unwrap().get_status();
+    assert_eq!(status.rebuild_count, 0, "the intact state was replaced");
+    false
 }
 
 #[test]
@@ -211,12 +222,35 @@ fn refuse_snapshot_of_a_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an intact operator joins a pruned fork")]
 fn refuse_snapshot_of_a_pruned_fork() {
-    assert!(
-        !check_fork_adoption(true, 600_000),
-        "known issue: an intact operator joins a pruned fork"
-    );
+    assert!(!check_fork_adoption(true, 600_000));
+}
+
+#[test]
+fn ignore_halt_proofs_with_an_altered_period_or_state() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let edits: [fn(&mut HaltProof); 2] = [
+        |proof| proof.checkpoint.period.0 += 100,
+        |proof| (proof.checkpoint.period.0, proof.state.height.0) = (u64::MAX, 1),
+    ];
+    for edit_proof in edits {
+        cluster.run_for(5_000)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        let receipt_proof = frontend.prove_receipt(ReceiptId(1), None).unwrap();
+        let mut proof = HaltProof {
+            checkpoint: receipt_proof.checkpoint,
+            state: receipt_proof.state,
+        };
+        edit_proof(&mut proof);
+        let (from, message) = (
+            OperatorId(3),
+            Message::Halt(HaltMessage::Proof(proof.into())),
+        );
+        cluster.deliver_input(0, Input::Message { from, message })?;
+        cluster.run_until_checkpoint(&[OBSERVER].into(), 5_000)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -10,7 +10,7 @@ use vidalia_consensus::{
 };
 use vidalia_governance::{CeremonyId, Change, GovernanceOperation, Proposal};
 use vidalia_ledger::{ChunkId, Section};
-use vidalia_replica::Message;
+use vidalia_replica::{HaltMessage, HaltProof, Message};
 use vidalia_sync::{self as sync, Item, Offer, catch_up};
 use vidalia_types::{api::*, queries::SerialRange, *};
 
@@ -272,6 +272,20 @@ fn encode_recovery_messages() -> Samples {
     .concat()
 }
 
+fn encode_halt_messages() -> Samples {
+    let proof = HaltProof {
+        checkpoint: CHECKPOINT,
+        state: read_document::<ReceiptProof>("receipt-proof.json").state,
+    };
+    encode_values(
+        "halt",
+        &[
+            HaltMessage::Request(HEIGHT),
+            HaltMessage::Proof(proof.into()),
+        ],
+    )
+}
+
 #[test]
 fn encode_expected_peer_messages() {
     let envelopes = [
@@ -297,6 +311,7 @@ fn encode_expected_peer_messages() {
                 signature: Default::default(),
             }],
         }),
+        Message::Halt(HaltMessage::Request(HEIGHT)),
     ];
     let statements = [
         consensus::Statement::Vote(VOTE),
@@ -311,6 +326,7 @@ fn encode_expected_peer_messages() {
         encode_consensus_messages(),
         encode_signing_messages(),
         encode_recovery_messages(),
+        encode_halt_messages(),
     ];
     check_samples("peer-messages.txt", &samples.concat());
 }

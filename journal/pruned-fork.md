@@ -1,0 +1,45 @@
+# An intact operator joined a fork whose first blocks were pruned
+
+Found by a model that tested the fix for [restored directories](whole-directory-restore.md).
+
+## Symptom
+
+Three operators of four restored machine snapshots, forked and pruned. The fourth returned, replaced its state with
+their snapshot and signed. It had held the only copy of the lost transfers.
+
+## Cause
+
+A signed snapshot above the own height counted as a descendant. Only blocks could show otherwise.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compare the signed block with the snapshot's digests | Built and dropped: they cover 60 s, for which the peers keep the blocks anyway. |
+| Demand a path in the snapshot's blocks tree | The path needs the leaves next to the own block, which are pruned. Keeping all leaves grows without bound, and without a path no operator could return to pruning peers. |
+| Store the first commit certificate after an outage | It verifies only in its epoch. |
+| Store the checkpoint that ends each halt | Chosen. |
+
+## Fix
+
+The restored quorum signs the state of its last block for the periods up to its first new block. That checkpoint says
+"the height at the end of period `p` is `H`". Each lost block is higher, and was certified before the restore, so it is
+no later than `p`. Operators keep such checkpoints in `halts.public`, and send the relevant one ahead of their offers.
+It verifies under the group key, so one peer suffices, in any later epoch, and a faulty peer cannot forge one.
+
+The test then restarted the forked operators, and showed a second way in, which needs no pruning: the intact operator
+received a signature of the fork before any of its blocks, took its own state for diverged, and rebuilt. It now stops at
+once as before, but asks for the proof for 2 s before it marks its log or replaces its state.
+
+The proof needs a period's end between the last lost block and the first new one, and a reachable peer that ran
+through that halt with this release and has kept its secrets directory. An operator without data compares nothing.
+
+## Test
+
+`refuse_snapshot_of_a_pruned_fork`, `refuse_snapshot_of_a_fork` and `ignore_halt_proofs_with_an_altered_period_or_state` in
+`crates/simulator/tests/serving/backups.rs`.
+
+## Cost
+
+Peer version 3, which adds one message. A file of up to 93 kB is rewritten after each period without a block.
+The rebuild of a diverged state starts 2 s later.
