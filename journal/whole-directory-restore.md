@@ -33,8 +33,7 @@ The first version had four faults:
   needed a restart document. A cluster test timed out on that. An operator whose signed block is beyond its last vote no
   longer waits; `resume_restored_quorum_if_an_intact_operator_starts_seconds_later` shows it.
 
-A backup of release 0.1.0 has no guard file, and gets only the wait. So does a restore that overwrites only that
-file, in place and without its modification time.
+A backup of release 0.1.0 has no guard file, and gets only the wait.
 
 **Still open: snapshots of the volume or machine, if no intact operator answers within that wait.** Every input of the
 restored operators then equals that after a power loss from which one member does not return. In that case the

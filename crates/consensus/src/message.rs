@@ -47,7 +47,7 @@ pub struct ForkEvidence(pub [(BatchHeader, Signature); 2]);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProbeReply {
     pub nonce: u128,
-    /// False while the sender itself may have forgotten votes.
+    /// False while the sender itself may have forgotten votes, or knows no certificate of its signed block.
     pub is_authoritative: bool,
     pub view_certificate: ComplaintCertificate,
     pub highest: QuorumCertificate,

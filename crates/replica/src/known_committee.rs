@@ -8,10 +8,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{
-    FileSystem, StorageError, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, Recovered, StorageError, StorageResult, ignore_corruption, read_atomic_file,
+    write_atomic_file,
 };
 use vidalia_types::{
-    BlockHash, BlsPublicKey, Committee, Epoch, Height, Job, OperatorIdentity, Queue, RegistryId,
+    BlockHash, BlsPublicKey, Committee, Epoch, Height, Job, OperatorId, OperatorIdentity, Queue,
+    RegistryId,
 };
 
 use crate::write_retry::WriteRetry;
@@ -89,6 +91,16 @@ impl CommitteeFile {
 
     pub fn get_content(&self) -> Option<&KnownCommittee> {
         self.content.as_ref()
+    }
+
+    /// Returns whether `operator`, whose log is `recovered`, has run as a member with a release that
+    /// writes `origin.public` at its first start. Release 0.1.0 wrote this file without an epoch.
+    pub fn expects_origin(&self, operator: OperatorId, recovered: &Recovered) -> bool {
+        match &self.content {
+            Some(content) => (content.epoch.as_ref())
+                .is_some_and(|known| known.committee.find_index(operator).is_some()),
+            None => !recovered.checkpoints.is_empty(),
+        }
     }
 
     /// Returns the latest epoch that this operator has reached, if it is after `epoch`.

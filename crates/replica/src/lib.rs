@@ -18,6 +18,7 @@ mod halts;
 mod host;
 mod interface;
 mod known_committee;
+mod last_write;
 mod log_writer;
 mod lost_states;
 mod message;

@@ -353,12 +353,13 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         ..
     } = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
-    let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+    let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     signed_block_file.sync_block()?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
     let halt_file = ValueFile::open_file(secrets.clone(), registry_id)?;
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
+    signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
     if let Some(store) = &settings.archive {
         log.get_maintenance().set_archive_store(store.clone());
     }

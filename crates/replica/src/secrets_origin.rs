@@ -7,7 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::IDENTITY_FILE;
 use vidalia_storage::{
-    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, replace_file,
+    write_atomic_file,
 };
 use vidalia_types::{Period, limits::MAX_CHECKPOINT_LAG_MS};
 
@@ -17,7 +18,7 @@ const FORMAT_VERSION: u32 = 1;
 const LAG_TOLERANCE_MS: u128 = MAX_CHECKPOINT_LAG_MS as u128;
 
 /// What a copy of the directory changes. `None` stands for a missing file or an unknown time.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Origin {
     /// The creation time of the guard file, which shows a replacement.
     guard_created_ns: Option<u128>,
@@ -34,6 +35,10 @@ pub(crate) struct Origin {
     /// modification time. A restore does one of the two, and a late write of a node does neither.
     #[borsh(skip)]
     has_restore_evidence: bool,
+    /// The period of the last change of those two files or of their records. A restore of any of
+    /// them ends the lost blocks.
+    #[borsh(skip)]
+    pub changed_period: Period,
 }
 
 impl Origin {
@@ -53,7 +58,19 @@ impl Origin {
         let is_later = |left_ns: u128, right_ns| left_ns > right_ns + LAG_TOLERANCE_MS * 1_000_000;
         let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
         let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
+        let changes_ns = [
+            guard,
+            read_times(FILE_NAME)?,
+            read_times(crate::last_write::FILE_NAME)?,
+        ]
+        .map(|times| times.map(|times| times.changed_ns));
+        let last_change_ns = changes_ns
+            .into_iter()
+            .fold(identity_changed_ns, Option::max);
         Ok(Self {
+            changed_period: Period::from_timestamp(
+                (last_change_ns.unwrap_or(0) / 1_000_000) as u64,
+            ),
             guard_restored_ns: restored.map(|times| times.changed_ns),
             has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
                 || restored.is_some(),
@@ -73,12 +90,18 @@ impl Origin {
     /// Returns whether `origin.public` is corrupt or describes other files. An administrator empties
     /// it to accept a copy. Earlier releases have no such file, and wrote the guard late only in a halt.
     pub fn is_copied(self, directory: &dyn FileSystem) -> StorageResult<bool> {
-        let Some(file) = directory.open_file(FILE_NAME)? else {
+        if directory.open_file(FILE_NAME)?.is_none() {
             return Ok(
                 self.has_restore_evidence && self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128)
             );
-        };
-        Ok(file.get_length()? > 0 && !self.is_recorded(directory)?)
+        }
+        Ok(!Self::is_accepted(directory)? && !self.is_recorded(directory)?)
+    }
+
+    /// Returns whether `origin.public` is empty.
+    pub fn is_accepted(directory: &dyn FileSystem) -> StorageResult<bool> {
+        let file = directory.open_file(FILE_NAME)?;
+        Ok(file.map(|file| file.get_length()).transpose()? == Some(0))
     }
 
     fn is_recorded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
@@ -90,6 +113,16 @@ impl Origin {
     pub fn remove_file(directory: &dyn FileSystem) -> StorageResult<()> {
         directory.remove_file(FILE_NAME)?;
         directory.sync_directory()
+    }
+
+    /// Returns whether neither the guard file nor `origin.public` exists.
+    pub fn is_unguarded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
+        Ok(self.guard_created_ns.is_none() && directory.open_file(FILE_NAME)?.is_none())
+    }
+
+    /// Durably accepts the files until the first share, as an administrator can.
+    pub fn store_empty_file(directory: &dyn FileSystem) -> StorageResult<()> {
+        replace_file(directory, FILE_NAME, |_| Ok(()))
     }
 
     /// Makes `origin.public` describe these files, unless it does.
@@ -114,6 +147,7 @@ mod tests {
             guard_restored_ns: None,
             write_lag_ms: Some(write_lag_ms),
             has_restore_evidence: true,
+            changed_period: Period(0),
         }
     }
 

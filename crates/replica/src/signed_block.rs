@@ -15,7 +15,11 @@ use vidalia_types::{
     decode, encode,
 };
 
-use crate::{secrets_origin::Origin, write_retry::WriteRetry};
+use crate::{
+    last_write::{detect_rollback, record_write},
+    secrets_origin::Origin,
+    write_retry::WriteRetry,
+};
 
 const FILE_NAME: &str = "signed-block.public";
 const FORMAT: FileFormat = FileFormat {
@@ -112,8 +116,16 @@ fn write_slot(
     }
 }
 
-fn record_origin(directory: &dyn FileSystem, block: SignedBlock) -> StorageResult<()> {
-    Origin::observe_files(directory, FILE_NAME, block.period)?.store_file(directory)
+/// Records the durable `block` and the file times. See `record_write` for `should_recreate`.
+fn record_origin(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: SignedBlock,
+    should_recreate: bool,
+) -> StorageResult<()> {
+    let result = record_write(directory, registry_id, block, should_recreate);
+    Origin::observe_files(directory, FILE_NAME, block.period)?.store_file(directory)?;
+    result
 }
 
 impl SignedBlockFile {
@@ -133,9 +145,11 @@ impl SignedBlockFile {
                 }
             }
         }
+        let is_rolled_back = !is_corrupt && detect_rollback(&*directory, registry_id, block)?;
         Ok(Self {
             is_copied: Origin::observe_files(&*directory, FILE_NAME, block.period)?
-                .is_copied(&*directory)?,
+                .is_copied(&*directory)?
+                || (is_rolled_back && !Origin::is_accepted(&*directory)?),
             directory,
             registry_id,
             block,
@@ -164,6 +178,28 @@ impl SignedBlockFile {
         file.map_or(Ok(()), |file| file.sync())
     }
 
+    fn observe_origin(&self) -> StorageResult<Origin> {
+        Origin::observe_files(&*self.directory, FILE_NAME, self.block.period)
+    }
+
+    /// Classifies a directory that has neither this file nor its origin. If `are_files_expected`, it is
+    /// a partial restore. Otherwise it stays accepted until the first share.
+    pub(crate) fn check_missing_files(&mut self, are_files_expected: bool) -> StorageResult<()> {
+        if self.observe_origin()?.is_unguarded(&*self.directory)? {
+            self.is_copied |= are_files_expected;
+            if !self.is_copied {
+                (self.origin_retry).record_result(0, Origin::store_empty_file(&*self.directory));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last period that the files which a copy has replaced can have signed.
+    pub(crate) fn find_copy_period(&self) -> StorageResult<Option<Period>> {
+        let period = self.observe_origin()?.changed_period;
+        Ok(self.is_copied.then_some(period.max(self.block.period)))
+    }
+
     pub(crate) fn is_copied(&self) -> bool {
         self.is_copied
     }
@@ -173,15 +209,26 @@ impl SignedBlockFile {
     }
 
     /// Durably replaces both slots with the restart `block`, which may be lower than they are.
-    pub(crate) fn replace_block(self, block: SignedBlock) -> StorageResult<()> {
+    /// With `should_remain_copy`, the origin then matches no files.
+    pub(crate) fn replace_block(
+        self,
+        block: SignedBlock,
+        should_remain_copy: bool,
+    ) -> StorageResult<()> {
         let bytes = encode_slot(self.registry_id, block);
-        Origin::remove_file(&*self.directory)?;
+        match should_remain_copy {
+            true => Origin::default().store_file(&*self.directory)?,
+            false => Origin::remove_file(&*self.directory)?,
+        }
         replace_file(&*self.directory, FILE_NAME, |file| {
             SLOT_OFFSETS
                 .into_iter()
                 .try_for_each(|offset| file.write_at(offset, &bytes))
         })?;
-        record_origin(&*self.directory, block)
+        match should_remain_copy {
+            true => Ok(()),
+            false => record_origin(&*self.directory, self.registry_id, block, true),
+        }
     }
 
     pub(crate) fn can_start_write(&self, now_ms: u64) -> bool {
@@ -195,6 +242,7 @@ impl SignedBlockFile {
         let is_after_restart = block.get_restart_id() > self.block.get_restart_id();
         assert!(is_higher || is_after_restart, "height {}", block.height);
         let should_replace = self.is_corrupt || !is_higher;
+        let (registry_id, is_new_period) = (self.registry_id, block.period != self.block.period);
         self.replaced_block = Some(std::mem::replace(&mut self.block, block));
         self.slot_index = 1 - self.slot_index;
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
@@ -204,7 +252,7 @@ impl SignedBlockFile {
                 Origin::remove_file(&*directory)?;
             }
             write_slot(&*directory, offset, &bytes, should_replace)?;
-            Ok(record_origin(&*directory, block).err())
+            Ok(record_origin(&*directory, registry_id, block, is_new_period).err())
         })
     }
 

@@ -307,9 +307,13 @@ impl Consensus {
         let member = self.context.committee.find_index(from);
         let (last_certificate, last_vote) =
             (member.map(|member| self.evidence.get_evidence(member))).unwrap_or_default();
+        // A log that ends below the signed block has lost the evidence of later votes.
+        let known_round = (self.chain.highest.data.round).max(self.chain.committed.round);
         let reply = ProbeReply {
             nonce,
-            is_authoritative: self.context.own_member.is_some() && self.probe.is_none(),
+            is_authoritative: self.context.own_member.is_some()
+                && self.probe.is_none()
+                && known_round >= self.min_parent_round,
             view_certificate: self.safety.view_certificate,
             highest: self.chain.highest,
             last_certificate,

@@ -38,6 +38,8 @@ pub struct StoppedOperator {
     committee: Committee,
     committee_file: CommitteeFile,
     signed_block_file: SignedBlockFile,
+    /// Set if the secrets are a copy; see `SignedBlockFile::find_copy_period`.
+    copy_period: Option<Period>,
     record: Option<RestartDocument>,
 }
 
@@ -68,15 +70,20 @@ impl StoppedOperator {
             .ok_or(RestartError::UnknownCommittee)?
             .committee
             .clone();
-        let signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+        let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
         signed_block_file.check_integrity()?;
         let (log, recovered) =
             BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id)?;
         if let Some(store) = archive {
             log.get_maintenance().set_archive_store(store);
         }
+        let operator_secrets = OperatorSecrets::load(&*secrets)?;
+        let operator = operator_secrets.identity.id;
+        signed_block_file
+            .check_missing_files(committee_file.expects_origin(operator, &recovered))?;
         Ok(Self {
-            secrets: OperatorSecrets::load(&*secrets)?,
+            secrets: operator_secrets,
+            copy_period: signed_block_file.find_copy_period()?,
             chain: LocalChain::read(context, log.get_reader())?,
             signed_block_file,
             record: read_restart_record(&*secrets, registry_id)?,
@@ -112,9 +119,9 @@ impl StoppedOperator {
         self.chain.add_voted_blocks(&self.recovered);
         let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
         // The file that the copy has replaced may have named any block until now.
-        if self.signed_block_file.is_copied() {
+        if let Some(period) = self.copy_period {
             signed.height = UNKNOWN_HEIGHT;
-            signed.period = signed.period.max(Period::from_timestamp(now_ms));
+            signed.period = period.max(Period::from_timestamp(now_ms));
         }
         Ok(OperatorReport {
             format_version: FileVersion,
@@ -218,13 +225,19 @@ impl StoppedOperator {
             signed.height,
             signed.period,
         );
-        let is_declared =
-            !self.signed_block_file.is_copied() || document.lost_height == UNKNOWN_HEIGHT;
+        let is_declared = self.is_copy_declared(document);
         if (is_kept || is_lost) && is_declared && signed.get_restart_id() <= base.get_restart_id() {
             return Ok(());
         }
         Err(RestartError::OmittedBlock {
             height: signed.height,
+        })
+    }
+
+    /// Returns whether `document` declares lost whatever the files before a copy can have signed.
+    fn is_copy_declared(&self, document: &RestartDocument) -> bool {
+        self.copy_period.is_none_or(|period| {
+            document.lost_height == UNKNOWN_HEIGHT && period < document.excluded_periods.end
         })
     }
 
@@ -321,10 +334,13 @@ impl StoppedOperator {
         }
         self.log.append(&records, true)?;
         if is_first_time {
+            // A copy may be from before an earlier application of this document.
+            let should_remain_copy = !self.is_copy_declared(document);
             let signed = SignedBlock::new(&block, certificate.data.block_hash);
             self.committee_file
                 .replace_block(signed.height, signed.hash)?;
-            self.signed_block_file.replace_block(signed)?;
+            self.signed_block_file
+                .replace_block(signed, should_remain_copy)?;
         }
         Ok(has_base || was_logged)
     }

@@ -286,3 +286,70 @@ fn resume_restored_quorum_if_an_intact_operator_starts_seconds_later() -> Result
     start_operators(&mut cluster, &list_operators(5..7))?;
     cluster.run_until_checkpoint(&list_operators(0..7), 60_000)
 }
+
+/// Makes `disks` a detected copy. The simulator has no file times, so it damages their record.
+pub fn mark_secrets_copied(disks: &Disks) {
+    assert!(disks.secrets.flip_bit("origin.public", 200));
+}
+
+#[test]
+fn count_no_operator_behind_its_signed_block_as_intact() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, restored) = (Cluster::open(&scenario)?, list_operators(0..3));
+    cluster.stop_operator(OperatorId(3));
+    cluster.run_for(3_000)?;
+    let backups = [0, 1, 2].map(|id| cluster.get_disks(OperatorId(id)).copy_files());
+    cluster.run_for(8_000)?;
+    stop_operators(&mut cluster, &restored);
+    for (id, backup) in restored.iter().zip(backups) {
+        if id.0 < 2 {
+            mark_secrets_copied(&backup);
+            *cluster.get_disks(*id) = backup;
+        } else {
+            cluster.restore_data(*id, backup);
+        }
+    }
+    start_operators(&mut cluster, &list_operators(0..4))?;
+    cluster.run_for(20_000)?;
+    assert_restriction(&cluster, &list_operators(0..2), "secrets_copied");
+    Ok(())
+}
+
+#[test]
+fn halt_quorum_that_restores_no_guard_files() -> Result<(), Violation> {
+    for kept_name in ["identity.secret", "committee.public"] {
+        let scenario = build_idle_scenario(0, 7);
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(3_000)?;
+        restore_quorum(&mut cluster, |disks, backup| {
+            *disks = backup;
+            for name in disks.secrets.list_files().unwrap() {
+                if name.ends_with(".public") && name != kept_name {
+                    disks.secrets.remove_file(&name).unwrap();
+                }
+            }
+        })?;
+        cluster.run_for(20_000)?;
+        assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
+        cluster.stop_operator(OBSERVER);
+        let report =
+            (cluster.open_stopped_operator(OBSERVER)?).build_report(cluster.get_unix_ms())?;
+        assert_eq!(report.signed_height, vidalia_replica::UNKNOWN_HEIGHT);
+    }
+    Ok(())
+}
+
+#[test]
+fn halt_quorum_that_overwrites_only_its_signed_blocks_in_place() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let (mut cluster, name) = (Cluster::open(&scenario)?, "signed-block.public");
+    restore_quorum(&mut cluster, |disks, backup| {
+        (disks.data, disks.bulk) = (backup.data, backup.bulk);
+        let source = backup.secrets.open_file(name).unwrap().unwrap();
+        let target = disks.secrets.open_writable_file(name).unwrap().unwrap();
+        target.write_at(0, &source.read_all().unwrap()).unwrap();
+    })?;
+    cluster.run_for(20_000)?;
+    assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
+    Ok(())
+}

@@ -339,7 +339,11 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
         .map(|entry| entry.path())
         .chain([directory.clone()])
     {
-        let mode = fs::metadata(&path)?.permissions().mode() & 0o777;
+        let mode = match fs::metadata(&path) {
+            // A running operator replaces files.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+            metadata => metadata?.permissions().mode() & 0o777,
+        };
         ensure!(
             mode & 0o077 == 0,
             "{} has mode {mode:o}, expected no access for group and others",

@@ -1,6 +1,6 @@
 //! The procedure "Restarting the registry".
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, time::Duration};
 
 use reqwest::Method;
 use serde_json::Value;
@@ -284,4 +284,43 @@ async fn report_last_block_that_only_the_archive_holds() {
     fs::rename(&archive, cluster.workspace.get_path("unmounted")).unwrap();
     let output = cluster.workspace.run_command(&command);
     assert!(!output.status.success(), "{output:?}");
+}
+
+/// Copies the secrets of all four operators from `source` to `destination`, in place and without file times.
+fn copy_secrets(cluster: &TestCluster, source: &str, destination: &str, prefixes: &[&str]) {
+    for id in 0..4 {
+        let [source, destination] = [source, destination]
+            .map(|name| (cluster.workspace).get_path(format!("net/operator-{id}/{name}")));
+        (prefixes.iter()).for_each(|prefix| copy_files(&source, &destination, prefix));
+    }
+}
+
+#[tokio::test]
+async fn exclude_all_periods_until_guard_files_were_overwritten() {
+    let mut cluster = TestCluster::start().await;
+    let prefixes = ["signed-block", "last-write", "origin"];
+    (cluster.workspace).check_write(1, "transfer --receipt 1 --to 40", 0);
+    kill_operators(&mut cluster, 0..4);
+    copy_secrets(&cluster, "secrets", "backup", &prefixes);
+    start_and_wait_until_healthy(&mut cluster, 0..4).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    kill_operators(&mut cluster, 0..4);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let restore_period = Period::from_timestamp(get_unix_ms() - 100);
+    copy_secrets(&cluster, "backup", "secrets", &prefixes);
+    assert_eq!(
+        draft_document(&mut cluster, 0..4).await["lost_height"],
+        u64::MAX
+    );
+
+    let path = cluster.workspace.get_path("restart.json");
+    let original = fs::read(&path).unwrap();
+    let mut altered: Value = serde_json::from_slice(&original).unwrap();
+    altered["document"]["excluded_periods"]["end"] = restore_period.0.into();
+    fs::write(&path, altered.to_string()).unwrap();
+    let command = build_endorse_command(0, " --accept-loss");
+    (cluster.workspace).check_failure(&command, 1, "neither keeps nor declares lost");
+    fs::write(&path, original).unwrap();
+    endorse_and_apply(&cluster, 0..4, " --accept-loss");
+    start_and_wait_until_healthy(&mut cluster, 0..4).await;
 }

@@ -1,0 +1,94 @@
+//! A second record of the last signed block, which shows that `signed-block.public` was overwritten
+//! in place with an earlier one. The file times of such a restore equal those of a write.
+//!
+//! The record is written after that block is durable and is not synced, so it can only be missing or
+//! behind. It names the creation time of its own file, which shows that it was overwritten too.
+
+use vidalia_storage::{
+    FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum, ignore_corruption,
+    strip_checksum,
+};
+use vidalia_types::{Epoch, Height, RegistryId, decode, encode};
+
+use crate::SignedBlock;
+
+pub(crate) const FILE_NAME: &str = "last-write.public";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"VDLLSTWR",
+    version: 1,
+};
+
+/// The epoch, restart number and height of a block. Each write of the signed block raises it.
+type Position = (Epoch, u16, Height);
+
+fn get_position(block: SignedBlock) -> Position {
+    (block.epoch, block.get_restart_id().number, block.height)
+}
+
+/// Records the durable `block`. With `should_recreate`, the file gets a new creation time.
+pub(crate) fn record_write(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: SignedBlock,
+    should_recreate: bool,
+) -> StorageResult<()> {
+    let file = match directory.open_writable_file(FILE_NAME)? {
+        Some(file) if !should_recreate => file,
+        _ => directory.create_file(FILE_NAME)?,
+    };
+    let content = (
+        registry_id,
+        get_position(block),
+        file.get_times()?.created_ns,
+    );
+    let mut bytes = [FORMAT.encode_header(), encode(&content)].concat();
+    append_checksum(&mut bytes, HEADER_BYTES);
+    file.write_at(0, &bytes)
+}
+
+/// Returns whether an intact record is of a later block than `block`, or is from another file.
+pub(crate) fn detect_rollback(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: SignedBlock,
+) -> StorageResult<bool> {
+    let Some(file) = directory.open_file(FILE_NAME)? else {
+        return Ok(false);
+    };
+    let bytes = ignore_corruption(file.read_all())?.unwrap_or_default();
+    let content = (bytes.strip_prefix(&FORMAT.encode_header()[..]))
+        .and_then(strip_checksum)
+        .and_then(|content| decode::<(RegistryId, Position, u128)>(content).ok());
+    let actual_ns = file.get_times()?.created_ns;
+    Ok(content.is_some_and(|(id, position, created_ns)| {
+        id == registry_id && (position > get_position(block) || created_ns != actual_ns)
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_storage::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
+        let expected = include_bytes!("../../vidalia/tests/fixtures/last-write.public");
+        let (directory, registry_id) = (MemoryFileSystem::new(), RegistryId([7; 32]));
+        let build_block = |height| SignedBlock {
+            height: Height(height),
+            epoch: Epoch(2),
+            ..SignedBlock::default()
+        };
+        let check_height = |height| detect_rollback(&directory, registry_id, build_block(height));
+        record_write(&directory, registry_id, build_block(5), false)?;
+        let file = (directory.open_writable_file(FILE_NAME)?).expect("the file exists");
+        assert!(file.read_all()? == expected, "the format has changed");
+        assert!(check_height(4)? && !check_height(5)? && !check_height(6)?);
+        for length in [40, 0] {
+            file.truncate(length)?;
+            assert!(!check_height(4)?, "a torn record is no evidence");
+        }
+        Ok(())
+    }
+}
