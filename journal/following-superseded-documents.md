@@ -15,17 +15,18 @@ Catch-up followed any restart block that `f + 1` members reported.
 
 An operator that has endorsed a later document no longer follows by catch-up.
 
-**Still open: an operator that was absent for both documents.** Following only once a later block has committed was tried,
-and removed the failure. But `ignore_superseded_document_that_a_withheld_endorsement_completes` then stayed halted: there the
-absent operator sees the same `f + 1` reports, of the valid document, and the quorum needs its vote. That change was undone,
-because it halts the registry to save one operator a rebuild. The model finds no second root in either case, and applying the
-document before the start, as the runbook says, avoids both.
+For an operator that was absent for both documents, following only once a later block has committed was tried first. But
+`ignore_superseded_document_that_a_withheld_endorsement_completes` then stayed halted, because the quorum needs that operator's vote.
+
+It now also needs a quorum that reports a view of the restart. An absent operator enters that view without committing anything,
+so several of them count each other. An endorser of a later document reports that document's view instead. Every quorum has an
+honest endorser of a complete later document, and without such a quorum the restart could commit nothing anyway.
 
 ## Test
 
 `follow_no_document_after_endorsing_its_successor` in `crates/simulator/tests/serving/restarts/superseded_restarts.rs`.
-`follow_no_superseded_document_after_an_absence` is the expected failure.
+That file also has `follow_no_superseded_document_after_an_absence` and `follow_document_together_while_the_faulty_endorsers_are_silent`.
 
 ## Cost
 
-None.
+An absent operator follows a restart only once a quorum runs.

@@ -16,18 +16,19 @@ Only the old committee endorses a document, and none of its honest members knew 
 While a change of the members is ready in an epoch with a restart, a member votes and signs only once a quorum of the next
 committee reports that restart as committed. Operators that have taken over never report that.
 
-**Still open: a declared loss that includes the block which made the switch ready.** The restarted state then does not show
-that a takeover was possible. Waiting for the newcomers of lost blocks was not built: it would halt the registry for good if
-they are gone, as they are in `keep_group_key_if_lost_blocks_have_retired_ready_newcomers`, and the members cannot tell that
-case from a partition. The report of any newcomer still prevents the draft.
+A declared loss can include the block that made the switch ready. A member therefore syncs the next committee to
+`successor.public` before it votes for the final block, and waits for that committee too. After a takeover, `f + 1` honest
+members have that file, so the restart commits no block. The members cannot tell newcomers that are gone from a partition;
+administrators remove the file once the newcomers' reports show that they have not taken over.
 
 ## Test
 
 `sign_nothing_after_a_restart_if_the_next_committee_has_taken_over` in
 `crates/simulator/tests/serving/restarts/abandoned_switches.rs`.
-`sign_nothing_after_a_loss_if_the_next_committee_has_taken_over` is the expected failure.
+That file also has `sign_nothing_after_a_loss_if_the_next_committee_has_taken_over` and
+`resume_after_the_loss_of_a_ready_switch_once_its_record_is_removed`.
 
 ## Cost
 
 In an epoch with a restart, the old committee halts instead of signing on while a ready switch lacks a quorum of the next
-one.
+one. Each change of the members waits for one more synced file.

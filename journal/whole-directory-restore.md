@@ -51,8 +51,7 @@ each such power loss, and would not save the lost transfer.
 
 Two older simulator tests changed. One needs a fork, and now waits for the restored quorum to vote. The other started a
 newcomer without the restart document beside the holder of an abandoned block, and the newcomer now fetched that block
-first. It now applies the document there, as the runbook requires, and the race is an expected failure in
-`restarts/abandoned_switches.rs`.
+first. It now applies the document there, as the runbook requires; [the race](following-abandoned-final-blocks.md) is fixed too.
 
 ## Cost
 

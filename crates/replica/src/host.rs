@@ -23,6 +23,7 @@ use crate::{
     log_writer::LogWriter,
     peer_server::PeerServer,
     signed_block::SignedBlockFile,
+    successor::Successor,
     value_file::ValueFile,
 };
 
@@ -38,6 +39,7 @@ pub(crate) struct Host {
     pub halt_file: ValueFile<HaltProofs>,
     /// Limits the requests of each peer for a proof from `halt_file`.
     pub halt_requests: RateLimiter<OperatorId>,
+    pub successor_file: ValueFile<Successor>,
     pub signed_block_file: SignedBlockFile,
     /// The last document that this operator has endorsed or applied.
     pub restart_record: Option<RestartDocument>,
@@ -85,6 +87,7 @@ impl Host {
             &self.signed_block_file.origin_retry,
             &self.committee_file.retry,
             &self.halt_file.retry,
+            &self.successor_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());

@@ -33,6 +33,7 @@ mod secrets_origin;
 mod serving_state;
 mod signed_block;
 mod status;
+mod successor;
 mod value_file;
 mod versions;
 mod write_retry;

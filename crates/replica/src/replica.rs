@@ -62,7 +62,12 @@ pub struct Replica {
 impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
-        let (host, recovered) = open_host(environment)?;
+        let (mut host, recovered) = open_host(environment)?;
+        // Without the signed block, the operator cannot tell whether its log was rolled back.
+        if let Err(error) = host.signed_block_file.check_integrity() {
+            tracing::error!(%error, "abstaining");
+            host.log.safety.is_vote_log_incomplete = true;
+        }
         let clock = ProtocolClock::new(now);
         host.frontend.publish_clock_origin(clock.get_origin());
         let mut replica = Self {
@@ -255,6 +260,10 @@ impl Replica {
             (CompletionKind::HaltsWritten(result), _) => {
                 self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::SuccessorWritten(result), _) => self
+                .host
+                .successor_file
+                .finish_write(now.monotonic_ms, result),
             (CompletionKind::SignaturesWritten(result), _) => {
                 (self.host.block_signatures).finish_write(now.monotonic_ms, result)
             }
@@ -356,8 +365,12 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     signed_block_file.sync_block()?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
-    let halt_file = ValueFile::open_file(secrets.clone(), registry_id)?;
-    let ceremony = Ceremony::open(genesis.clone(), operator, secrets, entropy.split_source())?;
+    let ceremony = Ceremony::open(
+        genesis.clone(),
+        operator,
+        secrets.clone(),
+        entropy.split_source(),
+    )?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
     if let Some(store) = &settings.archive {
@@ -371,7 +384,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         data,
         bulk,
     };
-    let mut host = Host {
+    let host = Host {
         server: PeerServer::new(
             log.get_reader(),
             SyncServer::new(context.clone()),
@@ -399,16 +412,12 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         settings,
         ceremony,
         committee_file,
-        halt_file,
+        halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
+        successor_file: ValueFile::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         signed_block_file,
         restart_record,
     };
-    // Without the signed block, the operator cannot tell whether its log was rolled back.
-    if let Err(error) = host.signed_block_file.check_integrity() {
-        tracing::error!(%error, "abstaining");
-        host.log.safety.is_vote_log_incomplete = true;
-    }
     Ok((host, recovered))
 }
 
@@ -504,6 +513,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HaltsWritten);
+        }
+        if let Some(job) = self.host.successor_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::SuccessorWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
             self.publish_status(now);

@@ -52,6 +52,10 @@ impl<T: StoredValue> ValueFile<T> {
         &self.value
     }
 
+    pub fn is_durable(&self) -> bool {
+        !self.is_dirty && !self.is_writing
+    }
+
     pub fn edit_value(&mut self) -> &mut T {
         self.is_dirty = true;
         &mut self.value

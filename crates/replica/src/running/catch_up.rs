@@ -1,12 +1,14 @@
 //! Following commits that consensus has missed.
 
-use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
+use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS, Progress};
 use vidalia_sync::catch_up;
 use vidalia_types::{
     ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
 };
 
-use super::{Running, completion::RunningCompletion, epoch_anchor::EpochAnchor};
+use super::{
+    Running, completion::RunningCompletion, epoch_anchor::EpochAnchor, restarts::has_final_commit,
+};
 use crate::{Message, host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
@@ -78,6 +80,7 @@ impl Running {
             }
             // Only catch-up checks that a restart has taken effect.
             Body::Block(block) if block.round.is_restart() => return,
+            body if has_final_commit(body) && !self.may_follow_final_block(host) => return,
             _ => {}
         }
         if !self.is_epoch_outdated(host)
@@ -114,7 +117,7 @@ impl Running {
         message: catch_up::Message,
     ) {
         let is_unconfirmed_restart = matches!(&message, catch_up::Message::Blocks { page, .. }
-            if page.blocks.last().is_some_and(|block| block.round.is_restart() && !self.may_follow_restart(host, block)));
+            if page.blocks.last().is_some_and(|block| !self.may_follow_block(host, block)));
         let Some(consensus) = &mut self.consensus else {
             return;
         };
@@ -152,7 +155,16 @@ impl Running {
             catch_up::Message::Committed(height) if self.governance.is_retired(host.local.id) => {
                 self.record_handover(from, height)
             }
-            catch_up::Message::Committed(height) => self.record_claim(host, now, from, height),
+            catch_up::Message::Committed(height) => {
+                // Only an operator of a later epoch regards a member as a former one.
+                let epoch = self.signed_chain.restart_id.epoch.get_next();
+                (self.signed_chain.restart_claims).record_progress(
+                    from,
+                    epoch,
+                    &Progress::default(),
+                );
+                self.record_claim(host, now, from, height)
+            }
             catch_up::Message::Request(_) => {}
         }
     }

@@ -129,13 +129,14 @@ impl Running {
             self.check_restart_blocks(host);
             self.start_consensus(host, now, position);
         }
+        self.report_executed_state(host, now);
+    }
+
+    pub(super) fn report_executed_state(&mut self, host: &mut Host, now: Now) {
+        let is_switch_ready = self.governance.is_switch_ready() && self.try_record_successor(host);
         if let Some(consensus) = &mut self.consensus {
-            consensus.set_executed_state(
-                now,
-                self.summary.height,
-                self.governance.get_leader_schedule(),
-                self.governance.is_switch_ready(),
-            );
+            let schedule = self.governance.get_leader_schedule();
+            consensus.set_executed_state(now, self.summary.height, schedule, is_switch_ready);
         }
     }
 

@@ -13,6 +13,19 @@ impl Running {
             .then_some(&*ceremony.committee)
     }
 
+    /// Stores the ready successor, if any. Returns false until it is durable.
+    pub(super) fn try_record_successor(&self, host: &mut Host) -> bool {
+        let Some(committee) = self.find_ready_successor() else {
+            return true;
+        };
+        // A replay must not replace the record of a later epoch.
+        let stored = host.successor_file.get_value().0.as_ref();
+        if stored.is_none_or(|stored| stored.epoch <= committee.epoch && stored != committee) {
+            host.successor_file.edit_value().0 = Some(committee.clone());
+        }
+        host.successor_file.is_durable()
+    }
+
     /// Returns whether a change of the members is ready, but too few of the next committee follow
     /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
     pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {

@@ -336,6 +336,9 @@ impl Running {
         if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;
         }
+        if self.find_ready_successor().is_some() {
+            self.report_executed_state(host, now);
+        }
         let should_defer_switch = self.should_defer_switch(host, now);
         if let Some(consensus) = &mut self.consensus {
             consensus.set_switch_deferred(now, should_defer_switch);
@@ -369,7 +372,8 @@ impl Running {
             .unwrap_or_default()
         {
             match action {
-                vidalia_consensus::Action::Send { to, message } => {
+                vidalia_consensus::Action::Send { to, mut message } => {
+                    restarts::report_endorsed_view(host, &mut message);
                     host.send_message(to, Message::Consensus(message))
                 }
                 vidalia_consensus::Action::SendToFollowers(committee, message) => {

@@ -1,9 +1,34 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_types::{Block, Height, Now, RestartId};
+use vidalia_consensus::{Body, Message};
+use vidalia_types::{Block, Committee, Height, Now, RestartId};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan};
+
+/// Makes the progress in `message` name the view of the endorsed document, so that no peer counts
+/// this operator as a supporter of an earlier one.
+pub(super) fn report_endorsed_view(host: &Host, message: &mut Message) {
+    if let (Body::Progress(progress), Some(document)) = (&mut message.body, &host.restart_record)
+        && document.epoch == message.epoch
+        && document.get_id() > RestartId::from_view(message.epoch, progress.view)
+    {
+        progress.view = document.build_block().round.view;
+    }
+}
+
+/// Returns whether consensus would take the commit certificate of a final block from `body`.
+pub(super) fn has_final_commit(body: &Body) -> bool {
+    let data = match body {
+        Body::Certificate(certificate) => certificate.data,
+        Body::NewView { highest, .. } => highest.data,
+        Body::ProbeReply(reply) => reply.highest.data,
+        Body::Proposal(proposal) => proposal.block.parent.data,
+        Body::Block(block) => block.parent.data,
+        _ => return false,
+    };
+    data.block_hash == data.parent_hash && data.parent_round.index > 0
+}
 
 impl Running {
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered a
@@ -22,21 +47,50 @@ impl Running {
             self.signed_chain.restart_id,
             &self.signed_chain.restart_claims,
         );
-        let followers = claims
-            .iterate_followers(id, Height(0))
-            .chain([host.local.id]);
+        // Lost blocks may have made a switch ready. A later block shows that a quorum has ruled it out.
+        let recorded = (host.successor_file.get_value().0.as_ref()).filter(|committee| {
+            committee.epoch > id.epoch && self.signed_chain.latest.round.is_restart()
+        });
         id.number > 0
-            && (self.find_ready_successor())
-                .is_some_and(|committee| !committee.count_members(followers).has_quorum())
+            && (self.find_ready_successor().into_iter().chain(recorded)).any(|committee| {
+                let followers = claims.iterate_followers(id, Height(0));
+                !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
+            })
     }
 
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
-    /// members can complete those of a superseded document.
-    pub(super) fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
-        let id = block.get_restart_id();
-        let followers = (self.signed_chain.restart_claims).iterate_followers(id, block.height);
+    /// members can complete those of a superseded document, but no quorum then reports its view.
+    fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
+        let (id, claims) = (block.get_restart_id(), &self.signed_chain.restart_claims);
+        let committee = self.governance.get_committee();
+        let supporters = claims.iterate_supporters(id).chain([host.local.id]);
         (host.restart_record.as_ref()).is_none_or(|document| document.get_id() <= id)
-            && (self.governance.get_committee().count_members(followers)).has_honest_member()
+            && (committee.count_members(claims.iterate_followers(id, block.height)))
+                .has_honest_member()
+            && committee.count_members(supporters).has_quorum()
+    }
+
+    /// Returns whether a valid commit may end the epoch. A restart may have abandoned that block, so
+    /// a quorum of either committee must have reported since the start, and no later restart.
+    pub(super) fn may_follow_final_block(&self, host: &Host) -> bool {
+        let ceremony = (self.governance.get_running_ceremony())
+            .filter(|_| self.governance.find_identity(host.local.id).is_some());
+        let has_quorum = |committee: &Committee| {
+            let chain = &self.signed_chain;
+            let peers = chain
+                .restart_claims
+                .iterate_unrestarted_peers(chain.restart_id);
+            (committee.count_members(peers.chain([host.local.id]))).has_quorum()
+        };
+        ceremony.is_none_or(|ceremony| {
+            has_quorum(self.governance.get_committee()) || has_quorum(&ceremony.committee)
+        })
+    }
+
+    /// Returns whether catch-up may commit `block` on its own certificate.
+    pub(super) fn may_follow_block(&self, host: &Host, block: &Block) -> bool {
+        (!block.round.is_restart() || self.may_follow_restart(host, block))
+            && (!block.is_final || self.may_follow_final_block(host))
     }
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,

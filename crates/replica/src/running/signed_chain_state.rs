@@ -118,9 +118,17 @@ impl SignedChain {
     }
 }
 
-/// The consensus epoch and the height of the last committed block that each peer has reported.
+struct RestartClaim {
+    /// The consensus epoch of the last committed block.
+    committed_id: RestartId,
+    committed_height: Height,
+    /// The consensus epoch of the view, or of a later endorsement.
+    view_id: RestartId,
+}
+
+/// What each peer has last reported.
 #[derive(Default)]
-pub(super) struct RestartClaims(BTreeMap<OperatorId, (RestartId, Height)>);
+pub(super) struct RestartClaims(BTreeMap<OperatorId, RestartClaim>);
 
 impl RestartClaims {
     pub fn record_progress(&mut self, peer: OperatorId, epoch: Epoch, progress: &Progress) {
@@ -128,7 +136,31 @@ impl RestartClaims {
             epoch,
             number: progress.restart_number,
         };
-        self.0.insert(peer, (id, progress.committed_height));
+        let claim = RestartClaim {
+            committed_id: id,
+            committed_height: progress.committed_height,
+            view_id: RestartId::from_view(epoch, progress.view).max(id),
+        };
+        self.0.insert(peer, claim);
+    }
+
+    fn iterate_peers(
+        &self,
+        is_match: impl Fn(&RestartClaim) -> bool,
+    ) -> impl Iterator<Item = OperatorId> {
+        (self.0.iter()).filter_map(move |(peer, claim)| is_match(claim).then_some(*peer))
+    }
+
+    /// Returns the peers that are in a view of consensus epoch `id`, and have endorsed no later one.
+    pub fn iterate_supporters(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
+        self.iterate_peers(move |claim| claim.view_id == id)
+    }
+
+    /// Returns the peers whose last committed block follows no later restart of the epoch of `id`.
+    pub fn iterate_unrestarted_peers(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
+        self.iterate_peers(move |claim| {
+            claim.committed_id.epoch != id.epoch || claim.committed_id <= id
+        })
     }
 
     /// Returns the peers whose last committed block is in consensus epoch `id`, from `min_height` on.
@@ -137,8 +169,8 @@ impl RestartClaims {
         id: RestartId,
         min_height: Height,
     ) -> impl Iterator<Item = OperatorId> {
-        (self.0.iter())
-            .filter(move |(_, claim)| claim.0 == id && claim.1 >= min_height)
-            .map(|(peer, _)| *peer)
+        self.iterate_peers(move |claim| {
+            claim.committed_id == id && claim.committed_height >= min_height
+        })
     }
 }

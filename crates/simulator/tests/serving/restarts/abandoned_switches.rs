@@ -49,13 +49,57 @@ fn sign_nothing_after_a_restart_if_the_next_committee_has_taken_over() -> Result
 }
 
 #[test]
-#[should_panic(expected = "known issue: two committees sign after a restart")]
-fn sign_nothing_after_a_loss_if_the_next_committee_has_taken_over() {
-    let has_two_roots = restart_beside_next_committee(true).unwrap();
-    assert!(
-        !has_two_roots,
-        "known issue: two committees sign after a restart"
-    );
+fn sign_nothing_after_a_loss_if_the_next_committee_has_taken_over() -> Result<(), Violation> {
+    assert!(!restart_beside_next_committee(true)?);
+    Ok(())
+}
+
+#[test]
+fn resume_after_the_loss_of_a_ready_switch_once_its_record_is_removed() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, members) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let mut backups = copy_disks(&mut cluster, &members);
+    let newcomers = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &members);
+    let leader = withhold_final_commit(&mut cluster)?;
+    stop_operators(&mut cluster, &(&members | &newcomers));
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    let endorsers = &members - &[leader].into();
+    backups.remove(leader.0.into());
+    halt_after_restore(&mut cluster, &endorsers, backups)?;
+    cluster.restart_registry(&endorsers)?;
+    start_operators(&mut cluster, &endorsers)?;
+    cluster.run_for(10_000)?;
+    for id in &endorsers {
+        assert!(has_restriction(
+            &cluster,
+            *id,
+            Restriction::RestartUnconfirmed
+        ));
+        cluster.stop_operator(*id);
+        cluster
+            .get_disks(*id)
+            .secrets
+            .remove_file("successor.public")
+            .unwrap();
+    }
+    start_operators(&mut cluster, &endorsers)?;
+    run_until_signing(&mut cluster, &endorsers)
+}
+
+#[test]
+fn follow_no_abandoned_final_block_after_an_absence() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 7)?;
+    cluster.mark_byzantine(faulty);
+    let endorsers = OperatorSet::from_iter(members.into_iter().skip(1));
+    cluster.restart_registry(&endorsers)?;
+    start_operators(&mut cluster, &(&honest - &endorsers))?;
+    cluster.run_for(5_000)?;
+    start_operators(&mut cluster, &endorsers)?;
+    run_until_signing(&mut cluster, &honest)
 }
 
 #[test]
@@ -87,9 +131,6 @@ fn resume_after_one_endorser_applies_and_the_others_follow_a_final_block() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a newcomer without the document follows an abandoned block"
-)]
 fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block() {
     let scenario = build_idle_scenario(0, 7);
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -99,8 +140,8 @@ fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block()
     for operator in [faulty, holder, newcomer] {
         cluster.mark_byzantine(operator);
     }
-    cluster.start_operator(holder).unwrap();
-    cluster.run_for(5_000).unwrap();
+    follow_withheld_commit(&mut cluster, &[holder].into(), &members).unwrap();
+    assert!(cluster.has_switched(holder));
     cluster.stop_operator(faulty);
     let endorsers = &members - &[holder].into();
     let (file, _) = cluster.restart_registry(&endorsers).unwrap();
@@ -111,8 +152,5 @@ fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block()
     cluster.run_for(40_000).unwrap();
     let log = cluster.get_frontend(newcomer).unwrap().get_log();
     let stored = log.read_block(file.document.base_height.get_next());
-    assert!(
-        stored.unwrap().unwrap().0.round.is_restart(),
-        "known issue: a newcomer without the document follows an abandoned block"
-    );
+    assert!(stored.unwrap().unwrap().0.round.is_restart());
 }

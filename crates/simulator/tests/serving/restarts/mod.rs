@@ -425,8 +425,7 @@ fn follow_final_block_from_one_holder_after_endorsing_a_document() -> Result<(),
     for id in members.iter().skip(1) {
         endorse_document(&cluster, id.0, &file)?;
     }
-    cluster.start_operator(holder)?;
-    cluster.run_for(5_000)?;
+    follow_withheld_commit(&mut cluster, &[holder].into(), &members)?;
     stop_operators(&mut cluster, &[faulty, holder].into());
     assert_refusal(
         endorse_document(&cluster, holder.0, &file),
@@ -445,8 +444,7 @@ fn halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot() -> Res
     // The checker allows one block at each height, and these operators execute the final block.
     cluster.mark_byzantine(faulty);
     cluster.mark_byzantine(holder);
-    cluster.start_operator(holder)?;
-    cluster.run_for(5_000)?;
+    follow_withheld_commit(&mut cluster, &[holder].into(), &members)?;
     stop_operators(&mut cluster, &[faulty, holder].into());
     let (file, endorsements) = cluster.restart_registry(&(&members - &[holder].into()))?;
     assert!(file.document.excluded_periods.is_empty());
@@ -499,6 +497,33 @@ fn halt_before_final_commit(
     Ok((faulty, members, honest))
 }
 
+/// Starts `followers`, and delivers to them a delayed report of each of `members`, so that they
+/// accept the final commit.
+fn follow_withheld_commit(
+    cluster: &mut Cluster,
+    followers: &OperatorSet,
+    members: &OperatorSet,
+) -> Result<(), Violation> {
+    start_operators(cluster, followers)?;
+    cluster.run_for(1_000)?;
+    for follower in followers {
+        let epoch = cluster
+            .get_governance(*follower)
+            .unwrap()
+            .get_committee()
+            .epoch;
+        for from in members - followers {
+            let body = vidalia_consensus::Body::Progress(Default::default());
+            let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+            cluster.deliver_input(
+                follower.0.into(),
+                vidalia_replica::Input::Message { from, message },
+            )?;
+        }
+    }
+    cluster.run_for(5_000)
+}
+
 /// Shows the withheld commit to `follower_count` of the three endorsers, and follows the runbook.
 fn recover_followers_of_abandoned_final_block(follower_count: usize) -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
@@ -518,8 +543,7 @@ fn recover_followers_of_abandoned_final_block(follower_count: usize) -> Result<(
     let apply_document = |cluster: &Cluster, id| {
         (cluster.open_stopped_operator(id)?).apply_document(&file, &endorsements)
     };
-    start_operators(&mut cluster, &followers)?;
-    cluster.run_for(5_000)?;
+    follow_withheld_commit(&mut cluster, &followers, &members)?;
     stop_operators(&mut cluster, &followers);
 
     let name = "committee.public";

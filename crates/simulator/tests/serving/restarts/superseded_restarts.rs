@@ -90,7 +90,11 @@ fn replace_applied_document_with_its_complete_successor() -> Result<(), Violatio
 
 /// Seven operators, of which 5 and 6 are faulty, endorse two documents; operator 4 is absent. Returns
 /// whether `follower` commits the first one after operator 0 and the faulty ones have applied it.
-fn has_followed_superseded_document(follower: OperatorId) -> Result<bool, Violation> {
+/// The operators `other_ids` run too.
+fn has_followed_superseded_document(
+    follower: OperatorId,
+    other_ids: &[u16],
+) -> Result<bool, Violation> {
     let scenario = build_idle_scenario(0, 7);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
     halt_by_wiping(&mut cluster, &all, 3)?;
@@ -104,6 +108,7 @@ fn has_followed_superseded_document(follower: OperatorId) -> Result<bool, Violat
         (cluster.open_stopped_operator(*operator)?).apply_document(&first, &endorsements)?;
     }
     start_operators(&mut cluster, &(&appliers | &[follower].into()))?;
+    (other_ids.iter()).try_for_each(|id| cluster.start_operator(OperatorId(*id)))?;
     cluster.run_for(5_000)?;
     let log = cluster.get_frontend(follower).unwrap().get_log();
     let entry = log
@@ -114,15 +119,28 @@ fn has_followed_superseded_document(follower: OperatorId) -> Result<bool, Violat
 
 #[test]
 fn follow_no_document_after_endorsing_its_successor() -> Result<(), Violation> {
-    assert!(!has_followed_superseded_document(OperatorId(1))?);
+    assert!(!has_followed_superseded_document(OperatorId(1), &[])?);
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue: an absent operator follows a superseded document")]
-fn follow_no_superseded_document_after_an_absence() {
-    assert!(
-        !has_followed_superseded_document(OperatorId(4)).unwrap(),
-        "known issue: an absent operator follows a superseded document"
-    );
+fn follow_no_superseded_document_after_an_absence() -> Result<(), Violation> {
+    assert!(!has_followed_superseded_document(OperatorId(4), &[])?);
+    // These endorsers of the second document enter the view of the first.
+    assert!(!has_followed_superseded_document(
+        OperatorId(4),
+        &[1, 2, 3]
+    )?);
+    Ok(())
+}
+
+#[test]
+fn follow_document_together_while_the_faulty_endorsers_are_silent() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    halt_by_wiping(&mut cluster, &list_operators(0..7), 3)?;
+    cluster.restart_registry(&list_operators(0..5))?;
+    let honest = &list_operators(0..3) | &list_operators(5..7);
+    start_operators(&mut cluster, &honest)?;
+    run_until_signing(&mut cluster, &honest)
 }

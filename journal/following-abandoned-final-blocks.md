@@ -1,0 +1,31 @@
+# An absent operator followed an abandoned final block
+
+Found by a model that changed the wait after a joint start.
+
+## Symptom
+
+A restart document abandoned a final block. A newcomer or an absent member that started beside its holder, without the
+document, committed that block and entered the wrong epoch.
+
+## Cause
+
+One valid commit certificate sufficed, and it stays valid after the restart.
+
+## Fix
+
+Requiring `f + 1` holders halts in the model (`DeferFinalBlock`), because one honest holder must suffice. An operator now
+needs no second holder, but a quorum of the current or the next committee that has reported progress since its start, and
+no later restart. The next epoch needs such a quorum anyway. Endorsers are stopped until they have applied the document, so
+they are never part of it.
+
+An operator that had heard that quorum before the document existed still follows, as one that received the commit then would.
+The checks of [abandoned blocks](../docs/protocol/sync.md#abandoned-blocks) halt it. Four tests need such a holder, and now deliver delayed reports to it.
+
+## Test
+
+`start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block` and `follow_no_abandoned_final_block_after_an_absence`
+in `crates/simulator/tests/serving/restarts/abandoned_switches.rs`.
+
+## Cost
+
+An operator that returns after over a third of both committees has left passes that switch only by a snapshot.
