@@ -10,7 +10,7 @@ A model that wrote none of these checks went through what they excuse.
 | Checkpoints | The newest four of each operator were verified. | So is each that an honest operator publishes. |
 | Lag in load tests | The median honest operator | The slowest one, with unchanged bounds |
 | A pinned request under pruning | It could move after any downtime of its operator. | Only if that operator also lacks the block. |
-| A reset of block time | Never drawn under pruning | Drawn. A jump that is already pruned is an open halt: `reset_block_time_after_the_jump_was_pruned`. |
+| A reset of block time | Never drawn under pruning | Drawn. A jump that is already pruned showed a halt, which [`halts.public`](pruned-fork.md#a-pruned-jump-of-block-time) ends: `reset_block_time_after_the_jump_was_pruned`. |
 | The independent checker's `write_progress` | Excused any request that overlapped an outage | A write that a proof shows as committed needs its acknowledgment, for which the client keeps asking. |
 | Its `checkpoint_backfill` | Excused all but the last 150 periods of an outage | Excuses only those without a known block. |
 

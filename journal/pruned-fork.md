@@ -43,3 +43,9 @@ through that halt with this release and has kept its secrets directory. An opera
 
 Peer version 3, which adds one message. A file of up to 93 kB is rewritten after each period without a block.
 The rebuild of a diverged state starts 2 s later.
+
+## A pruned jump of block time
+
+A model that removed the simulator's exemptions found that no restart document could reset block time once a quorum had
+pruned the jump. A jump is a halt too, so the restart commands now read it from the same file.
+`reset_block_time_after_the_jump_was_pruned` shows it.

@@ -16,7 +16,7 @@ block, and a quorum that started with a future clock halted it until that date.
 | Future blocks | Discard them; keep them | Keep them. They hold acknowledged transfers, and the older snapshots are soon gone. |
 | Their requests | Keep their ids; skip their expiry times | Expiry times: 32 bytes for each restart. The reset waits until requests from before the jump have expired. |
 | Signed reports | Yes; no | No. A faulty member can sign a false one, so each endorser bounds every field itself. |
-| Finding the jump | Record it in the state; read the log | The log, which keeps it out of every block's execution. A quorum that has pruned the jump cannot reset. |
+| Finding the jump | Record it in the state; read the log | The log, which keeps it out of every block's execution. A quorum that has pruned the jump [reads it from its halts](pruned-fork.md#a-pruned-jump-of-block-time). |
 
 ## What was wrong at first
 

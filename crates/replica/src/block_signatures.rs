@@ -96,6 +96,20 @@ fn write_signatures(directory: &dyn FileSystem, signatures: &[SignedDigest]) -> 
     Ok(())
 }
 
+/// Durably copies the slots of `source` that are empty in `destination`.
+fn fill_empty_slots(source: &dyn File, destination: &dyn File) -> StorageResult<()> {
+    let (source_bytes, stored_bytes) = (source.read_all()?, destination.read_all()?);
+    let is_used = |slot: &&[u8]| slot.iter().any(|byte| *byte != 0);
+    for offset in (HEADER_BYTES..source_bytes.len()).step_by(SLOT_BYTES) {
+        let slots = [&source_bytes, &stored_bytes]
+            .map(|bytes| bytes.get(offset..offset + SLOT_BYTES).filter(is_used));
+        if let [Some(slot), None] = slots {
+            destination.write_at(offset as u64, slot)?;
+        }
+    }
+    destination.sync()
+}
+
 /// Removes the files that have no slot from `height` on.
 pub(crate) fn prune_block_signatures(
     directory: &dyn FileSystem,
@@ -123,7 +137,14 @@ impl SignatureWriter {
     pub fn open(data: &dyn FileSystem, bulk: Arc<dyn FileSystem>) -> StorageResult<Self> {
         if data.get_location() != bulk.get_location() {
             for name in data.list_files_with_prefix(FILE_PREFIX)? {
-                move_file(data, &*bulk, &name)?;
+                if let (Some(source), Some(destination)) =
+                    (data.open_file(&name)?, bulk.open_writable_file(&name)?)
+                {
+                    ignore_corruption(fill_empty_slots(&*source, &*destination))?;
+                    data.remove_file(&name)?;
+                } else {
+                    move_file(data, &*bulk, &name)?;
+                }
             }
         }
         Ok(Self {
@@ -194,6 +215,20 @@ mod tests {
         }
         assert!(directory.flip_bit(&name, 8 * get_slot_offset(Height(2))));
         assert_eq!(read_block_signature(&directory, &signed.0), None);
+        Ok(())
+    }
+
+    #[test]
+    fn keep_signatures_of_both_copies_after_a_restore_of_the_data_directory() -> StorageResult<()> {
+        let (data, bulk) = (MemoryFileSystem::new(), Arc::new(MemoryFileSystem::new()));
+        let signatures = [2, 9, 4, 5].map(build_signed_digest);
+        write_signatures(&data, &signatures[..3])?;
+        write_signatures(&*bulk, &signatures[2..])?;
+        SignatureWriter::open(&data, bulk.clone())?;
+        for (digest, signature) in signatures {
+            assert_eq!(read_block_signature(&*bulk, &digest), Some(signature));
+        }
+        assert!(data.list_files()?.is_empty());
         Ok(())
     }
 

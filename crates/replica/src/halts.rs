@@ -89,6 +89,19 @@ impl HaltProofs {
         self.0.truncate(MAX_HALT_COUNT);
     }
 
+    /// Drops the proofs of excluded periods, so that none shows a jump that a reset has undone.
+    pub fn remove_excluded_proofs(&mut self, exclusions: &Exclusions) {
+        (self.0).retain(|proof| !exclusions.contains_period(proof.checkpoint.period));
+    }
+
+    /// Returns the last halt below `height` in which block time has jumped over `unix_ms`.
+    pub fn find_time_jump(&self, height: Height, unix_ms: u64) -> Option<&HaltProof> {
+        (self.0.iter())
+            .filter(|proof| proof.state.height < height && proof.state.timestamp_ms <= unix_ms)
+            .max_by_key(|proof| proof.state.height)
+            .filter(|proof| unix_ms < proof.checkpoint.period.get_end_ms())
+    }
+
     /// Returns the last halt below `height`, other than one of blocks that `exclusions` declare lost.
     pub fn find_proof(&self, height: Height, exclusions: &Exclusions) -> Option<&HaltProof> {
         (self.0.iter())

@@ -11,11 +11,11 @@ use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_gen
 use vidalia_peers::RateLimiter;
 use vidalia_storage::{BlockLog, LogReader, Recovered};
 use vidalia_sync::{SyncClient, SyncServer, catch_up};
-use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
+use vidalia_types::{Genesis, Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
     Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage,
-    Input, Message, PeerDirectory, Phase, Restriction, Status,
+    Input, Message, PeerDirectory, Phase, Restriction, Settings, Status,
     block_signatures::SignatureWriter,
     host::Host,
     known_committee::CommitteeFile,
@@ -343,6 +343,15 @@ impl Replica {
     }
 }
 
+fn configure_log(log: &mut BlockLog, settings: &Settings, genesis: &Genesis) {
+    if let Some(store) = &settings.archive {
+        log.get_maintenance().set_archive_store(store.clone());
+    }
+    if settings.should_prune_history || settings.archive.is_some() {
+        log.set_segment_blocks(genesis.parameters.get_snapshot_interval_blocks());
+    }
+}
+
 /// Opens the log and the secrets, and also returns what the log held.
 fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> {
     let Environment {
@@ -373,12 +382,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
     )?;
     let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
-    if let Some(store) = &settings.archive {
-        log.get_maintenance().set_archive_store(store.clone());
-    }
-    if settings.should_prune_history || settings.archive.is_some() {
-        log.set_segment_blocks(genesis.parameters.get_snapshot_interval_blocks());
-    }
+    configure_log(&mut log, &settings, &genesis);
     let context = LedgerContext {
         genesis: genesis.clone(),
         data,
@@ -494,6 +498,8 @@ impl Core for Replica {
                 .poll_components(&mut self.host, now)
                 .unwrap_or(u64::MAX)
                 .min(self.deadline_ms);
+            self.clock
+                .correct_past_time(reading, running.get_block_timestamp_ms());
             if let Some(timestamp_ms) = running.find_current_block_ms() {
                 self.clock.record_block_time(reading, timestamp_ms);
             }

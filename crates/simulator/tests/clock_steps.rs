@@ -134,6 +134,21 @@ fn adopt_corrected_clocks_after_a_restart_of_all_operators() -> Result<(), Viola
 }
 
 #[test]
+fn adopt_corrected_clocks_after_a_quorum_has_started_before_its_last_block() -> Result<(), Violation>
+{
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    for operator in (0..3).map(OperatorId) {
+        cluster.set_clock_error(operator, -DAY_MS);
+        cluster.restart_with_clock_error(operator)?;
+    }
+    cluster.run_for(3_000)?;
+    set_all_clocks(&mut cluster, 0);
+    cluster.run_for(4_000)?;
+    check_true_time(&mut cluster)
+}
+
+#[test]
 fn adopt_clock_that_over_a_third_of_the_administrators_confirm() -> Result<(), Violation> {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario)?;

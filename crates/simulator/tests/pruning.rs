@@ -1,7 +1,7 @@
 //! Operators that prune keep the blocks of a signing outage until clients can have them signed.
 
 use vidalia_checkpoint::{Message as SigningMessage, SignatureRequest, Subject};
-use vidalia_replica::{Input, Message, RestartError};
+use vidalia_replica::{Input, Message};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
 use vidalia_types::{Height, OperatorId, Period, Recipient, limits::MAX_CHECKPOINT_LAG_MS};
 
@@ -198,7 +198,6 @@ fn sign_on_time_while_requests_for_unsigned_blocks_hold_pruning() -> Result<(), 
 }
 
 #[test]
-#[should_panic(expected = "known issue: pruning prevents a reset of block time")]
 fn reset_block_time_after_the_jump_was_pruned() {
     let scenario = Scenario {
         should_prune_history: true,
@@ -207,11 +206,17 @@ fn reset_block_time_after_the_jump_was_pruned() {
     };
     let operators = OperatorSet::from_iter((0..4).map(OperatorId));
     let mut cluster = Cluster::open(&scenario).unwrap();
+    let start_ms = cluster.get_unix_ms();
     (cluster.start_with_future_clocks(&operators, 86_400_000)).unwrap();
     cluster.run_for(150_000).unwrap();
     operators.iter().for_each(|id| cluster.stop_operator(*id));
-    if let Err(error) = cluster.restart_registry(&operators) {
-        assert!(matches!(error, RestartError::NoTimeReset { .. }), "{error}");
-        panic!("known issue: pruning prevents a reset of block time: {error}");
-    }
+    // Step 1 of the runbook, with the corrected clocks.
+    (operators.iter()).for_each(|id| cluster.start_operator(*id).unwrap());
+    cluster.run_until_halted(&operators).unwrap();
+    operators.iter().for_each(|id| cluster.stop_operator(*id));
+    let (file, _) = cluster.restart_registry(&operators).unwrap();
+    let first_signed = vidalia_types::Period::from_timestamp(start_ms + 86_400_000 - 290_000);
+    assert!(file.document.excluded_periods.contains(&first_signed));
+    (operators.iter()).for_each(|id| cluster.start_operator(*id).unwrap());
+    cluster.run_until_checkpoint(&operators, 20_000).unwrap();
 }

@@ -15,6 +15,7 @@ use super::{
     error::{RestartError, RestartResult},
     files::{BlockSummary, RestartFile, TimeReset},
 };
+use crate::halts::HaltProofs;
 
 pub(super) struct LocalChain {
     registry_id: RegistryId,
@@ -167,16 +168,30 @@ impl LocalChain {
         ))
     }
 
-    /// Returns the reset for a chain that has jumped over `now_ms`. There is none if the log lacks
-    /// the jump, or if no unsigned period remains before the signed ones.
-    pub fn find_time_reset(&self, now_ms: u64) -> StorageResult<Option<TimeReset>> {
+    /// Returns the reset for a chain that has jumped over `now_ms`. There is none if neither the log
+    /// nor `halts` has the jump, or if no unsigned period remains before the signed ones.
+    pub fn find_time_reset(
+        &self,
+        now_ms: u64,
+        halts: &HaltProofs,
+    ) -> StorageResult<Option<TimeReset>> {
         let (mut block, mut first_future_ms) = (self.get_last_block(), None);
         while block.timestamp_ms > now_ms {
             first_future_ms = Some(block.timestamp_ms.min(first_future_ms.unwrap_or(u64::MAX)));
             block = match self.find_block(Height(block.height.0 - 1))? {
                 Some(parent) => parent,
                 None if block.height == Height(1) => BlockSummary::default(),
-                None => return Ok(None),
+                None => {
+                    let Some(jump) = halts.find_time_jump(block.height, now_ms) else {
+                        return Ok(None);
+                    };
+                    first_future_ms =
+                        first_future_ms.min(Some(jump.checkpoint.period.get_end_ms()));
+                    BlockSummary {
+                        timestamp_ms: jump.state.timestamp_ms,
+                        ..BlockSummary::default()
+                    }
+                }
             };
         }
         let min_timestamp_ms = block.timestamp_ms + MAX_EXPIRY_MS;

@@ -19,8 +19,10 @@ use super::{
     record::{read_restart_record, write_restart_record},
 };
 use crate::{
+    halts::HaltProofs,
     known_committee::CommitteeFile,
     signed_block::{SignedBlock, SignedBlockFile},
+    value_file::ValueFile,
 };
 
 /// Most numbers that one document may use up. Those of documents without a quorum are skipped.
@@ -37,6 +39,7 @@ pub struct StoppedOperator {
     chain: LocalChain,
     committee: Committee,
     committee_file: CommitteeFile,
+    halt_file: ValueFile<HaltProofs>,
     signed_block_file: SignedBlockFile,
     /// Set if the secrets are a copy; see `SignedBlockFile::find_copy_period`.
     copy_period: Option<Period>,
@@ -87,6 +90,7 @@ impl StoppedOperator {
             chain: LocalChain::read(context, log.get_reader())?,
             signed_block_file,
             record: read_restart_record(&*secrets, registry_id)?,
+            halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
             secrets_directory: secrets,
             registry_id,
             scheme,
@@ -135,7 +139,9 @@ impl StoppedOperator {
             signed_period: signed.period,
             committed: self.chain.committed,
             certified: self.chain.get_last_block(),
-            time_reset: self.chain.find_time_reset(now_ms)?,
+            time_reset: self
+                .chain
+                .find_time_reset(now_ms, self.halt_file.get_value())?,
             uncommitted_blocks: self.chain.encode_blocks(),
         })
     }
@@ -249,8 +255,10 @@ impl StoppedOperator {
         let mut timestamps_ms = base.timestamp_ms..=base.timestamp_ms;
         let is_reset = document.timestamp_ms < base.timestamp_ms;
         if is_reset {
-            let reset = (self.chain.find_time_reset(now_ms)?)
-                .ok_or(RestartError::NoTimeJump(first_period))?;
+            let reset = (self
+                .chain
+                .find_time_reset(now_ms, self.halt_file.get_value())?)
+            .ok_or(RestartError::NoTimeJump(first_period))?;
             (first_period, timestamps_ms) = (
                 reset.first_period,
                 reset.min_timestamp_ms..=reset.timestamp_ms,

@@ -116,6 +116,7 @@ impl Running {
         tracing::warn!(exclusion = ?self.governance.get_exclusions().0.last(), "a restart document excludes periods");
         host.frontend
             .remove_excluded(self.governance.get_exclusions());
+        (host.halt_file.edit_value()).remove_excluded_proofs(self.governance.get_exclusions());
         (self.signer, self.due_snapshot) = (create_signer(host), None);
         self.unpublished_checkpoints.clear();
         // The backfill starts only after the replay.

@@ -83,18 +83,19 @@ pub async fn approve_activation(
     let result: Result<VersionApproval, _> = probe
         .post_json(url, "/v1/governance/activation", &approval)
         .await;
-    // The node also refuses an approval once others have completed the quorum.
-    if fetch_protocol_status(source).await?.version < statement.version {
-        result?;
-    }
+    // The node also refuses an approval once the version is active, which its status shows later.
     let status = poll_node(async || {
         let status = fetch_protocol_status(source).await?;
-        let is_pending =
-            status.approvers.contains(&config.operator) && status.approvers.len() < summary.quorum;
+        let is_pending = result.is_ok()
+            && status.approvers.contains(&config.operator)
+            && status.approvers.len() < summary.quorum;
         Ok((is_pending || status.version >= statement.version).then_some(status))
     });
     let message = format!("the approval has not taken effect at {url}; repeat the command");
-    let status = status.await?.ok_or(UnavailableError(message))?;
+    let Some(status) = status.await? else {
+        result?;
+        return Err(UnavailableError(message).into());
+    };
     Ok(report_protocol(&status, output))
 }
 
