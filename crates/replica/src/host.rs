@@ -5,14 +5,14 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, CeremonyStatus};
-use vidalia_consensus::LocalOperator;
+use vidalia_consensus::{Body, LocalOperator};
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
 use vidalia_peers::RateLimiter;
 use vidalia_sync::SyncClient;
 use vidalia_types::{
     BlsPublicKey, Committee, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
-    RestartDocument,
+    RestartDocument, RestartId,
 };
 
 use crate::{
@@ -100,6 +100,18 @@ impl Host {
         }
         if to != Recipient::Operator(self.local.id) {
             self.actions.push(Action::Send { to, message });
+        }
+    }
+
+    /// Makes the progress in `message` name the view of the endorsed document, so that no peer counts
+    /// this operator as a supporter of an earlier one.
+    pub fn report_endorsed_view(&self, message: &mut vidalia_consensus::Message) {
+        if let (Body::Progress(progress), Some(document)) =
+            (&mut message.body, &self.restart_record)
+            && document.epoch == message.epoch
+            && document.get_id() > RestartId::from_view(message.epoch, progress.view)
+        {
+            progress.view = document.build_block().round.view;
         }
     }
 

@@ -10,8 +10,6 @@ use vidalia_storage::{
 };
 use vidalia_types::{Epoch, Height, RegistryId, decode, encode};
 
-use crate::SignedBlock;
-
 pub(crate) const FILE_NAME: &str = "last-write.public";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLLSTWR",
@@ -19,28 +17,20 @@ const FORMAT: FileFormat = FileFormat {
 };
 
 /// The epoch, restart number and height of a block. Each write of the signed block raises it.
-type Position = (Epoch, u16, Height);
-
-fn get_position(block: SignedBlock) -> Position {
-    (block.epoch, block.get_restart_id().number, block.height)
-}
+pub(crate) type Position = (Epoch, u16, Height);
 
 /// Records the durable `block`. With `should_recreate`, the file gets a new creation time.
 pub(crate) fn record_write(
     directory: &dyn FileSystem,
     registry_id: RegistryId,
-    block: SignedBlock,
+    block: Position,
     should_recreate: bool,
 ) -> StorageResult<()> {
     let file = match directory.open_writable_file(FILE_NAME)? {
         Some(file) if !should_recreate => file,
         _ => directory.create_file(FILE_NAME)?,
     };
-    let content = (
-        registry_id,
-        get_position(block),
-        file.get_times()?.created_ns,
-    );
+    let content = (registry_id, block, file.get_times()?.created_ns);
     let mut bytes = [FORMAT.encode_header(), encode(&content)].concat();
     append_checksum(&mut bytes, HEADER_BYTES);
     file.write_at(0, &bytes)
@@ -50,7 +40,7 @@ pub(crate) fn record_write(
 pub(crate) fn detect_rollback(
     directory: &dyn FileSystem,
     registry_id: RegistryId,
-    block: SignedBlock,
+    block: Position,
 ) -> StorageResult<bool> {
     let Some(file) = directory.open_file(FILE_NAME)? else {
         return Ok(false);
@@ -61,7 +51,7 @@ pub(crate) fn detect_rollback(
         .and_then(|content| decode::<(RegistryId, Position, u128)>(content).ok());
     let actual_ns = file.get_times()?.created_ns;
     Ok(content.is_some_and(|(id, position, created_ns)| {
-        id == registry_id && (position > get_position(block) || created_ns != actual_ns)
+        id == registry_id && (position > block || created_ns != actual_ns)
     }))
 }
 
@@ -75,11 +65,7 @@ mod tests {
     fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
         let expected = include_bytes!("../../vidalia/tests/fixtures/last-write.public");
         let (directory, registry_id) = (MemoryFileSystem::new(), RegistryId([7; 32]));
-        let build_block = |height| SignedBlock {
-            height: Height(height),
-            epoch: Epoch(2),
-            ..SignedBlock::default()
-        };
+        let build_block = |height| (Epoch(2), 0, Height(height));
         let check_height = |height| detect_rollback(&directory, registry_id, build_block(height));
         record_write(&directory, registry_id, build_block(5), false)?;
         let file = (directory.open_writable_file(FILE_NAME)?).expect("the file exists");

@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    last_write::{detect_rollback, record_write},
+    last_write::{Position, detect_rollback, record_write},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -52,6 +52,10 @@ impl SignedBlock {
 
     pub(crate) fn get_restart_id(&self) -> RestartId {
         RestartId::from_view(self.epoch, self.round.view)
+    }
+
+    fn get_position(&self) -> Position {
+        (self.epoch, self.get_restart_id().number, self.height)
     }
 
     /// Returns the lowest round of `epoch` whose certificates all extend this block.
@@ -123,7 +127,12 @@ fn record_origin(
     block: SignedBlock,
     should_recreate: bool,
 ) -> StorageResult<()> {
-    let result = record_write(directory, registry_id, block, should_recreate);
+    let result = record_write(
+        directory,
+        registry_id,
+        block.get_position(),
+        should_recreate,
+    );
     Origin::observe_files(directory, FILE_NAME, block.period)?.store_file(directory)?;
     result
 }
@@ -145,7 +154,8 @@ impl SignedBlockFile {
                 }
             }
         }
-        let is_rolled_back = !is_corrupt && detect_rollback(&*directory, registry_id, block)?;
+        let is_rolled_back =
+            !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
         Ok(Self {
             is_copied: Origin::observe_files(&*directory, FILE_NAME, block.period)?
                 .is_copied(&*directory)?

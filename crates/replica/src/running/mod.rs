@@ -373,7 +373,7 @@ impl Running {
         {
             match action {
                 vidalia_consensus::Action::Send { to, mut message } => {
-                    restarts::report_endorsed_view(host, &mut message);
+                    host.report_endorsed_view(&mut message);
                     host.send_message(to, Message::Consensus(message))
                 }
                 vidalia_consensus::Action::SendToFollowers(committee, message) => {

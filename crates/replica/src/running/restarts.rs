@@ -1,21 +1,10 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_consensus::{Body, Message};
+use vidalia_consensus::Body;
 use vidalia_types::{Block, Committee, Height, Now, RestartId};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan};
-
-/// Makes the progress in `message` name the view of the endorsed document, so that no peer counts
-/// this operator as a supporter of an earlier one.
-pub(super) fn report_endorsed_view(host: &Host, message: &mut Message) {
-    if let (Body::Progress(progress), Some(document)) = (&mut message.body, &host.restart_record)
-        && document.epoch == message.epoch
-        && document.get_id() > RestartId::from_view(message.epoch, progress.view)
-    {
-        progress.view = document.build_block().round.view;
-    }
-}
 
 /// Returns whether consensus would take the commit certificate of a final block from `body`.
 pub(super) fn has_final_commit(body: &Body) -> bool {
