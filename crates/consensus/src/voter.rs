@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vidalia_types::{
     BatchReference, Block, BlockHash, Height, Now, ParsedBatch, Round, SafetyState, TokenBucket,
     VoteData,
-    limits::{MAX_CLOCK_LEAD_MS, PERIOD_MS},
+    limits::{MAX_CLOCK_OFFSET_MS, PERIOD_MS},
 };
 
 use crate::{
@@ -231,7 +231,7 @@ impl Voter {
                 allowance,
             });
         }
-        let is_early = block.timestamp_ms > now.unix_ms + MAX_CLOCK_LEAD_MS
+        let is_early = block.timestamp_ms > now.unix_ms + MAX_CLOCK_OFFSET_MS
             || (block.is_final && !inputs.is_switch_ready);
         let may_vote = !is_early && self.pace.try_take(now.monotonic_ms, 1);
         Ok(may_vote.then(|| {

@@ -6,8 +6,11 @@ pub const FORMAT_VERSION: u8 = 1;
 pub const PERIOD_MS: u64 = 2_000;
 /// Time from the end of a period by which it is signed: 5 s from its start.
 pub const MAX_CHECKPOINT_LAG_MS: u64 = 5_000 - PERIOD_MS;
-/// A vote waits until the block's timestamp is at most this far ahead of the voter's clock.
-pub const MAX_CLOCK_LEAD_MS: u64 = 500;
+/// Largest difference between two correct clocks. A vote waits until the block's timestamp is at
+/// most this far ahead of the voter's clock.
+pub const MAX_CLOCK_OFFSET_MS: u64 = 250;
+/// A certified block's timestamp is at most this far ahead of any correct clock.
+pub const MAX_CLOCK_LEAD_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS;
 /// Largest committee; a signer bitmap is a `u128`.
 pub const MAX_OPERATORS: usize = 128;
 /// Largest encoded request, sized for a dealing to `MAX_OPERATORS` recipients.

@@ -88,6 +88,18 @@ fn refuse_stale_timestamp() {
     assert!(harness.take_votes().is_empty());
 }
 
+/// Readers add 500 ms to their clock, and the voter's may be 250 ms ahead of that.
+#[test]
+fn delay_vote_until_the_timestamp_is_within_the_bound_of_the_slowest_reader() {
+    let mut harness = Harness::start_fresh(3);
+    let mut block = harness.build_block(None, 0, 1);
+    block.timestamp_ms += 260;
+    harness.deliver_block(&block, None);
+    assert!(harness.take_votes().is_empty());
+    harness.advance_time(10);
+    assert_eq!(harness.take_votes(), [build_vote(&block)]);
+}
+
 #[test]
 fn answer_opening_below_lock_with_certificate() {
     let mut harness = Harness::start_fresh(3);

@@ -2,13 +2,13 @@
 
 use rand::RngExt;
 use vidalia_replica::{Capability, Frontend};
-use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId};
+use vidalia_types::{Height, Now, OperatorId, Period, ReceiptId, limits::MAX_CLOCK_OFFSET_MS};
 
 use super::{Cluster, client_state::LiveFetch, machine::Machine};
 use crate::{FaultKind, Property, Violation};
 
 /// Most by which voters let a block's timestamp exceed their clock.
-const MAX_BLOCK_LEAD_MS: u64 = 500;
+const MAX_BLOCK_LEAD_MS: u64 = 250;
 /// Longest time by which the latest proof or the state of an operator that answers may lag behind a write.
 const MAX_LATEST_LAG_MS: u64 = 5_500;
 
@@ -58,7 +58,8 @@ impl Cluster<'_> {
         // If neither the device nor the operator has followed a step, blocks may be ahead of both.
         let unknown_step_ms =
             u64::from(due_ms == start_ms && !has_current_clock) * self.followed_step_ms;
-        let due_ms = due_ms.saturating_sub(self.get_clock_lead_ms() + unknown_step_ms);
+        let excess_lead_ms = self.get_clock_lead_ms().saturating_sub(MAX_CLOCK_OFFSET_MS);
+        let due_ms = due_ms.saturating_sub(excess_lead_ms + unknown_step_ms);
         self.checker
             .acknowledged_heights
             .check_proof(&proof, due_ms)?;

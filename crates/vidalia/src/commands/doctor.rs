@@ -36,7 +36,7 @@ use vidalia_node::{
 };
 use vidalia_replica::{Capability, SignedBlockFile, read_known_peers, read_restart_record};
 use vidalia_storage::{DiskFileSystem, FileSystem};
-use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse};
+use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse, limits::MAX_CLOCK_OFFSET_MS};
 
 use super::{
     capacity::CpuCosts,
@@ -51,7 +51,6 @@ const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
 /// Every vote waits for one `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 9;
-const MAX_CLOCK_OFFSET_MS: i64 = 250;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -528,7 +527,7 @@ async fn check_clock(
         offsets_ms.len()
     );
     ensure!(
-        offset_ms.saturating_abs() <= MAX_CLOCK_OFFSET_MS,
+        offset_ms.unsigned_abs() <= MAX_CLOCK_OFFSET_MS,
         "{description}, expected at most {MAX_CLOCK_OFFSET_MS} ms"
     );
     Ok((Level::Ok, description))
