@@ -9,8 +9,16 @@ Found by a model that tested the clerk's commands.
   count, because all of them may be shifted.
 - **Test:** `refuse_row_with_more_cells_than_header` in `crates/book/tests/files.rs`.
 - **Cost:** A file whose rows end in a separator that its header lacks is refused.
-- **Limit:** A shifted row that also omits its trailing empty cells is identical to a valid row.
-  Only `--expect-total` detects it.
-  No fix was tried: refusing short rows would refuse valid files too. The test
-  `refuse_shifted_row_that_omits_its_trailing_empty_cells` is expected to fail; it reads `25,401` as 25 kg
-  in pledge to account 401.
+
+## Rows that omit their trailing empty cells
+
+- **Symptom:** Without the last comma, `25,401` was still read as 25 kg in pledge to account 401.
+- **Rejected:** Refusing short rows. It refuses files that have one meaning, and misses a file whose rows are
+  all shifted, as with truckloads in kilograms.
+- **Fix:** Each row is also parsed with adjacent unquoted cells joined, and is refused if that gives another
+  valid entry. A quantity is always joined if that gives thousands groups. Other values are joined only if a
+  short row shows that the file omits cells; otherwise no file could have two adjacent columns of text or ids.
+- **Tests:** `refuse_shifted_row_that_omits_its_trailing_empty_cells`, `refuse_shifted_text_and_ids_beside_short_rows`
+  and `read_adjacent_cells_that_have_one_reading`.
+- **Cost:** A correct row with 25 t in pledge to account 401 is refused too if those columns are adjacent and no
+  required one follows. The documented order of columns, and that of an export, has the unit after the quantity.

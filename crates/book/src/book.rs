@@ -41,11 +41,12 @@ const ACTIVE_STATUSES: [&str; 5] = ["", "active", "open", "outstanding", "pledge
 /// The entries of a file, with distinct receipt numbers. Each has a valid issuance.
 pub type Book = ParsedFile<Entry>;
 
+#[derive(Clone)]
 struct BookParser<'a> {
     format: &'a FileFormat,
-    numbers: NumberParser,
-    dates: DateParser,
-    included_columns: Vec<String>,
+    numbers: &'a NumberParser,
+    dates: &'a DateParser,
+    included_columns: &'a [String],
     /// The line of each receipt number's key.
     number_lines: BTreeMap<String, usize>,
     /// The ids of the exported rows, by the key of their number, their serial and their terms.
@@ -86,19 +87,23 @@ pub fn parse_book(
             table.require_column(name)?;
         }
     }
-    let mut parser = BookParser {
+    let initial_parser = BookParser {
         format,
-        numbers: NumberParser::new(
+        numbers: &NumberParser::new(
             table.iterate_column("quantity"),
             table.delimiter,
             format.decimal_separator,
         ),
-        dates: DateParser::new(table.iterate_column("issue_date"), format.date_order),
-        included_columns,
+        dates: &DateParser::new(table.iterate_column("issue_date"), format.date_order),
+        included_columns: &included_columns,
         number_lines: BTreeMap::new(),
         part_ids: BTreeMap::new(),
     };
-    Ok(table.parse_rows(|cells| parser.parse_entry(cells)))
+    let mut parser = initial_parser.clone();
+    Ok(table.parse_rows(
+        |cells| parser.parse_entry(cells),
+        |cells| initial_parser.clone().parse_entry(cells),
+    ))
 }
 
 impl BookParser<'_> {

@@ -18,6 +18,7 @@ mod export;
 mod format;
 mod number;
 mod records;
+mod shifts;
 mod table;
 mod text;
 mod totals;

@@ -94,7 +94,7 @@ fn get_characters(separator: DecimalSeparator) -> (char, char) {
 }
 
 /// Returns the value of `text` if it is well-formed with `separator`.
-fn read_decimal(text: &str, separator: DecimalSeparator) -> Option<String> {
+pub(crate) fn read_decimal(text: &str, separator: DecimalSeparator) -> Option<String> {
     let (decimal, thousands) = get_characters(separator);
     let (integer, fraction) = text.split_once(decimal).unwrap_or((text, "0"));
     let groups = Vec::from_iter(integer.split([thousands, ' ', '\'', '\u{2019}']));

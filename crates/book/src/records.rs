@@ -1,5 +1,7 @@
 //! From the bytes of a file to its CSV records.
 
+use std::{iter::successors, ops::RangeInclusive};
+
 use csv::{ReaderBuilder, StringRecord, Trim};
 
 use crate::{TableError, TextEncoding};
@@ -40,31 +42,43 @@ pub(crate) fn check_quotes(
     delimiter: u8,
     first_line: usize,
 ) -> Result<String, TableError> {
-    let separators = [char::from(delimiter), '\n'];
     let (mut checked, mut rest) = (String::with_capacity(text.len()), text);
     while !rest.is_empty() {
-        rest = rest.trim_start_matches(' ');
-        let build_error = || TableError::Quote(first_line + checked.matches('\n').count());
-        let mut quoted_length = 0;
-        // A doubled quote ends one quoted run and starts the next.
-        while let Some(content) = rest[quoted_length..].strip_prefix('"') {
-            quoted_length += content.find('"').ok_or_else(build_error)? + 2;
-        }
-        let tail = &rest[quoted_length..];
-        let tail_length = tail.find(separators).map_or(tail.len(), |index| index + 1);
-        if quoted_length > 0
-            && !tail[..tail_length]
-                .trim_end_matches(separators)
-                .trim()
-                .is_empty()
-        {
-            return Err(build_error());
-        }
-        let (cell, following) = rest.split_at(quoted_length + tail_length);
+        let (cell, following) = split_first_cell(rest.trim_start_matches(' '), delimiter)
+            .ok_or_else(|| TableError::Quote(first_line + checked.matches('\n').count()))?;
         checked.push_str(cell);
         rest = following;
     }
     Ok(checked)
+}
+
+/// Splits `text` after the separator of its first cell, unless a quote does not end that cell.
+fn split_first_cell(text: &str, delimiter: u8) -> Option<(&str, &str)> {
+    let separators = [char::from(delimiter), '\n'];
+    let mut quoted_length = 0;
+    // A doubled quote ends one quoted run and starts the next.
+    while let Some(content) = text[quoted_length..].strip_prefix('"') {
+        quoted_length += content.find('"')? + 2;
+    }
+    let tail = &text[quoted_length..];
+    let tail_length = tail.find(separators).map_or(tail.len(), |index| index + 1);
+    let unquoted = tail[..tail_length].trim_end_matches(separators).trim();
+    (quoted_length == 0 || unquoted.is_empty()).then(|| text.split_at(quoted_length + tail_length))
+}
+
+/// Returns whether a cell at `indexes` is quoted in `text`, from which `record` was read.
+pub(crate) fn has_quoted_cell(
+    text: &str,
+    delimiter: u8,
+    record: &StringRecord,
+    indexes: &RangeInclusive<usize>,
+) -> bool {
+    let position = record.position().expect("a reader sets the position");
+    let row = text[position.byte() as usize..].trim_start_matches('\n');
+    successors(Some(row), |rest| Some(split_first_cell(rest, delimiter)?.1))
+        .take(indexes.end() + 1)
+        .skip(*indexes.start())
+        .any(|rest| rest.starts_with('"'))
 }
 
 /// Iterates over the records of `text` that have any text.

@@ -3,8 +3,9 @@
 use csv::StringRecord;
 
 use crate::{
-    FileFormat, Row, RowError, TableError, ValueError,
-    records::{check_quotes, decode_text, read_records},
+    DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError,
+    records::{check_quotes, decode_text, has_quoted_cell, read_records},
+    shifts::CellJoiner,
     text::{normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
 };
 
@@ -52,6 +53,9 @@ pub(crate) struct Table {
     roles: Vec<Role>,
     ignored_columns: Vec<String>,
     records: Vec<Row<StringRecord>>,
+    /// The text from which `records` were read.
+    body: String,
+    decimal_separator: Option<DecimalSeparator>,
 }
 
 /// What the cells of a column mean.
@@ -91,6 +95,8 @@ impl Table {
             roles: Vec::new(),
             ignored_columns: Vec::new(),
             records: read_records(&body, delimiter, line).skip(1).collect(),
+            body,
+            decimal_separator: format.decimal_separator,
         };
         let ignored_names = Vec::from_iter(
             format
@@ -138,17 +144,22 @@ impl Table {
                 names,
             });
         }
-        // Each line is read separately, because a title may have an unclosed quote.
-        let data_row = (text[..header_offset].lines().zip(1..))
-            .flat_map(|(line_text, line)| read_records(line_text, delimiter, line))
-            .find(|record| table.is_data_row(&record.value, columns));
-        if let Some(record) = data_row {
-            return Err(TableError::RowAboveHeader {
-                line: record.line,
-                header_line: line,
-            });
-        }
+        table.check_title_lines(&text[..header_offset], columns)?;
         Ok(table)
+    }
+
+    /// Fails if `text`, which precedes the header, has a data row.
+    fn check_title_lines(&self, text: &str, columns: &[Column]) -> Result<(), TableError> {
+        // Each line is read separately, because a title may have an unclosed quote.
+        let data_row = (text.lines().zip(1..))
+            .flat_map(|(line_text, line)| read_records(line_text, self.delimiter, line))
+            .find(|record| self.is_data_row(&record.value, columns));
+        data_row.map_or(Ok(()), |record| {
+            Err(TableError::RowAboveHeader {
+                line: record.line,
+                header_line: self.header_line,
+            })
+        })
     }
 
     /// Returns whether `record` fills more than half of the required `columns`, at least one with
@@ -195,6 +206,13 @@ impl Table {
         (self.find_column(name).and_then(|index| record.get(index))).map_or("", unwrap_text_formula)
     }
 
+    fn lacks_required_cell(&self, record: &StringRecord) -> bool {
+        self.roles.iter().enumerate().any(|(index, role)| {
+            matches!(role, Role::Known { is_required, .. } if *is_required)
+                && record.get(index).is_none_or(str::is_empty)
+        })
+    }
+
     /// Returns the one error of a row that is no entry, so that its cells get none of their own.
     fn find_layout_error(
         &self,
@@ -203,15 +221,7 @@ impl Table {
             value: record,
         }: &Row<StringRecord>,
     ) -> Option<RowError> {
-        let is_incomplete = self.roles.iter().enumerate().any(|(index, role)| {
-            matches!(
-                role,
-                Role::Known {
-                    is_required: true,
-                    ..
-                }
-            ) && record.get(index).is_none_or(str::is_empty)
-        });
+        let is_incomplete = self.lacks_required_cell(record);
         let mut cells = record
             .iter()
             .enumerate()
@@ -255,11 +265,51 @@ impl Table {
             .map(move |record| self.get_cell(&record.value, name))
     }
 
+    /// Returns an error if `record`, which was read as `value`, has another valid reading.
+    fn find_shift_error<T: PartialEq>(
+        &self,
+        joiner: &CellJoiner,
+        record: &Row<StringRecord>,
+        value: &T,
+        parse_row: impl Fn(&mut Cells) -> Option<T>,
+    ) -> Option<RowError> {
+        self.roles.iter().enumerate().find_map(|(index, role)| {
+            let Role::Known { name, .. } = role else {
+                return None;
+            };
+            let rows = joiner.list_joined_rows(&record.value, index, name == "quantity");
+            let mut rows = (rows.into_iter()).filter(|row| !self.lacks_required_cell(&row.record));
+            let joined = rows.find(|joined| {
+                let other = parse_row(&mut Cells {
+                    table: self,
+                    record: &Row {
+                        line: record.line,
+                        value: joined.record.clone(),
+                    },
+                    errors: &mut Vec::new(),
+                });
+                other.is_some_and(|other| joined.is_number || other != *value)
+                    && !has_quoted_cell(&self.body, self.delimiter, &record.value, &joined.indexes)
+            })?;
+            let message = "this is either one value or several cells; put quotes around the value \
+                           of this column, or make it the last column";
+            Some(RowError::new(record.line, name, joined.text, message))
+        })
+    }
+
     /// Calls `parse_row` for each row; it returns `None` only after it has recorded an error.
-    pub(crate) fn parse_rows<T>(
+    /// `parse_isolated_row` does the same for another reading of a row, and keeps no state.
+    pub(crate) fn parse_rows<T: PartialEq>(
         &self,
         mut parse_row: impl FnMut(&mut Cells) -> Option<T>,
+        parse_isolated_row: impl Fn(&mut Cells) -> Option<T>,
     ) -> ParsedFile<T> {
+        let joiner = CellJoiner::new(
+            self.records.iter().map(|record| &record.value),
+            self.roles.len(),
+            self.delimiter,
+            self.decimal_separator,
+        );
         let (mut rows, mut errors) = (Vec::new(), Vec::new());
         for record in &self.records {
             let line = record.line;
@@ -270,7 +320,10 @@ impl Table {
                 record,
                 errors: &mut errors,
             }) {
-                rows.push(Row { line, value });
+                match self.find_shift_error(&joiner, record, &value, &parse_isolated_row) {
+                    Some(error) => errors.push(error),
+                    None => rows.push(Row { line, value }),
+                }
             }
         }
         ParsedFile {

@@ -98,7 +98,8 @@ pub fn parse_transfers(
         table.delimiter,
         format.decimal_separator,
     );
-    Ok(table.parse_rows(|cells| parse_transfer(cells, &numbers, default_site)))
+    let parse_row = |cells: &mut Cells| parse_transfer(cells, &numbers, default_site);
+    Ok(table.parse_rows(parse_row, parse_row))
 }
 
 fn parse_transfer(

@@ -555,17 +555,45 @@ fn refuse_row_with_more_cells_than_header() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shifted row is read as valid")]
 fn refuse_shifted_row_that_omits_its_trailing_empty_cells() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
-    // Row B shows that the file omits an empty pledgee. Row A means 25,401 kg without a pledgee.
-    let rows = "A,2024-10-14,42,corn,2,kg,25,401\nB,2024-10-14,43,corn,2,kg,980";
-    let book = parse(&format!("{header}\n{rows}"));
-    assert!(
-        !book.errors.is_empty(),
-        "known issue: a shifted row is read as valid: {:?}",
-        book.rows[0].value
-    );
+    // Row B omits an empty pledgee, has it, or shows neither. Row A may have no pledgee.
+    for (value, other_end) in [
+        ("25,401", "980"),
+        ("25,401", "980,"),
+        ("25,401", "980.5,7"),
+        ("25401,2", "980"),
+        ("25401,2", "\"980\",7"),
+    ] {
+        let rows = format!(
+            "A,2024-10-14,42,corn,\"2\",kg,{value}\n\nB,2024-10-14,43,corn,2,kg,{other_end}"
+        );
+        let book = parse(&format!("{header}\n{rows}"));
+        let errors = Vec::from_iter(book.errors.iter().map(|error| (error.line, &*error.value)));
+        assert_eq!((errors, book.rows.len()), (vec![(2, value)], 1), "{rows}");
+    }
+}
+
+#[test]
+fn refuse_shifted_text_and_ids_beside_short_rows() {
+    let text = "receipt_number;issue_date;holder;commodity;unit;quantity;grade;pledgee\n\
+                A;2024-10-14;42;corn;t;5;2;14\nB;2024-10-14;42;corn;t;5;2";
+    assert_eq!(parse(text).errors[0].value, "2;14");
+    let text = b"receipt_id,to,note\n1,207,43\n8,43";
+    let file = parse_transfers(text, &ignore_columns(&["note"]), None).unwrap();
+    assert_eq!((&*file.errors[0].value, file.rows.len()), ("1,207", 1));
+}
+
+#[test]
+fn read_adjacent_cells_that_have_one_reading() {
+    let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
+    for end in ["\"25\",401", "25, \"401\"", "25.0,401", "25000,401"] {
+        let rows = format!("A,2024-10-14,42,corn,2,kg,{end}\nB,2024-10-14,43,corn,2,kg,980,");
+        let entries = get_entries(parse(&format!("{header}\n{rows}")));
+        assert_eq!(entries[0].pledgee, Some(AccountId(401)));
+    }
+    let rows = "1,401,corn,2,250,t,2026-10-14,7\n2,401,corn,2,250,t,2026-10-14";
+    assert_eq!(get_entries(parse(&format!("{HEADER}{rows}"))).len(), 2);
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Second readings of a row, in which an unquoted field separator is part of a value.
+//!
+//! Such a row has no surplus cell if it also omits its trailing empty cells.
+
+use std::ops::RangeInclusive;
+
+use csv::StringRecord;
+
+use crate::{
+    DecimalSeparator::{self, Comma, Point},
+    number::read_decimal,
+};
+
+/// Most field separators in one value.
+const MAX_SEPARATOR_COUNT: usize = 4;
+
+/// A row in which the cells at `indexes` are the one value `text`.
+pub(crate) struct JoinedRow {
+    pub(crate) indexes: RangeInclusive<usize>,
+    pub(crate) text: String,
+    /// If so, `record` has only the digits before the first separator, which need no convention.
+    pub(crate) is_number: bool,
+    pub(crate) record: StringRecord,
+}
+
+/// Decides from all rows of a file which cells may be one value.
+pub(crate) struct CellJoiner {
+    delimiter: String,
+    has_short_row: bool,
+    allows_decimal_comma: bool,
+}
+
+impl CellJoiner {
+    pub(crate) fn new<'a>(
+        mut records: impl Iterator<Item = &'a StringRecord> + Clone,
+        column_count: usize,
+        delimiter: u8,
+        decimal_separator: Option<DecimalSeparator>,
+    ) -> Self {
+        let has_short_row = records.clone().any(|record| record.len() < column_count);
+        let keeps_empty_cells =
+            !has_short_row && records.any(|record| record.get(column_count - 1) == Some(""));
+        Self {
+            delimiter: char::from(delimiter).to_string(),
+            has_short_row,
+            allows_decimal_comma: decimal_separator
+                .map_or(!keeps_empty_cells, |separator| separator == Comma),
+        }
+    }
+
+    /// Returns the readings of `record` in which a value starts at cell `index` and has further cells.
+    pub(crate) fn list_joined_rows(
+        &self,
+        record: &StringRecord,
+        index: usize,
+        is_quantity: bool,
+    ) -> Vec<JoinedRow> {
+        let mut rows = Vec::new();
+        if !is_quantity && !self.has_short_row {
+            return rows;
+        }
+        let cells = record.iter().skip(index).take(MAX_SEPARATOR_COUNT + 1);
+        let parts = Vec::from_iter(cells.take_while(|cell| !cell.is_empty()));
+        for count in 1..parts.len() {
+            let text = parts[..=count].join(&self.delimiter);
+            let is_number = read_decimal(&text, Point).is_some()
+                || (is_quantity
+                    && self.allows_decimal_comma
+                    && read_decimal(&text, Comma).is_some());
+            // Otherwise no file could have two adjacent columns of text.
+            if is_number || self.has_short_row {
+                let cells = (record.iter().take(index))
+                    .chain([if is_number { parts[0] } else { &text }])
+                    .chain(record.iter().skip(index + count + 1));
+                rows.push(JoinedRow {
+                    indexes: index..=index + count,
+                    record: cells.collect(),
+                    text,
+                    is_number,
+                });
+            }
+        }
+        rows
+    }
+}
