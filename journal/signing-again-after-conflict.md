@@ -41,15 +41,29 @@ A conflict costs `n - f` status reads, a further proof and a title page. If the 
 false, the receipt changed in the last 2 s and no operator has its title, the caller gets
 `version_conflict` and must repeat the call.
 
+## The first request, and the allowance
+
+Two cases remained, which a model that read the fix found. A delayed read of the version returned that of a
+later pledge, so the first request ended it. And the allowance of 500 ms let the retry end a pledge that
+committed just after the call began. `bundle` had the first case with a longer window, because it waits for a live proof.
+
+A release or an enforcement now signs a proved version from before the call, and its retry has no allowance.
+That version is found from the newest checkpoint and the monotonic clock alone. Taking the start time from
+`n - f` operators instead would cost 67 calls for each release, and fail for a client that reaches few.
+Checking only after a slow read would leave a window as long as the threshold.
+
+Tests: `keep_pledge_that_is_newer_than_a_release_with_a_delayed_read`, `keep_pledge_that_is_newer_than_a_bundle_with_a_delayed_read`
+and `keep_pledge_that_commits_just_after_a_release_began` in `crates/vidalia/tests/cluster/write_races.rs`, and
+`test_keep_pledge_that_commits_during_first_read` in `packages/end-to-end`.
+
+Cost: two more reads for each release. A pledge of the last 6 s can also cost a rejected request and the wait for a
+checkpoint, and one of the last 2 s needs a title. If the leader's clock is ahead, a release within that lead after
+its pledge can get `version_conflict`, and must be repeated.
+
 ## Still open
 
-A command names a receipt, not a version, so two cases remain. No fix was tried. Each has a test in
-`crates/vidalia/tests/cluster/write_races.rs` that is expected to fail.
-
-- The read of the version is delayed while the pledge is replaced. The first request then names the later
-  pledge and ends it: `keep_pledge_that_is_newer_than_a_release_with_a_delayed_read`.
-- The earlier pledge has ended before the call, and another borrower's commits in its first 500 ms. The
-  allowance for a leader's clock lets the retry end it: `keep_pledge_that_commits_just_after_a_release_began`.
-  The test tries up to 20 receipts, because a loaded machine can miss the 500 ms.
-
-The tests use `release` in the Rust client. By reading, `enforce` and the packages follow the same rules.
+A leader whose clock is behind dates a pledge before a call that began earlier. With delayed reads, the client then
+receives the same bytes at the same times as if that pledge had preceded the call under a correct leader, where the
+release must succeed. No rule of a call that names only a receipt serves both; refusing every pledge of the
+last seconds would break a release that follows its pledge. A caller that names the version has no such window.
+`keep_later_pledge_whose_block_is_dated_before_the_release` is expected to fail.

@@ -1,17 +1,20 @@
 """After a version conflict, a write is signed again only for the state at the start of the call."""
 
 import json
+import time
+from textwrap import dedent
 
 import httpx
 import pytest
 
 from devnet import Devnet
 from operator_proxy import start_proxy
-from programs import Application
+from programs import Application, JsonObject
 from vidalia import (
     AccountKey,
     Client,
     RejectedError,
+    Release,
     SignedRequest,
     Transfer,
     VersionedReceipt,
@@ -140,3 +143,69 @@ def test_sign_again_when_block_times_lead_stated_time(
         arguments = [registry_file, devnet.write_key_file(key.account), receipt, 6]
         acknowledgment = applications[language].run_example("transfer", *arguments)
     assert (acknowledgment["result"]["outcome"], time_errors_ms) == ("committed", [])
+
+
+def release_receipt(
+    application: Application, language: str, registry: JsonObject, key_text: str, receipt: int
+) -> str:
+    """Returns the outcome of a release by the installed package of `language`."""
+    sources = {
+        "javascript": f"""
+            import {{ AccountKey, Client }} from "vidalia-client";
+            const {{ result }} = await new Client({json.dumps(registry)})
+              .releaseReceipt(AccountKey.parseFile({key_text}), {receipt})
+              .catch((error) => error.acknowledgment);
+            console.log(result.outcome);
+        """,
+        "python": dedent(f"""
+            from vidalia import AccountKey, Client, RejectedError
+            client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
+            try:
+                print(client.release_receipt(key, {receipt}).result.outcome)
+            except RejectedError as error:
+                print(error.acknowledgment.result.outcome)
+        """),
+    }
+    return application.run_source(sources[language]).strip()
+
+
+@pytest.mark.parametrize(
+    ("language", "receipt", "has_earlier_pledge"),
+    [
+        ("javascript", 677, True),
+        ("python", 777, True),
+        ("javascript", 877, False),
+        ("python", 977, False),
+    ],
+)
+def test_keep_pledge_that_commits_during_first_read(
+    devnet: Devnet,
+    applications: dict[str, Application],
+    language: str,
+    receipt: int,
+    has_earlier_pledge: bool,
+) -> None:
+    borrower, bank = read_key(devnet, 77), read_key(devnet, BANK)
+    key_text, paths = devnet.write_key_file(BANK).read_text(), list[str]()
+
+    def pledge_during_first_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        paths.append(path)
+        if len(paths) == 1:
+            if has_earlier_pledge:
+                release = Release(VersionedReceipt(receipt, 1))
+                other.submit_request(other.sign_operations(bank, [release]))
+            other.pledge_receipt(borrower, receipt, BANK)
+            while http.get(f"/v1/receipts/{receipt}").json()["pledgee"] != BANK:
+                time.sleep(0.01)
+        return http.post(path, content=body) if body else http.get(path)
+
+    with (
+        Client(devnet.registry_file.read_bytes()) as other,
+        start_proxy(devnet.read_registry(), pledge_during_first_call) as registry,
+    ):
+        if has_earlier_pledge:
+            other.pledge_receipt(borrower, receipt, BANK)
+        arguments = applications[language], language, registry, key_text, receipt
+        assert release_receipt(*arguments) == "version_conflict"
+        assert other.fetch_proof(receipt).receipt.pledgee == BANK
+        assert release_receipt(*arguments) == "committed"

@@ -91,11 +91,16 @@ impl Client {
 
     /// Returns a verified checkpoint that satisfies [`ProofTarget::Latest`].
     pub async fn fetch_latest_checkpoint(&self) -> Result<Checkpoint, ReadError> {
-        self.read_checkpoint(
-            Read::for_checkpoint("/v1/checkpoints/latest"),
-            ProofTarget::Latest,
-        )
-        .await
+        self.fetch_newest_checkpoint(ProofTarget::Latest).await
+    }
+
+    /// Returns the newest checkpoint of a server whose newest one satisfies `target`.
+    pub(crate) async fn fetch_newest_checkpoint(
+        &self,
+        target: ProofTarget,
+    ) -> Result<Checkpoint, ReadError> {
+        self.read_checkpoint(Read::for_checkpoint("/v1/checkpoints/latest"), target)
+            .await
     }
 
     async fn read_checkpoint(

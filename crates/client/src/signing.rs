@@ -1,11 +1,14 @@
 //! Signing of requests, and writes that find the version of their receipt.
 
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, PublicKey, REQUEST_NAMESPACE, Receipt,
-    ReceiptId, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
-    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
+    ReceiptId, ReceiptProof, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
+    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS, PERIOD_MS},
     queries::TitleQuery,
 };
 
@@ -15,21 +18,38 @@ use crate::{
     request::{SignedRequest, UnsignedRequest},
 };
 
+/// No pledge gives a receipt this version, so the ledger rejects a release or enforcement that names it.
+const UNPLEDGED_VERSION: u32 = u32::MAX;
+
 /// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
 /// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
 fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
     operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
 }
 
+/// Returns whether `operation` ends a pledge. Its signer does not consent to becoming the pledgee, so
+/// the receipt can be collateral of another loan at any time.
+fn ends_pledge(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Release { .. } | Operation::Enforce { .. }
+    )
+}
+
 /// Returns whether the requests on a receipt with the block times `times_ms`, newest first, precede a
 /// call at `started_at_ms`. Unless `is_complete`, there are earlier ones.
 ///
-/// A leader may date a block ahead, so the newest request may be that much later. One request cannot
-/// both end the signer's holding or pledge and give it another.
-fn precedes_call(times_ms: &[u64], is_complete: bool, started_at_ms: u64) -> bool {
+/// A leader may date a block ahead, so the newest request may be `max_lead_ms` later. One request cannot
+/// both end the signer's holding and give it another.
+fn precedes_call(
+    times_ms: &[u64],
+    is_complete: bool,
+    started_at_ms: u64,
+    max_lead_ms: u64,
+) -> bool {
     match times_ms {
         [newest_ms, ..] if *newest_ms <= started_at_ms => true,
-        [newest_ms, ..] if *newest_ms > started_at_ms + MAX_CLOCK_LEAD_MS => false,
+        [newest_ms, ..] if *newest_ms > started_at_ms + max_lead_ms => false,
         [_, previous_ms, ..] => *previous_ms <= started_at_ms,
         _ => is_complete,
     }
@@ -83,7 +103,8 @@ impl Client {
     ///
     /// The version is first one operator's unproved statement. If the ledger proves a version
     /// conflict, a second request is signed only for a version that provably existed when the call
-    /// began. A later version may be another holding or another pledge.
+    /// began. A later version may be another holding or another pledge. A release or an enforcement
+    /// needs that proof for its first request too.
     pub async fn write_receipt(
         &self,
         key: &SigningKey,
@@ -113,25 +134,76 @@ impl Client {
             Err(ReadError::Refused(_)) => 0,
             Err(error) => return Err(error.into()),
         };
-        let sign_version = |version| {
-            let operations = vec![build_operation(VersionedReceipt { id, version })];
-            self.sign_operations(key, Signer::Account(account), operations)
-        };
-        let request = sign_version(version).await?;
+        let build_version = |version| build_operation(VersionedReceipt { id, version });
+        let sign_operation =
+            |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
+        let (mut operation, mut max_lead_ms) = (build_version(version), MAX_CLOCK_LEAD_MS);
+        if ends_pledge(&operation) {
+            let earlier = self.fetch_earlier_versions(&[id], started_at).await[0];
+            if earlier != version {
+                operation = build_version(earlier);
+            }
+            max_lead_ms = 0;
+        }
+        let request = sign_operation(operation).await?;
         record_request(&request);
         let acknowledgment = self.submit_request(&request).await?;
         if acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
-        let search = self.find_unchanged_version(id, started_at, &acknowledgment);
+        let search = self.find_unchanged_version(id, started_at, &acknowledgment, max_lead_ms);
         let Ok(Some(version)) =
             timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search).await
         else {
             return Ok(acknowledgment);
         };
-        let request = sign_version(version).await?;
+        let request = sign_operation(build_version(version)).await?;
         record_request(&request);
         self.submit_request(&request).await
+    }
+
+    /// Returns the version to sign for each of the verified `proofs` in one request that ends their
+    /// pledges. Unless all provably existed at `started_at`, the ledger rejects that request.
+    pub async fn select_pledge_versions(
+        &self,
+        proofs: &[&ReceiptProof],
+        started_at: Instant,
+    ) -> Result<Vec<u32>, ReadError> {
+        let ids = Vec::from_iter(proofs.iter().map(|proof| proof.receipt.id));
+        let mut versions = self.fetch_earlier_versions(&ids, started_at).await;
+        let start_time = OnceCell::new();
+        for (proof, version) in proofs.iter().zip(&mut versions) {
+            if *version != proof.receipt.version {
+                let fetch_time = || self.fetch_operator_time(started_at, 0);
+                let started_at_ms = *start_time.get_or_try_init(fetch_time).await?;
+                if !self.is_unchanged_since(proof, started_at_ms, 0).await {
+                    break;
+                }
+                *version = proof.receipt.version;
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Returns the versions that the receipts `ids` provably had some seconds before `started_at`, or
+    /// else `UNPLEDGED_VERSION`. It needs no wall clock and only one operator.
+    async fn fetch_earlier_versions(&self, ids: &[ReceiptId], started_at: Instant) -> Vec<u32> {
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        let client = self.without_mirrors();
+        let fetch_proofs = async {
+            let latest = client
+                .fetch_newest_checkpoint(ProofTarget::NotBefore(Period(0)))
+                .await?;
+            let age_ms = started_at.elapsed().as_millis() as u64 + MAX_CLOCK_LEAD_MS;
+            let period = Period(latest.period.0.saturating_sub(age_ms.div_ceil(PERIOD_MS)));
+            client.fetch_proofs(ids, ProofTarget::Period(period)).await
+        };
+        match timeout(MAX_LIVE_READ_DURATION, fetch_proofs).await {
+            Ok(Ok(proofs)) => proofs.iter().map(|proof| proof.receipt.version).collect(),
+            _ => vec![UNPLEDGED_VERSION; ids.len()],
+        }
     }
 
     /// Returns the version of receipt `id` after `conflict`, if a proof shows that the receipt already
@@ -141,6 +213,7 @@ impl Client {
         id: ReceiptId,
         started_at: Instant,
         conflict: &Acknowledgment,
+        max_lead_ms: u64,
     ) -> Option<u32> {
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
         let (operator_ms, current) = tokio::try_join!(
@@ -150,9 +223,22 @@ impl Client {
         .ok()?;
         let started_at_ms =
             compute_start_time(operator_ms, conflict.block.record.timestamp_ms, elapsed_ms);
-        let version = current.receipt.version;
+        (self
+            .is_unchanged_since(&current, started_at_ms, max_lead_ms)
+            .await)
+            .then_some(current.receipt.version)
+    }
+
+    /// Returns whether a proof shows that the version of `current` existed at block time `started_at_ms`.
+    async fn is_unchanged_since(
+        &self,
+        current: &ReceiptProof,
+        started_at_ms: u64,
+        max_lead_ms: u64,
+    ) -> bool {
+        let Receipt { id, version, .. } = current.receipt;
         // This proof needs no history, but misses a change in the period of `started_at_ms`.
-        let earlier_period = Period(Period::from_timestamp(started_at_ms).0.checked_sub(1)?);
+        let earlier_period = Period(Period::from_timestamp(started_at_ms).0.saturating_sub(1));
         let earlier_target = ProofTarget::Period(earlier_period);
         let check_earlier_proof = async {
             let proof = self.fetch_proof(id, earlier_target).await;
@@ -167,13 +253,13 @@ impl Client {
                 let entries = title.requests.iter().rev();
                 let times_ms =
                     Vec::from_iter(entries.map(|entry| entry.request.block.timestamp_ms));
-                precedes_call(&times_ms, walk.0.is_none(), started_at_ms)
+                precedes_call(&times_ms, walk.0.is_none(), started_at_ms, max_lead_ms)
             })
         };
         tokio::select! {
-            true = check_earlier_proof => Some(version),
-            true = check_title => Some(version),
-            else => None,
+            true = check_earlier_proof => true,
+            true = check_title => true,
+            else => false,
         }
     }
 }
@@ -191,7 +277,7 @@ mod tests {
     #[test]
     fn allow_clock_lead_only_for_the_newest_request() {
         let check = |times_ms: &[u64]| {
-            [true, false].map(|is_complete| precedes_call(times_ms, is_complete, 1_000))
+            [true, false].map(|is_complete| precedes_call(times_ms, is_complete, 1_000, 500))
         };
         assert_eq!(check(&[1_000, 1_000]), [true; 2]);
         assert_eq!(check(&[1_500, 1_000]), [true; 2]);

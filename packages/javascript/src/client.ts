@@ -41,7 +41,12 @@ import {
   type SignedState,
   type SiteProof,
 } from "./formats.js";
-import { FreshReader, type ProofOptions, isUnchangedSince } from "./freshness.js";
+import {
+  FreshReader,
+  MAX_CLOCK_LEAD_MS,
+  type ProofOptions,
+  isUnchangedSince,
+} from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
@@ -63,7 +68,13 @@ import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
-import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
+import {
+  MAX_PAGE_RECEIPTS,
+  UNPLEDGED_VERSION,
+  createVersionReader,
+  fetchEarlierVersion,
+  fetchVersionPage,
+} from "./versions.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
@@ -378,7 +389,8 @@ export class Client {
   /**
    * Submits the operation that `buildOperation` returns for the current version of `receipt`.
    * The version is first one operator's unproved statement. After a conflict it signs once more,
-   * with the proved version, unless the receipt has changed since the call began.
+   * with the proved version, unless the receipt has changed since the call began. A release or an
+   * enforcement is signed only for a version that provably existed then.
    */
   async writeReceipt(
     key: AccountSigner,
@@ -386,18 +398,29 @@ export class Client {
     buildOperation: (receipt: VersionedReceipt) => Operation,
   ): Promise<Acknowledgment> {
     const [id, startedAtMs] = [U64.parseValue(receipt, "receipt"), getMonotonicMs()];
-    const submitVersion = async (version: number) =>
-      this.submitRequest(await this.signOperations(key, [buildOperation({ id, version })]));
+    const submitOperation = async (operation: Operation) =>
+      this.submitRequest(await this.signOperations(key, [operation]));
+    const statedVersion = await this.#fetchVersion(id);
+    let operation = buildOperation({ id, version: statedVersion });
+    const endsPledge = "release" in operation || "enforce" in operation;
+    if (endsPledge) {
+      const read = fetchEarlierVersion(this.#pool, this.verifier, id, startedAtMs);
+      const version = (await read.catch(ignoreFailedRead)) ?? UNPLEDGED_VERSION;
+      if (version !== statedVersion) operation = buildOperation({ id, version });
+    }
     try {
-      return await submitVersion(await this.#fetchVersion(id));
+      return await submitOperation(operation);
     } catch (error) {
       if (!(error instanceof RejectedError)) throw error;
       if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
-      const version = await this.#findUnchangedVersion(id, startedAtMs, error.acknowledgment).catch(
-        ignoreFailedRead,
-      );
+      const version = await this.#findUnchangedVersion(
+        id,
+        startedAtMs,
+        error.acknowledgment,
+        endsPledge ? 0 : MAX_CLOCK_LEAD_MS,
+      ).catch(ignoreFailedRead);
       if (version === undefined) throw error;
-      return submitVersion(version);
+      return submitOperation(buildOperation({ id, version }));
     }
   }
 
@@ -470,6 +493,7 @@ export class Client {
     receipt: bigint,
     monotonicMs: number,
     conflict: Acknowledgment,
+    maxLeadMs: number,
   ): Promise<number | undefined> {
     // Unlike the operators' time, this one includes a constant lead of the leader's clock.
     const leaderMs = Number(conflict.block.record.timestamp_ms) - (getMonotonicMs() - monotonicMs);
@@ -482,7 +506,7 @@ export class Client {
     );
     if (earlier?.receipt.version === version) return version;
     const timesMs = await this.#documents.fetchChangeTimes(receipt, period);
-    return isUnchangedSince(timesMs, unixMs) ? version : undefined;
+    return isUnchangedSince(timesMs, unixMs, maxLeadMs) ? version : undefined;
   }
 
   async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {

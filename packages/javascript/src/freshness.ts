@@ -17,11 +17,11 @@ import type { Acknowledgment } from "./formats.js";
 import { TimeFloor } from "./time-floor.js";
 
 /** A committed block's timestamp is at most this far ahead of a correct clock. */
-const MAX_CLOCK_LEAD_MS = 500;
+export const MAX_CLOCK_LEAD_MS = 500;
 /** While periods are signed on time, the latest checkpoint is at most this many periods old. */
 const MAX_LATEST_AGE_PERIODS = 3n;
 /** With a correct clock and periods that are signed on time, a live read ends within this time. */
-const MAX_LIVE_READ_MS = 5_000;
+export const MAX_LIVE_READ_MS = 5_000;
 
 export interface ProofOptions {
   /** Also waits for this period. */
@@ -59,11 +59,15 @@ function getMaximum(...values: bigint[]): bigint {
 
 /**
  * Returns whether the last of the ascending block times counts as before `unixMs`. A leader may date
- * one change too late. Losing a role and gaining it again takes two.
+ * one change `maxLeadMs` too late. Losing a holding and gaining it again takes two.
  */
-export function isUnchangedSince(changeTimesMs: readonly bigint[], unixMs: number): boolean {
+export function isUnchangedSince(
+  changeTimesMs: readonly bigint[],
+  unixMs: number,
+  maxLeadMs: number,
+): boolean {
   const [previousMs, lastMs] = [changeTimesMs.at(-2) ?? 0n, changeTimesMs.at(-1) ?? 0n];
-  return previousMs <= unixMs && lastMs <= unixMs + MAX_CLOCK_LEAD_MS;
+  return previousMs <= unixMs && lastMs <= unixMs + maxLeadMs;
 }
 
 /** Reads checkpoints and proofs that are never older than what it has seen before. */

@@ -188,7 +188,7 @@ test("identify members under other URLs by their ids", async (context) => {
 test("allow one change for the clock lead of a leader", () => {
   const cases = [[], [0n], [500n], [0n, 500n], [501n], [1n, 2n]];
   assert.deepEqual(
-    cases.map((timesMs) => isUnchangedSince(timesMs, 0)),
+    cases.map((timesMs) => isUnchangedSince(timesMs, 0, 500)),
     [true, true, true, true, false, false],
   );
 });

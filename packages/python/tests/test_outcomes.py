@@ -153,4 +153,4 @@ def test_identify_members_under_other_urls_by_id(first_member: int, expected: st
     [([], True), ([0], True), ([500], True), ([0, 500], True), ([501], False), ([1, 2], False)],
 )
 def test_allow_one_change_for_clock_lead_of_leader(offsets_ms: list[int], expected: bool) -> None:
-    assert is_unchanged_since([NOW_MS + offset for offset in offsets_ms], NOW_MS) == expected
+    assert is_unchanged_since([NOW_MS + offset for offset in offsets_ms], NOW_MS, 500) == expected

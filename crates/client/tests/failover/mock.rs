@@ -244,7 +244,9 @@ impl Operator {
         }
         let body: RequestBody = decode(request.get_body()).unwrap();
         let outcome = match body.operations[0] {
-            Operation::Release { receipt } if receipt.version == RECEIPT_VERSION => {
+            Operation::Release { receipt } | Operation::Cancel { receipt }
+                if receipt.version == RECEIPT_VERSION =>
+            {
                 Outcome::Committed
             }
             _ => Outcome::VersionConflict,

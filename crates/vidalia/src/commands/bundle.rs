@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
+use tokio::time::Instant;
 use vidalia_book::{Amount, get_issue_unit, parse_terms};
 use vidalia_cli::{
     failure::{CommandResult, UsageError},
@@ -152,13 +153,26 @@ pub async fn split_receipt(arguments: SplitArguments, output: Output) -> Command
 }
 
 pub async fn submit_bundle(arguments: BundleArguments, output: Output) -> CommandResult {
+    let started_at = Instant::now();
     let session = arguments.signer.open_session()?;
     let ids = Vec::from_iter(arguments.steps.iter().map(|step| step.receipt));
     let proofs = session
         .client
         .fetch_proofs(&ids, ProofTarget::get_current())
         .await?;
+    let pledges = Vec::from_iter(
+        (arguments.steps.iter().zip(&proofs))
+            .filter(|(step, _)| matches!(step.action, Action::Release | Action::Enforce))
+            .map(|(_, proof)| proof),
+    );
+    let versions = session.client.select_pledge_versions(&pledges, started_at);
     let mut records = BTreeMap::new();
+    for (proof, version) in pledges.iter().zip(versions.await?) {
+        records.entry(proof.receipt.id).or_insert(Receipt {
+            version,
+            ..proof.receipt
+        });
+    }
     let (mut operations, mut parts) = (Vec::new(), Vec::new());
     for (step, proof) in arguments.steps.iter().zip(proofs) {
         let record = records.entry(step.receipt).or_insert(proof.receipt);

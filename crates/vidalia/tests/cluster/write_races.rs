@@ -7,12 +7,18 @@ use axum::{
     body::Bytes,
     http::{Method, Uri},
 };
+use futures_util::future::try_join_all;
 use serde_json::Value;
-use tokio::{runtime::Handle, sync::watch, task::block_in_place};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    task::{block_in_place, spawn_blocking},
+};
 use vidalia_client::{Client, ClientOptions, ProofTarget, SubmitError, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, OperatorId, Outcome, ReceiptId, VersionedReceipt,
+    api::RegistryFile,
 };
 
 use crate::{
@@ -55,9 +61,8 @@ async fn fetch_pledgee(client: &Client, id: ReceiptId) -> Option<AccountId> {
     proof.receipt.pledgee
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a release with a delayed read ends a later pledge")]
-async fn keep_pledge_that_is_newer_than_a_release_with_a_delayed_read() {
+/// Replaces the pledge of receipt 1 while the first calls of `end_pledge` to its registry are delayed.
+async fn check_delayed_read(end_pledge: impl AsyncFnOnce(&TestCluster, RegistryFile)) {
     let cluster = TestCluster::start().await;
     let (client, id) = (cluster.create_client(), ReceiptId(1));
     commit_operation(&client, AccountId(1), id, build_pledge).await;
@@ -74,10 +79,6 @@ async fn keep_pledge_that_is_newer_than_a_release_with_a_delayed_read() {
         };
         operator.api_url = start_server(Router::new().fallback(delay_call)).await;
     }
-    let delayed_client = (Client::from_registry(&registry).unwrap()).with_options(ClientOptions {
-        read_timeout: TIMEOUT,
-        ..ClientOptions::default()
-    });
     let replace_pledge = async {
         has_call.subscribe().wait_for(|value| *value).await.unwrap();
         commit_operation(&client, BANK, id, build_release).await;
@@ -93,26 +94,58 @@ async fn keep_pledge_that_is_newer_than_a_release_with_a_delayed_read() {
         }
         is_open.send_replace(true);
     };
-    let key = derive_test_account_key(BANK);
-    let release = delayed_client.write_receipt(&key, BANK, id, build_release);
-    let (result, ()) = tokio::join!(release, replace_pledge);
-    assert_eq!(
-        fetch_pledgee(&client, id).await,
-        Some(BANK),
-        "known issue: a release with a delayed read ends a later pledge: {result:?}"
-    );
+    tokio::join!(end_pledge(&cluster, registry), replace_pledge);
+    assert_eq!(fetch_pledgee(&client, id).await, Some(BANK));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the retry of a release ends a later pledge")]
-async fn keep_pledge_that_commits_just_after_a_release_began() {
-    let cluster = TestCluster::start().await;
-    let (client, key) = (cluster.create_client(), derive_test_account_key(BANK));
-    // The bug needs a pledge within 500 ms, which a loaded machine can miss for one receipt.
-    for index in 10..30 {
+async fn keep_pledge_that_is_newer_than_a_release_with_a_delayed_read() {
+    check_delayed_read(async |_, registry| {
+        let client = (Client::from_registry(&registry).unwrap()).with_options(ClientOptions {
+            read_timeout: TIMEOUT,
+            ..ClientOptions::default()
+        });
+        let key = derive_test_account_key(BANK);
+        let release = client.write_receipt(&key, BANK, ReceiptId(1), build_release);
+        assert_eq!(
+            release.await.unwrap().result.outcome,
+            Outcome::VersionConflict
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_pledge_that_is_newer_than_a_bundle_with_a_delayed_read() {
+    check_delayed_read(async |cluster, registry| {
+        let (workspace, text) = (&cluster.workspace, serde_json::to_vec(&registry).unwrap());
+        std::fs::write(workspace.get_path("delayed.json"), text).unwrap();
+        workspace.check_command("devnet-key --directory net --account 7 --output key", 0);
+        let mut command =
+            workspace.build_command("bundle enforce:1 --registry delayed.json --key key --json");
+        let output = spawn_blocking(move || command.output().unwrap())
+            .await
+            .unwrap();
+        let json: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(json["outcome"], "version_conflict", "{json}");
+    })
+    .await;
+}
+
+/// Commits a pledge of each of 20 receipts just after its release through `registry` began, and returns
+/// the number that those releases ended. A loaded machine can miss the race for one receipt.
+async fn count_ended_pledges(cluster: &TestCluster, registry: &RegistryFile) -> usize {
+    let check_receipt = |client: Client, bank_client: Client, index: u32| async move {
+        tokio::time::sleep(Duration::from_millis(700) * (index - 10)).await;
         let (borrower, id) = (AccountId(index), ReceiptId(index.into()));
         commit_operation(&client, borrower, id, build_pledge).await;
-        commit_operation(&client, BANK, id, build_release).await;
+        let release_first_pledge = |receipt| {
+            build_release(VersionedReceipt {
+                version: 1,
+                ..receipt
+            })
+        };
+        commit_operation(&client, BANK, id, release_first_pledge).await;
         commit_operation(&client, borrower, id, build_transfer).await;
         assert_eq!(fetch_pledgee(&client, id).await, None);
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -123,14 +156,45 @@ async fn keep_pledge_that_commits_just_after_a_release_began() {
                 block_in_place(|| Handle::current().block_on(pledge));
             }
         };
-        let release = client.write_observed_receipt(&key, BANK, id, build_release, commit_pledge);
-        let outcome = release.await.unwrap().result.outcome;
-        assert_eq!(
-            fetch_pledgee(&client, id).await,
-            Some(BANK),
-            "known issue: the retry of a release ends a later pledge: receipt {id}, {outcome:?}"
-        );
-    }
+        let key = derive_test_account_key(BANK);
+        let release =
+            bank_client.write_observed_receipt(&key, BANK, id, build_release, commit_pledge);
+        release.await.unwrap();
+        usize::from(fetch_pledgee(&client, id).await != Some(BANK))
+    };
+    let (client, bank_client) = (
+        cluster.create_client(),
+        Client::from_registry(registry).unwrap(),
+    );
+    let spawn_check =
+        |index| tokio::spawn(check_receipt(client.clone(), bank_client.clone(), index));
+    let counts = try_join_all((10..30).map(spawn_check)).await.unwrap();
+    counts.into_iter().sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_pledge_that_commits_just_after_a_release_began() {
+    let cluster = TestCluster::start().await;
+    assert_eq!(count_ended_pledges(&cluster, &cluster.registry).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a release ends a backdated pledge")]
+async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
+    let cluster = TestCluster::start().await;
+    // To a client, this equals a leader whose clock is 700 ms behind the others.
+    let advance_status = |json: &mut Value| {
+        if let Some(unix_ms) = json.get_mut("unix_ms") {
+            *unix_ms = (get_unix_ms() + 700).into();
+        }
+    };
+    let mut registry = start_proxy(&cluster, |_, _| {}, advance_status).await;
+    registry.operators.truncate(1);
+    let ended_count = count_ended_pledges(&cluster, &registry).await;
+    assert_eq!(
+        ended_count, 0,
+        "known issue: a release ends a backdated pledge"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

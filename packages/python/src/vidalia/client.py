@@ -37,11 +37,11 @@ from vidalia.formats import (
     ReceiptProof,
     SiteProof,
 )
-from vidalia.freshness import FreshReader, ProofRoute, is_unchanged_since
+from vidalia.freshness import MAX_CLOCK_LEAD_MS, FreshReader, ProofRoute, is_unchanged_since
 from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
-from vidalia.operations import Operation, Pledge, Release, Transfer, VersionedReceipt
+from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.page_sizer import MAX_PAGE_BYTES, MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_collateral
@@ -58,7 +58,7 @@ from vidalia.submission import PageResult, Submission
 from vidalia.title import Title
 from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
-from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
+from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader, fetch_earlier_version
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
@@ -383,24 +383,32 @@ class Client:
         """Submits the operation that `build_operation` returns for the version of `receipt`.
 
         The version is first one operator's unproved statement. After a conflict it signs once more,
-        with the proved version, unless the receipt has changed since the call began.
+        with the proved version, unless the receipt has changed since the call began. A release or
+        an enforcement is signed only for a version that provably existed then.
         """
 
-        def submit_version(version: int) -> Acknowledgment:
-            operation = build_operation(VersionedReceipt(receipt, version))
+        def submit_operation(operation: Operation) -> Acknowledgment:
             return self.submit_request(self.sign_operations(key, [operation]))
 
-        started_at_ms = get_monotonic_ms()
+        started_at_ms, max_lead_ms = get_monotonic_ms(), MAX_CLOCK_LEAD_MS
         version = self._versions.fetch_version(U64_CODEC.parse_value(receipt, "receipt"))
+        operation = build_operation(VersionedReceipt(receipt, version))
+        if isinstance(operation, Release | Enforce):
+            earlier = fetch_earlier_version(self._pool, self.verifier, receipt, started_at_ms)
+            if earlier != version:
+                operation = build_operation(VersionedReceipt(receipt, earlier))
+            max_lead_ms = 0
         try:
-            return submit_version(version)
+            return submit_operation(operation)
         except RejectedError as error:
             if error.acknowledgment.result.outcome != "version_conflict":
                 raise
-            proved = self._find_unchanged_version(receipt, started_at_ms, error.acknowledgment)
+            proved = self._find_unchanged_version(
+                receipt, started_at_ms, error.acknowledgment, max_lead_ms
+            )
             if proved is None:
                 raise
-        return submit_version(proved)
+        return submit_operation(build_operation(VersionedReceipt(receipt, proved)))
 
     def transfer_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Transfer(versioned, to))
@@ -444,7 +452,7 @@ class Client:
         return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
 
     def _find_unchanged_version(
-        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
+        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment, max_lead_ms: int
     ) -> int | None:
         """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
         # Unlike the operators' time, this one includes a constant lead of the leader's clock.
@@ -457,7 +465,8 @@ class Client:
                 earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
                 if earlier.receipt.version == version:
                     return version
-            if is_unchanged_since(self._documents.fetch_change_times(receipt, period), unix_ms):
+            times_ms = self._documents.fetch_change_times(receipt, period)
+            if is_unchanged_since(times_ms, unix_ms, max_lead_ms):
                 return version
         return None
 

@@ -26,11 +26,11 @@ from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
 
-_MAX_CLOCK_LEAD_MS = 500
+MAX_CLOCK_LEAD_MS = 500
 """A committed block's timestamp is at most this far ahead of a correct clock."""
 _MAX_LATEST_AGE_PERIODS = 3
 """While periods are signed on time, the latest checkpoint is at most this many periods old."""
-_MAX_LIVE_READ_S = 5
+MAX_LIVE_READ_S = 5
 """With a correct clock and periods that are signed on time, a live read ends within this time."""
 
 
@@ -52,13 +52,13 @@ _LATEST_CHECKPOINT = ProofRoute(
 )
 
 
-def is_unchanged_since(change_times_ms: Sequence[int], unix_ms: int) -> bool:
+def is_unchanged_since(change_times_ms: Sequence[int], unix_ms: int, max_lead_ms: int) -> bool:
     """Returns whether the last of the ascending block times counts as before `unix_ms`.
 
-    A leader may date one change too late. Losing a role and gaining it again takes two.
+    A leader may date one change `max_lead_ms` too late. Losing and regaining a holding takes two.
     """
     *_, previous_ms, last_ms = 0, 0, *change_times_ms
-    return previous_ms <= unix_ms and last_ms <= unix_ms + _MAX_CLOCK_LEAD_MS
+    return previous_ms <= unix_ms and last_ms <= unix_ms + max_lead_ms
 
 
 class FreshReader:
@@ -104,7 +104,7 @@ class FreshReader:
         if after is None:
             device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
             lead_ms = self._floor.check_lead()
-            timestamp_ms = max(later_ms, device_ms + lead_ms) + _MAX_CLOCK_LEAD_MS
+            timestamp_ms = max(later_ms, device_ms + lead_ms) + MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
@@ -195,13 +195,13 @@ class FreshReader:
         try:
             try:
                 return self._pool.run_exchange(
-                    replace(exchange, timeout_s=min(timeout_s, _MAX_LIVE_READ_S))
+                    replace(exchange, timeout_s=min(timeout_s, MAX_LIVE_READ_S))
                 )
             except UnavailableError:
                 lead_s = -self._clock.check_offset() / 1_000
-                if timeout_s <= max(lead_s, _MAX_LIVE_READ_S):
+                if timeout_s <= max(lead_s, MAX_LIVE_READ_S):
                     raise
-            remaining_s = timeout_s - _MAX_LIVE_READ_S
+            remaining_s = timeout_s - MAX_LIVE_READ_S
             return self._pool.run_exchange(replace(exchange, ready_in_s=0, timeout_s=remaining_s))
         except UnavailableError as error:
             offset_ms = self._clock.offset_ms

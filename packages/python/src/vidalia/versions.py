@@ -1,14 +1,49 @@
-"""The versions of receipts, as one operator states them."""
+"""The versions of receipts, as one operator states them or as they were before a call."""
 
 from collections.abc import Sequence
 
 from vidalia.batcher import Batcher
-from vidalia.codec import U32_CODEC, parse_struct, raise_malformed
-from vidalia.failover.driver import Exchange, OperatorPool
-from vidalia.formats import Receipt
+from vidalia.codec import U32_CODEC, parse_struct, raise_malformed, require_object
+from vidalia.errors import RefusedError, UnavailableError
+from vidalia.expectation import get_period
+from vidalia.failover.driver import Exchange, OperatorPool, get_monotonic_ms
+from vidalia.formats import Checkpoint, Receipt
+from vidalia.freshness import MAX_CLOCK_LEAD_MS, MAX_LIVE_READ_S
 from vidalia.json_text import get_field, parse_bulk_json
+from vidalia.verifier import Verifier
 
 MAX_PAGE_RECEIPTS = 1_000
+_UNPLEDGED_VERSION = 2**32 - 1
+"""No pledge gives a receipt this version, so the ledger rejects a release that names it."""
+
+
+def fetch_earlier_version(
+    pool: OperatorPool, verifier: Verifier, receipt: int, monotonic_ms: int
+) -> int:
+    """Returns the proved version of some seconds before `monotonic_ms`, or `_UNPLEDGED_VERSION`."""
+
+    def accept_checkpoint(response: object, _: str) -> int:
+        stated = parse_struct(Checkpoint, require_object(response), "checkpoint").period
+        return verifier.verify_checkpoint(require_object(response), period=stated).period
+
+    def accept_proof(response: object, _: str) -> int:
+        document = require_object(response)
+        proof = verifier.verify_receipt_proof(document, receipt=receipt, period=period)
+        return proof.receipt.version
+
+    timeout_s = min(pool.timeout_s, MAX_LIVE_READ_S)
+    try:
+        path = "/v1/checkpoints/latest"
+        latest = pool.run_exchange(
+            Exchange(path, accept_checkpoint, traffic="checkpoint", timeout_s=timeout_s)
+        )
+        period = latest - get_period(get_monotonic_ms() - monotonic_ms + MAX_CLOCK_LEAD_MS) - 1
+        path = f"/v1/receipts/{receipt}/proof?period={period}"
+        return pool.run_exchange(
+            Exchange(path, accept_proof, traffic="proof", period=period, timeout_s=timeout_s)
+        )
+    except (RefusedError, UnavailableError):
+        return _UNPLEDGED_VERSION
 
 
 class VersionReader:
