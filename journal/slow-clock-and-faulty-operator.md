@@ -27,10 +27,14 @@ operator still gets proofs.
 
 A client that reads live proofs makes `f + 1` status calls a minute, and `n - f` with a slow clock.
 
-## Still open
+## Writes
 
-A write takes no such bound. If the first operator that it asks confirms the device's wrong clock, the
-request gets a wrong expiry, honest operators refuse it, and the outcome is unknown. That answer is not
-false, but a write should succeed with a wrong clock and one faulty operator. No fix was tried.
-`commit_write_although_the_first_operator_confirms_a_wrong_clock` in `crates/vidalia/tests/cluster/write_races.rs`
-is expected to fail with a clock that is 60 s slow. The same write commits if that operator is honest.
+One operator's `Date` or status could also confirm the wrong clock before a write. The request then got a wrong
+expiry, and its outcome was unknown. Signing again after the refusal is unsafe with a fast clock, so all three
+clients now measure the offset with `f + 1` operators before their first signature and after each step of the clock.
+One operator only renews a measurement.
+
+Tests: `commit_write_although_the_first_operator_confirms_a_wrong_clock` in `crates/vidalia/tests/cluster/write_races.rs`,
+and `test_ignore_minority_that_confirms_wrong_clock` with its twin in JavaScript.
+
+Cost: the first write of a client takes `f + 1` status calls and one more round trip, or 3 s more if it reaches fewer operators.

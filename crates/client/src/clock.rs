@@ -7,15 +7,18 @@ use std::{fmt, ops::RangeInclusive, time::Duration};
 
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::time::Instant;
+
+use crate::operator_time::has_clock_stepped;
 
 /// A reported time confirms a clock if it is ahead of it by this much. An HTTP date is rounded down
 /// to a second, and arrives later.
 const CONFIRMING_LEAD_MS: RangeInclusive<i64> = -2_000..=500;
 /// Largest difference between the offsets of operators that agree.
 const MAX_SPREAD_MS: u64 = 1_000;
-/// Time after which an offset must be confirmed again. A larger step of the clock also ends it.
+/// Time after which an offset must be confirmed again.
 const OFFSET_LIFETIME_MS: u64 = 10_000;
-/// Longest duration of each of the two reads of a measurement.
+/// Longest duration of a measurement.
 pub(crate) const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The operators' time minus the device's time, in milliseconds.
@@ -68,29 +71,44 @@ pub(crate) fn find_agreed_offset(
         .map(|(_, largest)| largest)
 }
 
-/// The last measured offset, and the device's time at which it was last confirmed.
 #[derive(Default)]
-pub(crate) struct OffsetCache(Mutex<(ClockOffset, Option<u64>)>);
+struct OffsetState {
+    offset: ClockOffset,
+    /// The device's two clocks at the measurement.
+    measured_at: Option<(Instant, u64)>,
+    /// The device's time at the last confirmation.
+    confirmed_at_ms: Option<u64>,
+}
+
+/// The last measured offset.
+#[derive(Default)]
+pub(crate) struct OffsetCache(Mutex<OffsetState>);
 
 impl OffsetCache {
     pub fn get_last_offset(&self) -> ClockOffset {
-        self.0.lock().0
+        self.0.lock().offset
     }
 
     pub fn get_confirmed_offset(&self, device_ms: u64) -> Option<ClockOffset> {
-        let (offset, confirmed_at_ms) = *self.0.lock();
-        (confirmed_at_ms?.abs_diff(device_ms) <= OFFSET_LIFETIME_MS).then_some(offset)
+        let state = self.0.lock();
+        (!has_clock_stepped(state.measured_at?, device_ms)
+            && state.confirmed_at_ms?.abs_diff(device_ms) <= OFFSET_LIFETIME_MS)
+            .then_some(state.offset)
     }
 
     pub fn set_offset(&self, offset: ClockOffset, device_ms: u64) {
-        *self.0.lock() = (offset, Some(device_ms));
+        *self.0.lock() = OffsetState {
+            offset,
+            measured_at: Some((Instant::now(), device_ms)),
+            confirmed_at_ms: Some(device_ms),
+        };
     }
 
-    /// One operator can confirm the offset or cause a measurement, but not change it.
+    /// One operator can confirm a measured offset or cause a measurement, but not replace one.
     pub fn record_operator_time(&self, operator_ms: u64, device_ms: u64) {
-        let (offset, confirmed_at_ms) = &mut *self.0.lock();
+        let mut state = self.0.lock();
         let sample = ClockOffset::from_times(operator_ms, device_ms);
-        *confirmed_at_ms = offset.is_confirmed_by(sample).then_some(device_ms);
+        state.confirmed_at_ms = state.offset.is_confirmed_by(sample).then_some(device_ms);
     }
 }
 
@@ -108,13 +126,18 @@ mod tests {
         assert_eq!(find(&[0, 0, 5_000, 5_900, 5_100]), Some(ClockOffset(5_900)));
     }
 
-    #[test]
-    fn require_new_confirmation_after_clock_step() {
+    #[tokio::test(start_paused = true)]
+    async fn require_new_confirmation_after_clock_step() {
         let cache = OffsetCache::default();
+        cache.record_operator_time(100_000, 100_000);
+        assert_eq!(cache.get_confirmed_offset(100_000), None);
+        cache.set_offset(ClockOffset(0), 100_000);
         cache.record_operator_time(125_000, 100_000);
         assert_eq!(cache.get_confirmed_offset(100_000), None);
         cache.record_operator_time(99_000, 100_000);
-        let offsets = [89_000, 101_000, 111_000].map(|time| cache.get_confirmed_offset(time));
+        let offsets = [99_000, 100_000, 101_000].map(|time| cache.get_confirmed_offset(time));
         assert_eq!(offsets, [None, Some(ClockOffset(0)), None]);
+        tokio::time::advance(Duration::from_secs(11)).await;
+        assert_eq!(cache.get_confirmed_offset(111_000), None);
     }
 }

@@ -117,20 +117,13 @@ impl Client {
     }
 
     async fn measure_clock_offset(&self) -> Option<ClockOffset> {
-        let take_sample = |body: &[u8]| {
-            let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
-            Ok(ClockOffset::from_times(time.unix_ms, self.get_device_ms()))
-        };
-        let first = self.run_read(Read::from_path(STATUS_PATH), |_, body| take_sample(body));
-        let first = timeout(MEASUREMENT_TIMEOUT, first).await.ok()?.ok()?;
-        if ClockOffset(0).is_confirmed_by(first) {
-            return Some(ClockOffset(0));
-        }
         let mut samples = BTreeMap::new();
         let agreed = self.run_read(
             Read::from_path(STATUS_PATH).with_agreement(),
             |operator, body| {
-                samples.insert(operator, take_sample(body)?);
+                let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+                let sample = ClockOffset::from_times(time.unix_ms, self.get_device_ms());
+                samples.insert(operator, sample);
                 find_agreed_offset(
                     samples.values().copied().collect(),
                     self.get_agreement_count(),
@@ -138,7 +131,11 @@ impl Client {
                 .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
             },
         );
-        let agreed = timeout(MEASUREMENT_TIMEOUT, agreed).await.ok()?.ok()?;
+        let Ok(Ok(agreed)) = timeout(MEASUREMENT_TIMEOUT, agreed).await else {
+            // A client that reaches few operators must not wait before each signature.
+            let last = self.get_clock_offset();
+            return (samples.values().any(|sample| last.is_confirmed_by(*sample))).then_some(last);
+        };
         Some(match ClockOffset(0).is_confirmed_by(agreed) {
             true => ClockOffset(0),
             false => agreed,

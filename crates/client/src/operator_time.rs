@@ -8,8 +8,13 @@ use vidalia_types::get_quorum;
 
 /// Time after which a floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(60);
-/// A larger difference between the device's two clocks is a step or a suspension, which ends a floor.
+/// A larger difference between the device's two clocks is a step or a suspension.
 const MAX_DRIFT_MS: u64 = 500;
+
+/// Returns whether the device's clock, now at `device_ms`, has stepped since it was `earlier_ms` at `instant`.
+pub(crate) fn has_clock_stepped((instant, earlier_ms): (Instant, u64), device_ms: u64) -> bool {
+    (earlier_ms + instant.elapsed().as_millis() as u64).abs_diff(device_ms) > MAX_DRIFT_MS
+}
 
 /// The times that the clocks of some operators had reached at one instant.
 pub(crate) struct TimeSamples {
@@ -62,9 +67,9 @@ impl FloorCache {
         let floor = (*self.floor.lock())?;
         let elapsed = floor.instant.elapsed();
         let elapsed_ms = elapsed.as_millis() as u64;
-        let drift_ms = (floor.device_ms + elapsed_ms).abs_diff(device_ms);
-        (elapsed < FLOOR_LIFETIME && drift_ms <= MAX_DRIFT_MS)
-            .then(|| floor.operator_ms.saturating_add(elapsed_ms))
+        (elapsed < FLOOR_LIFETIME
+            && !has_clock_stepped((floor.instant, floor.device_ms), device_ms))
+        .then(|| floor.operator_ms.saturating_add(elapsed_ms))
     }
 
     pub fn set_floor(&self, floor: TimeFloor) {

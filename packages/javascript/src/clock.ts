@@ -6,13 +6,14 @@
 import { U64 } from "./codec.js";
 import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
 import { getField } from "./json.js";
+import { MAX_DRIFT_MS } from "./time-floor.js";
 
 /** A reported time confirms a clock within these bounds. An HTTP date is rounded down to 1 s. */
 const MAX_CONFIRMING_LAG_MS = 2_000;
 const MAX_CONFIRMING_LEAD_MS = 500;
 /** Largest difference between the offsets of operators that agree. */
 const MAX_SPREAD_MS = 1_000;
-/** Time after which an offset must be confirmed again. A larger step of the clock also ends it. */
+/** Time after which an offset must be confirmed again. */
 const OFFSET_LIFETIME_MS = 10_000;
 const STATUS_READ = { path: "/v1/status", timeoutMs: 3_000 };
 
@@ -31,6 +32,8 @@ export class DeviceClock {
   /** The operators' time minus the device's time, as last measured. */
   offsetMs = 0;
   #confirmedAtMs = -Infinity;
+  /** The device's time minus its monotonic time, at the last measurement. */
+  #originMs = -Infinity;
   #measurement: Promise<void> | undefined;
   readonly #pool: OperatorPool;
 
@@ -41,7 +44,7 @@ export class DeviceClock {
     this.#pool = pool;
   }
 
-  /** One operator can confirm the offset or cause a measurement, but not change it. */
+  /** One operator can confirm a measured offset or cause a measurement, but not replace one. */
   recordOperatorTime(operatorMs: number): void {
     const nowMs = this.getTimeMs();
     this.#confirmedAtMs = isConfirmedBy(this.offsetMs, operatorMs - nowMs) ? nowMs : -Infinity;
@@ -49,7 +52,9 @@ export class DeviceClock {
 
   /** Returns `offsetMs`, which is measured first unless a recent response has confirmed it. */
   async checkOffset(): Promise<number> {
-    if (Math.abs(this.getTimeMs() - this.#confirmedAtMs) > OFFSET_LIFETIME_MS) {
+    const nowMs = this.getTimeMs();
+    const hasStepped = Math.abs(nowMs - getMonotonicMs() - this.#originMs) > MAX_DRIFT_MS;
+    if (hasStepped || nowMs - this.#confirmedAtMs > OFFSET_LIFETIME_MS) {
       this.#measurement ??= this.#updateOffset().finally(() => (this.#measurement = undefined));
       await this.#measurement;
     }
@@ -71,23 +76,23 @@ export class DeviceClock {
   }
 
   async #updateOffset(): Promise<void> {
+    const samples = new Map<string, number>();
     try {
-      const acceptResponse = (response: unknown) => this.#takeSample(response);
-      let offsetMs = await this.#pool.runExchange({ ...STATUS_READ, acceptResponse });
-      if (!isConfirmedBy(0, offsetMs)) offsetMs = await this.#fetchAgreedOffset();
+      const offsetMs = await this.#fetchAgreedOffset(samples);
       this.offsetMs = isConfirmedBy(0, offsetMs) ? 0 : offsetMs;
-      this.#confirmedAtMs = this.getTimeMs();
     } catch {
-      // Too few operators answered, so the last offset stays.
+      // The last offset stays. A client that reaches few operators must not wait before each signature.
+      if (![...samples.values()].some((sampleMs) => isConfirmedBy(this.offsetMs, sampleMs))) return;
     }
+    this.#confirmedAtMs = this.getTimeMs();
+    this.#originMs = this.#confirmedAtMs - getMonotonicMs();
   }
 
   #takeSample(status: unknown): number {
     return Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms")) - this.getTimeMs();
   }
 
-  #fetchAgreedOffset(): Promise<number> {
-    const samples = new Map<string, number>();
+  #fetchAgreedOffset(samples: Map<string, number>): Promise<number> {
     const acceptResponse = (response: unknown, apiUrl: string) => {
       const offsets = [...samples.set(apiUrl, this.#takeSample(response)).values()];
       const isAgreed = (largest: number) =>

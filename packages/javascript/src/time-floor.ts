@@ -6,7 +6,7 @@ import { getField } from "./json.js";
 
 const LIFETIME_MS = 60_000;
 /** A larger change between the device's two clocks is a step or a suspension. */
-const MAX_DRIFT_MS = 500;
+export const MAX_DRIFT_MS = 500;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
 const TIMEOUT_MS = 3_000;
 

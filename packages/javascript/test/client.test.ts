@@ -152,6 +152,24 @@ test("date a request by the time on which operators agree", async (context) => {
   }
 });
 
+test("ignore a minority that confirms a wrong clock", async (context) => {
+  const info = { "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`) };
+  // The first operator that is asked for the time is the faulty one.
+  let faultyIndex: number | undefined;
+  const operators = [0, 1, 2, 3].map((index) =>
+    routeByPath({
+      ...info,
+      "/v1/status": () => [
+        200,
+        `{"unix_ms":${(faultyIndex ??= index) === index ? NOW_MS - 60_000 : NOW_MS}}`,
+      ],
+    }),
+  );
+  const client = await createClient(context, operators, 20_000, -60_000);
+  const { encoding } = await client.signOperations(AccountKey.parseFile(REQUEST.key_file), []);
+  assert.equal(Buffer.from(encoding, "hex").readBigUInt64LE(102), BigInt(NOW_MS + 20_000));
+});
+
 test("sign the same bytes through an external signer as with a key", async (context) => {
   const { privateKey } = generateKeyPairSync("ed25519");
   const seed = Buffer.from(privateKey.export({ format: "jwk" }).d ?? "", "base64url");

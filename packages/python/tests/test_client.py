@@ -3,6 +3,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from threading import Thread
 from types import SimpleNamespace
 from typing import Any
@@ -144,6 +145,21 @@ def test_date_request_by_agreed_time(create_client: ClientFactory, clock_error_m
     client = create_client(*operators, clock_error_ms=clock_error_ms)
     encoding = client.sign_operations(AccountKey(1, bytes(32)), []).encoding
     assert int.from_bytes(encoding[102:110], "little") == NOW_MS + 20_000
+
+
+def test_ignore_minority_that_confirms_wrong_clock(create_client: ClientFactory) -> None:
+    asked_indexes: list[int] = []
+
+    def answer_call(index: int, url: str, _body: bytes) -> tuple[int, str]:
+        if url == "/v1/info":
+            return 200, json.dumps({"registry_id": "01" * 32})
+        # The first operator that is asked for the time is the faulty one.
+        asked_indexes.append(index)
+        return 200, json.dumps({"unix_ms": NOW_MS - 60_000 * (index == asked_indexes[0])})
+
+    operators = [partial(answer_call, index) for index in range(4)]
+    client = create_client(*operators, clock_error_ms=-60_000)
+    assert client.sign_operations(AccountKey(1, bytes(32)), []).expires_at_ms == NOW_MS + 20_000
 
 
 def test_sign_same_bytes_through_external_signer(create_client: ClientFactory) -> None:

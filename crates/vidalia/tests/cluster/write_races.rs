@@ -14,7 +14,7 @@ use tokio::{
     sync::watch,
     task::{block_in_place, spawn_blocking},
 };
-use vidalia_client::{Client, ClientOptions, ProofTarget, SubmitError, get_unix_ms};
+use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, OperatorId, Outcome, ReceiptId, VersionedReceipt,
@@ -198,7 +198,6 @@ async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: one operator confirms a wrong clock")]
 async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
     const CLOCK_LAG_MS: u64 = 60_000;
     let cluster = TestCluster::start().await;
@@ -220,14 +219,6 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
     // On a loaded machine, a hedge to an honest operator can win one measurement.
     for index in 10..30 {
         let (holder, id) = (AccountId(index), ReceiptId(index.into()));
-        let (client, key) = (create_client(&registry), derive_test_account_key(holder));
-        match client.write_receipt(&key, holder, id, build_transfer).await {
-            Err(error @ SubmitError::Unknown { expires_at_ms, .. })
-                if expires_at_ms + CLOCK_LAG_MS / 2 < get_unix_ms() =>
-            {
-                panic!("known issue: one operator confirms a wrong clock: {error}")
-            }
-            result => assert_eq!(result.unwrap().result.outcome, Outcome::Committed),
-        }
+        commit_operation(&create_client(&registry), holder, id, build_transfer).await;
     }
 }

@@ -5,20 +5,20 @@ It never lowers the period that a live read requires.
 
 import math
 from collections.abc import Callable
-from contextlib import suppress
 from threading import Lock
 
 from vidalia.codec import U64_CODEC
 from vidalia.errors import RefusedError, UnavailableError
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
 from vidalia.json_text import get_field
+from vidalia.time_floor import MAX_DRIFT_MS
 
 _CONFIRMING_LEAD_MS = range(-2_000, 501)
 """A reported time confirms a clock that it leads by this. An HTTP date is rounded down to 1 s."""
 _MAX_SPREAD_MS = 1_000
 """Largest difference between the offsets of operators that agree."""
 _OFFSET_LIFETIME_MS = 10_000
-"""Time after which an offset must be confirmed again. A larger step of the clock also ends it."""
+"""Time after which an offset must be confirmed again."""
 _STATUS_PATH = "/v1/status"
 _STATUS_TIMEOUT_S = 3
 
@@ -36,24 +36,26 @@ class DeviceClock:
         """The operators' time minus the device's time, as last measured."""
         self._pool = pool
         self._confirmed_at_ms = -math.inf
+        self._origin_ms = -math.inf
+        """The device's time minus its monotonic time, at the last measurement."""
         self._measurement_lock = Lock()
         self._measurement_count = 0
 
     def record_operator_time(self, operator_ms: int) -> None:
-        """One operator can confirm the offset or cause a measurement, but not change it."""
+        """One operator can confirm a measured offset or cause a measurement, but not set it."""
         now_ms = self.get_time_ms()
         is_confirmed = operator_ms - now_ms - self.offset_ms in _CONFIRMING_LEAD_MS
         self._confirmed_at_ms = now_ms if is_confirmed else -math.inf
 
     def check_offset(self) -> int:
         """Returns `offset_ms`, which is measured unless a recent response has confirmed it."""
-        previous_count = self._measurement_count
-        if abs(self.get_time_ms() - self._confirmed_at_ms) > _OFFSET_LIFETIME_MS:
+        previous_count, now_ms = self._measurement_count, self.get_time_ms()
+        has_stepped = abs(now_ms - get_monotonic_ms() - self._origin_ms) > MAX_DRIFT_MS
+        if has_stepped or now_ms - self._confirmed_at_ms > _OFFSET_LIFETIME_MS:
             with self._measurement_lock:
                 # Concurrent calls share one measurement. If it fails, the last offset stays.
                 if self._measurement_count == previous_count:
-                    with suppress(RefusedError, UnavailableError):
-                        self._update_offset()
+                    self._update_offset()
                     self._measurement_count += 1
         return self.offset_ms
 
@@ -73,21 +75,23 @@ class DeviceClock:
         )
 
     def _update_offset(self) -> None:
-        exchange = Exchange(_STATUS_PATH, self._take_sample, timeout_s=_STATUS_TIMEOUT_S)
-        offset_ms = self._pool.run_exchange(exchange)
-        if offset_ms not in _CONFIRMING_LEAD_MS:
-            offset_ms = self._fetch_agreed_offset()
-        self.offset_ms = 0 if offset_ms in _CONFIRMING_LEAD_MS else offset_ms
+        samples: dict[str, int] = {}
+        try:
+            offset_ms = self._fetch_agreed_offset(samples)
+            self.offset_ms = 0 if offset_ms in _CONFIRMING_LEAD_MS else offset_ms
+        except (RefusedError, UnavailableError):
+            # A client that reaches few operators must not wait before each signature.
+            if not any(item - self.offset_ms in _CONFIRMING_LEAD_MS for item in samples.values()):
+                return
         self._confirmed_at_ms = self.get_time_ms()
+        self._origin_ms = self._confirmed_at_ms - get_monotonic_ms()
 
-    def _take_sample(self, status: object, _api_url: str) -> int:
+    def _take_sample(self, status: object) -> int:
         return U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms") - self.get_time_ms()
 
-    def _fetch_agreed_offset(self) -> int:
-        samples: dict[str, int] = {}
-
+    def _fetch_agreed_offset(self, samples: dict[str, int]) -> int:
         def accept_response(status: object, api_url: str) -> int:
-            samples[api_url] = self._take_sample(status, api_url)
+            samples[api_url] = self._take_sample(status)
             for largest in samples.values():
                 count = sum(0 <= largest - other <= _MAX_SPREAD_MS for other in samples.values())
                 if count >= self._pool.agreement_count:

@@ -11,7 +11,7 @@ from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, ge
 from vidalia.json_text import get_field
 
 _LIFETIME_MS = 60_000
-_MAX_DRIFT_MS = 500
+MAX_DRIFT_MS = 500
 """A larger change between the device's two clocks is a step or a suspension."""
 _MAX_PLAUSIBLE_LEAD_MS = 200
 _TIMEOUT_S = 3
@@ -30,7 +30,7 @@ class TimeFloor:
             now_ms = get_monotonic_ms()
             origin_ms = self._get_time_ms() - now_ms
             is_valid = (
-                now_ms < self._expires_at_ms and abs(origin_ms - self._origin_ms) <= _MAX_DRIFT_MS
+                now_ms < self._expires_at_ms and abs(origin_ms - self._origin_ms) <= MAX_DRIFT_MS
             )
             # Concurrent calls share one measurement, also a failed one.
             if not is_valid and self._measurement_count == previous_count:
