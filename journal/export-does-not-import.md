@@ -12,3 +12,14 @@ Found by a model that tested the clerk's commands.
   and stops.
 - **Test:** `import_exported_parts_and_pledge_to_account_zero` in `crates/book/tests/files.rs`.
 - **Cost:** Parts after the first have new numbers in the other registry.
+
+## Equal parts in two files
+
+Found by a model that tested the clients.
+
+- **Symptom:** With two parts of 10 t in two files, both imports exited with 0 and only 10 t were issued.
+- **Cause:** Each file's first part got the number `N` and equal terms, so the second counted as issued before.
+- **Fix:** A row whose `terms` do not state its quantity gets the field `exported_receipt_id`. The second import
+  then stops, and one with both parts issues the rest.
+- **Test:** `distinguish_equal_parts_in_separate_files` in `crates/book/tests/files.rs`.
+- **Cost:** Rerunning a file with a part that an earlier release imported stops at that row instead of skipping it.

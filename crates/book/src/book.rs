@@ -130,7 +130,7 @@ impl BookParser<'_> {
         let pledgee = cells.parse_optional_cell("pledgee", parse_pledgee);
         let further_fields = self.parse_further_fields(cells);
         check_status(cells)?;
-        let entry = Entry {
+        let mut entry = Entry {
             receipt_number: receipt_number?,
             holder: holder?,
             pledgee: pledgee?,
@@ -141,6 +141,10 @@ impl BookParser<'_> {
             issue_date: issue_date?,
             further_fields: further_fields?,
         };
+        if let Some(id) = find_part_id(&entry, cells) {
+            // Otherwise an equal part in another file would count as issued before.
+            (entry.further_fields).insert("exported_receipt_id".to_owned(), id.to_string());
+        }
         cells.parse_cell("receipt_number", |_| entry.build_issuance(SiteId(0), 0))?;
         Some(entry)
     }
@@ -194,6 +198,17 @@ impl BookParser<'_> {
         fields.extend(included.filter_map(|(name, value)| Some((name, value?))));
         Some(fields)
     }
+}
+
+/// Returns the id of an exported row, unless its terms show that `entry` is the whole receipt.
+fn find_part_id(entry: &Entry, cells: &Cells) -> Option<u64> {
+    let fields = parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
+    let parse_issued_mass = || {
+        let unit = parse_unit(fields.get("unit")?).ok()?;
+        Mass::parse(fields.get("quantity")?, unit, entry.commodity).ok()
+    };
+    (parse_id(cells.get_cell("receipt_id")).ok())
+        .filter(|_| parse_issued_mass() != Some(entry.mass))
 }
 
 /// Returns the further fields in the `terms` cell of an export.

@@ -679,3 +679,15 @@ fn account_for_every_row_of_mutated_files() {
         );
     }
 }
+
+#[test]
+fn distinguish_equal_parts_in_separate_files() {
+    let build_terms = |tonnes: u32, id: u32| {
+        let terms = r#""{""quantity"":""20"",""unit"":""t""}""#;
+        let row = format!("{id},5,{terms},A-17,42,corn,2,{tonnes},t,2026-10-14,");
+        let entries = get_entries(parse(&format!("receipt_id,serial,terms,{HEADER}{row}")));
+        entries[0].build_issuance(SiteId(0), 0).unwrap().terms
+    };
+    assert_ne!(build_terms(10, 101), build_terms(10, 102));
+    assert_eq!(build_terms(20, 100), build_terms(20, 200));
+}

@@ -278,6 +278,10 @@ async fn ignore_cache_of_abandoned_chain() {
     let row = "\nLATER,7,corn,2,5,kg,2024-10-14";
     import_rows(workspace, row, "", 0);
     assert!(import_cached_rows(workspace, "NEW").1.0 == cache.0);
+    // One of version 2, which claims the same serials and no number, is rebuilt.
+    let earlier_cache = CacheBytes([&cache.0[..48], &[0; 4]].concat());
+    write_atomic_file(&directory, "key.issued", 2, &earlier_cache).unwrap();
+    assert!(import_cached_rows(workspace, "NEW").1.0 == cache.0);
     for (number, expected_count) in [("NEW", 0), ("LOST", 1)] {
         write_atomic_file(&directory, "key.issued", CACHE_VERSION, &lost_cache).unwrap();
         let (report, _) = import_cached_rows(workspace, number);
