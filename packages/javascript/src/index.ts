@@ -23,6 +23,7 @@ export {
   type Freshness,
   type Integer,
   MAX_CHECKPOINT_AGE_MS,
+  MAX_CLOCK_SKEW_MS,
   PERIOD_MS,
   getAgeMs,
   getPeriod,

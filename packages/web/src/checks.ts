@@ -4,6 +4,7 @@ import {
   type Client,
   type Expectation,
   MAX_CHECKPOINT_AGE_MS,
+  MAX_CLOCK_SKEW_MS,
   type ReceiptProof,
   VerifyError,
   listHoldings,
@@ -112,14 +113,16 @@ async function tryFetchSite(client: Client, proof: ReceiptProof): Promise<Proved
   return { site: site?.leaf, sitePeriod: site?.checkpoint.period };
 }
 
-/** Returns the period to require: the user's, or that of an old file, whose verdict names its time. */
+/**
+ * Returns the period to require: the user's, or else the file's unless it is in the future. The
+ * verdict judges its age, because the verifier has only the device's clock.
+ */
 function selectPeriod(period: Expectation["period"], file?: ProofFile): Expectation["period"] {
   const stated = (file?.outline.current ?? file?.outline.receipts ?? file?.outline)?.checkpoint
     ?.period;
-  const isOld =
-    Number.isSafeInteger(stated) &&
-    getCurrentAgeMs(BigInt(stated ?? 0)) > MAX_CHECKPOINT_AGE_MS / 2;
-  return period ?? (isOld ? stated : undefined);
+  const isPlausible =
+    Number.isSafeInteger(stated) && getCurrentAgeMs(BigInt(stated ?? 0)) >= -MAX_CLOCK_SKEW_MS;
+  return period ?? (isPlausible ? stated : undefined);
 }
 
 /** Only a live read excludes a period that was signed ahead of its time. */
@@ -142,7 +145,13 @@ async function checkReceipt(
   const expectation = { ...query.expectation, period };
   if (file ? file.outline.current : query.needsHistory) {
     const input = file?.text ?? (await client.fetchTitle(receipt, { period })).proof;
-    const title = verifier.verifyTitleProof(input, expectation, query.atMs);
+    // The client has checked the period of a fetched title against the operators' time.
+    const checkedPeriod = typeof input === "string" ? period : input.current.checkpoint.period;
+    const title = verifier.verifyTitleProof(
+      input,
+      { ...expectation, period: checkedPeriod },
+      query.atMs,
+    );
     recordIfLive(title.proof.current, period, file);
     return buildTitleView(title, await tryFetchSite(client, title.proof.current), query);
   }

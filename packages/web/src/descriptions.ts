@@ -176,14 +176,25 @@ export function listFacts(record: ProvedReceipt): Row[] {
   ];
 }
 
+/** Spells valid JSON as `JSON.stringify` does. A number that parsing would alter becomes a string. */
+function normalizeJson(text: string): string {
+  return text.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*|\s+/g, (token) => {
+    if (token.trim() === "") return "";
+    const normalized = JSON.stringify(JSON.parse(token));
+    return token.startsWith('"') || normalized === token ? normalized : `"${token}"`;
+  });
+}
+
 /** Returns the fields of the terms if they are a JSON object, or else their whole text. */
 export function listTerms(terms: Terms): Row[] {
   const bytes = Uint8Array.from(terms.text.match(/../g) ?? [], (pair) => parseInt(pair, 16));
   const text = new TextDecoder().decode(bytes);
   try {
-    const fields: unknown = JSON.parse(text);
-    // Parsing rounds large numbers and drops duplicate keys, so it must be reversible.
-    if (text.startsWith("{") && JSON.stringify(fields) === text.trimEnd()) {
+    JSON.parse(text); // Checks the syntax, on which `normalizeJson` relies.
+    const normalized = normalizeJson(text);
+    const fields: unknown = JSON.parse(normalized);
+    // Parsing drops duplicate keys, and sorts those that are integers.
+    if (normalized.startsWith("{") && JSON.stringify(fields).length === normalized.length) {
       return Object.entries(fields as object).map(([name, value]) => [
         name.replaceAll("_", " "),
         typeof value === "string" ? value : JSON.stringify(value),

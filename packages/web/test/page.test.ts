@@ -25,7 +25,8 @@ test("fetch a proof, show its content and withdraw the verdict after 30 s", asyn
     ["valid", "ACC-42-69", "ACC-7-77", "barley", "25401.2 kg"],
   );
   // The age grows with the elapsed time, although the clock of the page is fixed.
-  assert.ok(Number(Age?.replace(/ s$/, "")) <= (performance.now() - startedAtMs) / 1_000, Age);
+  const ageSeconds = Number(Age?.replace(/ s$/, ""));
+  assert.ok(0 <= ageSeconds && ageSeconds <= (performance.now() - startedAtMs) / 1_000, Age);
   await page.clock.setFixedTime(VECTORS.now_ms + 30_001);
   await page.getByText("No longer current").waitFor();
   await fillForm(page, { receipt: "9" });
@@ -185,7 +186,11 @@ test("verify a receipt without asking most operators for more than the time", as
   await page.locator("#verify").click();
   assert.equal((await readResult(page)).tone, "valid");
   assert.ok(calledIndexes.size <= 12, `${calledIndexes.size} operators were called`);
-  assert.ok(timeIndexes.size >= 34, `${timeIndexes.size} operators were asked for the time`);
+  // The time needs 34 operators, and a loaded machine adds hedges.
+  assert.ok(
+    34 <= timeIndexes.size && timeIndexes.size <= 34 + 50,
+    `${timeIndexes.size} operators were asked for the time`,
+  );
 });
 
 const skip = process.env.FIREFOX && "Playwright reports no download of Firefox";

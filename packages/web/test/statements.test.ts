@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Verifier } from "vidalia-client";
+import { type Terms, Verifier } from "vidalia-client";
 
 import type { Behavior } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
-import { formatTime, getPeriodEnd } from "../src/descriptions.js";
+import { formatTime, getPeriodEnd, listTerms } from "../src/descriptions.js";
 import { buildReceiptView } from "../src/views.js";
 import { fillForm, readResult } from "./browser.js";
 import {
@@ -191,4 +191,33 @@ test("name the cause of a damaged batch and of a time without a record", async (
   assert.match((await verifyAt("2099-01-01T00:00:01")).verdict ?? "", /is in the future/);
   await verifyAt("2020-01-01T00:00:01");
   assert.match(await page.locator("#result-detail").innerText(), /2027.*2027.*2020/);
+});
+
+test("read the fields of terms in any JSON spelling", () => {
+  const listFields = (text: string) =>
+    listTerms({ text: Buffer.from(text).toString("hex") } as Terms);
+  assert.deepEqual(
+    listFields(' {"receipt_number": "M\\u00fc 1",\n"quantity": 20.0, "7": 12345678901234567891}'),
+    [
+      ["7", "12345678901234567891"],
+      ["receipt number", "Mü 1"],
+      ["quantity", "20.0"],
+    ],
+  );
+  for (const text of ['{"a": "1", "\\u0061": "2"}', '{"a": 1 2}', '{"a": 01}', "[1]"])
+    assert.deepEqual(listFields(text), [["text", text]]);
+});
+
+test("verify a live title and a new file although the clock is slow", async (context) => {
+  const routes = { ...HONEST_ROUTES, "/v1/receipts/5/title": serveDocument("title") };
+  const { page } = await openPage(context, {
+    behaviors: listOperators(routes),
+    deviceMs: NOW_MS - 60_000,
+  });
+  await fillForm(page, { receipt: "5" });
+  await page.getByLabel("Also verify its history").evaluate((box: HTMLElement) => box.click());
+  await page.locator("#verify").click();
+  const { Holder, verdict } = await readResult(page);
+  assert.match(Holder ?? "", /^ACC-/, verdict);
+  assert.equal((await verifyFile(page, PROOF, { receipt: "2" })).Holder, "ACC-42-69");
 });
