@@ -11,8 +11,10 @@ same size.
 that an upload takes about 1 s. A request above that size is not hedged during its expected upload. On real
 operators, both packages then committed 2,000 transfers at each of 96, 192 and 384 kbit/s, in at most 64, 32 and 17 s.
 
-**Cost.** The first bulk call of a client needs two more round trips to reach full pages. Concurrent single
-submissions still start with full pages, which shrink only after a slow upload.
+Concurrent single submissions first kept full pages, and 330 KB of them at 200 kbit/s exceeded the body timeout.
+Their shared pages now start at 2 KB too.
 
-**Test.** `test_submit_through_slow_uplink` in packages/python/tests/test_bulk.py, and its twin in
-packages/javascript/test/bulk.test.ts.
+**Cost.** The first bulk call or burst of a client needs two more round trips to reach full pages.
+
+**Test.** `test_submit_through_slow_uplink` and `test_submit_concurrent_single_requests_through_slow_uplink` in
+packages/python/tests/test_bulk.py, and their twins in packages/javascript/test/bulk.test.ts.

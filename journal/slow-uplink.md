@@ -37,12 +37,19 @@ is. It now withholds the first such chain of a longer book, and makes the same c
 On a fast link, a large file takes about four more round trips. While a commit takes over 5 s, batches
 stay at 8 KiB; a first version stopped growing at 2.5 s, which a model that attacked the fix found.
 Hedged copies still share a slow link: the 10,000 rows took about 75 s at 768 kbit/s.
-`Client::submit_batch` does not adapt: its caller chooses the size.
 
-## Still open
+## The Rust library
 
-The Rust library sends a whole page, or all concurrent single submissions, at once. With mock operators that
-allow 10 s for a body, 87 requests of 300 KB in total at 200 kbit/s gave 87 unknown outcomes from `submit_batch`
-and 86 from concurrent `submit_request` calls. Sent three at a time, all were acknowledged in 12.8 s, within their
-lifetime of 20 s. No answer is false. No fix was tried. Both tests in `crates/client/tests/failover/slow_uplink.rs`
-are expected to fail. By reading, concurrent single submissions of the packages have the same limit.
+It sent a whole page, or all concurrent single submissions, at once. With mock operators that allow 10 s for a
+body, 87 requests of 300 KB in total at 200 kbit/s gave 87 unknown outcomes from `submit_batch` and 86 from
+concurrent `submit_request` calls.
+
+A client now has one [upload window](../docs/protocol/clients.md#bulk-work). It counts delivered bytes and not
+durations, so a silent operator cannot shrink it. The two cases take 15.5 and 13.6 s, of which the link needs 12 s
+and hedges the rest. A page does not end inside a chain of `import`, whose order needs one body.
+
+Tests: `crates/client/tests/failover/slow_uplink.rs`. `send_no_further_pages_after_the_timeout_of_a_batch` expected
+exactly 8 calls; the window holds some back, so it now expects at most 8 for four times as many requests.
+
+Cost: after 3 s without writes, the window restarts at 32 KiB and doubles with each round trip. While response heads
+take over 3 s, it stays small.

@@ -24,6 +24,7 @@ use crate::{
     membership::CommitteeCache,
     operator_time::FloorCache,
     transport::Transport,
+    upload_window::UploadWindow,
 };
 
 const INITIAL_WINDOW_PAGES: usize = 8;
@@ -64,6 +65,7 @@ pub(crate) struct Shared {
     pub signed_period: AtomicU64,
     /// Pages of one batch that may be in flight together.
     pub window_pages: AtomicUsize,
+    pub upload_window: UploadWindow,
     pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
@@ -103,6 +105,7 @@ impl Client {
             driver: Driver::new(transport),
             signed_period: AtomicU64::new(0),
             window_pages: AtomicUsize::new(INITIAL_WINDOW_PAGES),
+            upload_window: UploadWindow::default(),
             coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
@@ -196,6 +199,7 @@ impl Client {
         exchange: &mut impl Exchange,
         plan: Plan,
         timeout: Duration,
+        record_head: impl Fn(),
     ) -> String {
         let record_date = |date_ms| {
             self.shared
@@ -204,7 +208,7 @@ impl Client {
         };
         self.shared
             .driver
-            .run_exchange(exchange, plan, timeout, record_date)
+            .run_exchange(exchange, plan, timeout, record_head, record_date)
             .await
     }
 

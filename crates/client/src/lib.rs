@@ -44,6 +44,7 @@ mod submission;
 mod tally;
 mod title;
 mod transport;
+mod upload_window;
 
 pub use account_feed::Reconciliation;
 pub use client::{Client, ClientOptions, get_unix_ms};

@@ -65,7 +65,7 @@ impl Client {
             result: None,
         };
         let last_error = self
-            .run_exchange(&mut exchange, plan, wait + self.options.read_timeout)
+            .run_exchange(&mut exchange, plan, wait + self.options.read_timeout, || {})
             .await;
         let result = exchange.result.or(exchange.refusal.map(Err));
         (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)

@@ -2,8 +2,8 @@
 
 use vidalia_crypto::{SigningKey, sign_request, verify_signature};
 use vidalia_types::{
-    PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId, Signature,
-    decode, limits::FORMAT_VERSION,
+    Operation, PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId,
+    Signature, decode, limits::FORMAT_VERSION,
 };
 
 use crate::SubmitError;
@@ -41,6 +41,15 @@ impl SignedRequest {
         RawRequest::parse(&self.bytes).is_ok_and(|request| {
             decode(request.get_body())
                 .is_ok_and(|body: RequestBody| body.format_version == FORMAT_VERSION)
+        })
+    }
+
+    /// Returns whether the request applies only after another one.
+    pub(crate) fn has_dependency(&self) -> bool {
+        RawRequest::parse(&self.bytes).is_ok_and(|request| {
+            decode(request.get_body()).is_ok_and(|body: RequestBody| {
+                matches!(body.operations[..], [Operation::After(_), ..])
+            })
         })
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use vidalia_types::{
     Acknowledgment,
     api::{BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, RequestStatus},
@@ -25,6 +25,7 @@ use crate::{
     },
     tally::Tally,
     transport::{Call, Reply, parse_binary},
+    upload_window::UploadWindow,
 };
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
@@ -188,24 +189,24 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, F> {
     }
 }
 
-/// Splits `requests` into ranges that each fit one HTTP body.
-fn split_into_pages(requests: &[SignedRequest]) -> Vec<Range<usize>> {
-    let mut pages: Vec<Range<usize>> = Vec::new();
-    let mut page_bytes = 0;
-    for (index, request) in requests.iter().enumerate() {
-        let entry_bytes = count_entry_bytes(request);
-        page_bytes += entry_bytes;
-        match pages.last_mut() {
-            Some(page) if page.len() < MAX_PAGE_REQUESTS && page_bytes <= MAX_BODY_BYTES => {
-                page.end += 1;
-            }
-            _ => {
-                pages.push(index..index + 1);
-                page_bytes = entry_bytes;
-            }
-        }
-    }
-    pages
+/// Yields ranges of `requests` that each fit one HTTP body, and `window` when they are taken.
+fn split_into_pages(
+    requests: &[SignedRequest],
+    window: &UploadWindow,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let (start, mut page_bytes) = (end, count_entry_bytes(requests.get(end)?));
+        let max_bytes = window.compute_page_bytes();
+        let further_requests = requests[start + 1..].iter().take(MAX_PAGE_REQUESTS - 1);
+        let fits_page = |request: &&SignedRequest| {
+            page_bytes += count_entry_bytes(request);
+            // Only one body keeps the order of a chain.
+            page_bytes <= MAX_BODY_BYTES && (page_bytes <= max_bytes || request.has_dependency())
+        };
+        end += 1 + further_requests.take_while(fits_page).count();
+        Some(start..end)
+    })
 }
 
 impl Client {
@@ -261,10 +262,11 @@ impl Client {
             started_at.elapsed()
         };
         let (mut pages, window) = (
-            split_into_pages(requests).into_iter(),
+            split_into_pages(requests, &self.shared.upload_window).peekable(),
             &self.shared.window_pages,
         );
-        let (mut running, is_bulk) = (FuturesUnordered::new(), pages.len() > 1);
+        let is_bulk = pages.peek().is_some_and(|page| page.end < requests.len());
+        let mut running = FuturesUnordered::new();
         loop {
             let free_count = window.load(Relaxed).saturating_sub(running.len());
             running.extend(pages.by_ref().take(free_count).map(submit_page));
@@ -352,6 +354,15 @@ impl Client {
     ) {
         let _open_page = self.shared.coalescer.open_page(self.first_operator);
         let byte_count: usize = requests.iter().map(|request| request.bytes.len()).sum();
+        let deadline = Instant::now() + self.compute_timeout(requests);
+        let acquisition = self.shared.upload_window.acquire_permit(byte_count);
+        // Without a permit, the exchange has no time left and sends nothing.
+        let permit = Mutex::new(timeout_at(deadline, acquisition).await.ok());
+        let record_head = move || {
+            if let Some(permit) = permit.lock().take() {
+                permit.finish_upload();
+            }
+        };
         let upload_ms = (byte_count / MIN_UPLOAD_BYTES_PER_MS) as u64;
         let plan = Plan {
             traffic: Traffic::Write,
@@ -373,7 +384,12 @@ impl Client {
             expiry_refusals: Vec::new(),
         };
         let last_error = self
-            .run_exchange(&mut submission, plan, self.compute_timeout(requests))
+            .run_exchange(
+                &mut submission,
+                plan,
+                deadline - Instant::now(),
+                record_head,
+            )
             .await;
         for index in 0..requests.len() {
             if !submission.is_resolved[index] {

@@ -50,7 +50,7 @@ import {
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
-import { MAX_PAGE_BYTES, MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
+import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkCollateral } from "./portfolio.js";
 import { type Registry, parseRegistry } from "./registry.js";
@@ -126,7 +126,7 @@ export class Client {
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
-    const sizer = new PageSizer(MAX_PAGE_BYTES);
+    const sizer = new PageSizer(MIN_PAGE_BYTES);
     this.#submissions = new Batcher(
       (requests) => sizer.selectPage(requests),
       (page, deadlineMs) => submitPage(this.#pool, this.verifier, sizer, page, deadlineMs),
@@ -361,16 +361,20 @@ export class Client {
   /**
    * Like `submitRequests`, for one request of each entry of `operationLists`. Each is signed just
    * before it is sent, so none expires in a long list. If signing fails, that error is the result.
+   * After a timeout without any answer, the remaining entries get an `UnavailableError` unsigned.
    */
   submitOperations(
     key: AccountSigner,
     operationLists: readonly (readonly Operation[])[],
   ): Promise<(SubmitResult | Error)[]> {
     const entries = [...operationLists];
-    return this.#submitEntries(entries.length, (index) =>
-      this.signOperations(key, entries[index] as Operation[]).catch((cause: unknown) =>
-        cause instanceof Error ? cause : new Error("signing failed", { cause }),
-      ),
+    return this.#submitEntries(
+      entries.length,
+      (index, outage) =>
+        outage ??
+        this.signOperations(key, entries[index] as Operation[]).catch((cause: unknown) =>
+          cause instanceof Error ? cause : new Error("signing failed", { cause }),
+        ),
     );
   }
 
@@ -451,21 +455,35 @@ export class Client {
   /** Gets each of `count` entries just before it is sent. An error is its own result. */
   async #submitEntries(
     count: number,
-    getEntry: (index: number) => SignedRequest | Promise<SignedRequest | Error>,
+    getEntry: (
+      index: number,
+      outage?: Error,
+    ) => SignedRequest | Error | Promise<SignedRequest | Error>,
   ): Promise<(SubmitResult | Error)[]> {
     const [sizer, errors] = [this.#bulkSizer, new Map<number, Error>()];
+    // Each further page would add its own timeout to that of the call.
+    let outage: UnavailableError | undefined;
+    let answeredPageCount = 0;
     const prepareEntry = async (index: number) => {
-      const entry = await getEntry(index);
+      const entry = await getEntry(index, outage);
       if (entry instanceof Error) errors.set(index, entry);
       return entry instanceof Error ? [] : [entry];
     };
     const submitRecordedPage = async (page: SignedRequest[]) => {
+      if (outage) return Array<PageResult>(page.length).fill(outage);
       const startedAtMs = performance.now();
       if (this.#recordRequest) {
         for (const request of page) await this.#recordRequest(request);
         sizer.recordStorage(page.length, performance.now() - startedAtMs);
       }
-      return submitPage(this.#pool, this.verifier, sizer, page);
+      const previousCount = answeredPageCount;
+      const answers = await submitPage(this.#pool, this.verifier, sizer, page);
+      if (!answers.every((answer) => answer instanceof UnavailableError)) answeredPageCount++;
+      if (answeredPageCount === previousCount)
+        outage = new UnavailableError(
+          `not sent after ${this.#pool.timeoutMs} ms without an answer`,
+        );
+      return answers;
     };
     const submitRequests = async (requests: SignedRequest[]): Promise<Answer[]> => {
       if (requests.length === 0) return [];

@@ -87,6 +87,41 @@ test("submit through a slow uplink", async (context) => {
   assert.deepEqual(listNames(await client.submitRequests(requests)), ["RefusedError"]);
 });
 
+test("submit concurrent single requests through a slow uplink", async (context) => {
+  const [uplink, bytesPerMs, segmentBytes] = [new Semaphore(1), 25, 2_500];
+  const receiveBody = async (body: string) => {
+    const deadlineMs = performance.now() + 10_000;
+    for (let length = body.length; length > 0; length -= segmentBytes) {
+      if (performance.now() > deadlineMs) return false;
+      await uplink.runTask(() => setTimeout(Math.min(length, segmentBytes) / bytesPerMs));
+    }
+    return true;
+  };
+  const client = await createBatchClient(context, receiveBody);
+  const submitRequest = () =>
+    client.submitRequest({ ...REQUEST }).catch((error: unknown) => error as Error);
+  const length = 330_000 / REQUEST.encoding.length;
+  assert.deepEqual(listNames(await Promise.all(Array.from({ length }, submitRequest))), [
+    "RefusedError",
+  ]);
+});
+
+test("end a bulk call after one timeout without an answer", async (context) => {
+  const bodies = new Set<string>();
+  const client = await createBatchClient(context, (body) => Promise.resolve(!bodies.add(body)), {
+    timeoutMs: 1_000,
+  });
+  const key = AccountKey.parseFile(REQUEST.key_file);
+  const results = await client.submitOperations(key, Array<[]>(200).fill([]));
+  assert.deepEqual(
+    [results.length, listNames(results)],
+    [200, ["UnknownOutcomeError", "UnavailableError"]],
+  );
+  const requests = await Promise.all(results.map(() => client.signOperations(key, [])));
+  assert.deepEqual(listNames(await client.submitRequests(requests)), ["UnknownOutcomeError"]);
+  assert.ok(bodies.size <= 8, `${bodies.size} pages`);
+});
+
 test("leave a mirror that is behind schedule", async (context) => {
   let [elapsedMs, mirrorCallCount] = [0, 0];
   context.mock.method(performance, "now", () => elapsedMs);

@@ -30,6 +30,7 @@ from vidalia import (
     Client,
     RefusedError,
     SignedRequest,
+    UnavailableError,
     UnknownOutcomeError,
     VerifyError,
 )
@@ -117,6 +118,52 @@ def test_submit_through_slow_uplink(create_client: ClientFactory) -> None:
     requests = [SignedRequest(index.to_bytes(32), REQUEST.encoding) for index in range(400)]
     results = create_client(receive_slowly).submit_requests(requests)
     assert set(map(type, results)) == {RefusedError}
+
+
+def test_submit_concurrent_single_requests_through_slow_uplink(
+    create_client: ClientFactory,
+) -> None:
+    bytes_per_s, segment_bytes, request_count = 25_000, 2_500, 330
+    has_body_timeout = Event()
+
+    def receive_slowly(_: str, body: bytes) -> Reply:
+        deadline = time.monotonic() + 10
+        for length in range(len(body), 0, -segment_bytes):
+            if time.monotonic() > deadline:
+                has_body_timeout.set()
+                return build_refusal("malformed_request")
+            uplink.submit(time.sleep, min(length, segment_bytes) / bytes_per_s).result()
+        return refuse_requests(body)
+
+    def submit_request(index: int) -> None:
+        with pytest.raises(RefusedError):
+            client.submit_request(SignedRequest(index.to_bytes(32), REQUEST.encoding.ljust(500)))
+
+    client = create_client(receive_slowly)
+    with ThreadPoolExecutor(1) as uplink, ThreadPoolExecutor(request_count) as executor:
+        list(executor.map(submit_request, range(request_count)))
+    assert not has_body_timeout.is_set()
+
+
+def test_end_bulk_call_after_one_timeout_without_answer(create_client: ClientFactory) -> None:
+    key, bodies = AccountKey(1, bytes(32)), set[bytes]()
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if "/batch" not in url:
+            return select_script(SIGNING_ROUTES, url, body)[0]
+        bodies.add(body)
+        return None
+
+    client = create_client(answer_call, timeout_s=2)
+    results = client.submit_operations(key, [[]] * 200)
+    assert (len(results), type(results[0]), type(results[-1])) == (
+        200,
+        UnknownOutcomeError,
+        UnavailableError,
+    )
+    requests = [client.sign_operations(key, []) for _ in results]
+    assert set(map(type, client.submit_requests(requests))) == {UnknownOutcomeError}
+    assert len(bodies) <= 8
 
 
 def test_leave_mirror_that_is_behind_schedule(

@@ -72,11 +72,19 @@ impl ExchangeState<'_> {
         )
     }
 
-    async fn send_call(&self, operator: usize, call: Call) -> (usize, Result<Reply, String>) {
+    async fn send_call(
+        &self,
+        operator: usize,
+        call: Call,
+        record_head: impl Fn(),
+    ) -> (usize, Result<Reply, String>) {
         let record_progress = |progress| match progress {
-            Progress::Head => self.update_policy(|attempts, pool, now_ms| {
-                attempts.record_head(pool, now_ms, operator)
-            }),
+            Progress::Head => {
+                record_head();
+                self.update_policy(|attempts, pool, now_ms| {
+                    attempts.record_head(pool, now_ms, operator)
+                });
+            }
             Progress::LargeBody => {
                 *self.last_transfer_at.lock() = Some(Instant::now());
                 self.update_policy(|attempts, pool, now_ms| {
@@ -139,14 +147,15 @@ impl Driver {
         self.pool.lock().record_failure(self.get_now_ms(), operator);
     }
 
-    /// Runs `exchange` until it is complete or `timeout` has passed, and passes the `Date` of each
-    /// operator's reply to `record_date`. Returns a description of the last reply that was not
-    /// accepted.
+    /// Runs `exchange` until it is complete or `timeout` has passed. Calls `record_head` for each response
+    /// head, and passes the `Date` of each operator's reply to `record_date`. Returns a description of
+    /// the last reply that was not accepted.
     pub async fn run_exchange(
         &self,
         exchange: &mut impl Exchange,
         plan: Plan,
         timeout: Duration,
+        record_head: impl Fn(),
         record_date: impl Fn(u64),
     ) -> String {
         let state = ExchangeState {
@@ -163,7 +172,7 @@ impl Driver {
             self.count_calls(operators.len(), !calls.is_empty());
             for operator in operators {
                 start_times.push((operator, Instant::now()));
-                calls.push(state.send_call(operator, exchange.build_call(operator)));
+                calls.push(state.send_call(operator, exchange.build_call(operator), &record_head));
             }
             let (operator, reply) = tokio::select! {
                 biased;

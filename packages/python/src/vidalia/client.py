@@ -42,7 +42,7 @@ from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
 from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
-from vidalia.page_sizer import MAX_PAGE_BYTES, MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
+from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_collateral
 from vidalia.registry import parse_registry
@@ -54,7 +54,7 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.submission import PageResult, Submission
+from vidalia.submission import OutageDetector, PageResult, Submission
 from vidalia.title import Title
 from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
@@ -92,7 +92,7 @@ class Client:
         self._clock = DeviceClock(self._pool, get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
         self._versions = VersionReader(self._pool)
-        self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MAX_PAGE_BYTES)
+        self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MIN_PAGE_BYTES)
         self._submissions = Batcher[SignedRequest, PageResult](
             lambda requests: shared_sizer.take_page(iter(requests)),
             lambda page, deadline_ms: Submission(
@@ -345,7 +345,8 @@ class Client:
             for request in requests:
                 record_request(request)
             record_request = None
-        return cast(list[SubmitResult], self._submit_entries(requests, record_request))
+        outage = OutageDetector(self._pool.timeout_s)
+        return cast(list[SubmitResult], self._submit_entries(requests, record_request, outage))
 
     def submit_operations(
         self, key: AccountSigner, operation_lists: Sequence[Sequence[Operation]]
@@ -353,17 +354,22 @@ class Client:
         """Like `submit_requests`, for one request of each entry of `operation_lists`.
 
         Each is signed just before it is sent, so none expires in a long list. If signing fails,
-        that error is the result.
+        that error is the result. After a timeout without any answer, the remaining entries get an
+        `UnavailableError` unsigned.
         """
 
+        outage = OutageDetector(self._pool.timeout_s)
+
         def sign_entry(operations: Sequence[Operation]) -> SignedRequest | Exception:
+            if outage.error:
+                return outage.error
             try:
                 return self.sign_operations(key, operations)
             except Exception as error:  # Raising it would lose the results of earlier entries.
                 return error
 
         # This thread signs: many threads would contend for the interpreter lock at each signature.
-        return self._submit_entries(map(sign_entry, operation_lists), self._record_request)
+        return self._submit_entries(map(sign_entry, operation_lists), self._record_request, outage)
 
     def fetch_versions(self, receipts: Sequence[int]) -> list[VersionedReceipt]:
         """Returns the version of each receipt as one operator states it, and 0 if it knows none.
@@ -423,6 +429,7 @@ class Client:
         self,
         entries: Iterable[SignedRequest | Exception],
         record_request: Callable[[SignedRequest], object] | None,
+        outage: OutageDetector,
     ) -> list[SubmitResult | Exception]:
         """Takes each of `entries` just before it is sent. An exception is its own result."""
         taken: list[SignedRequest | Exception] = []
@@ -436,13 +443,15 @@ class Client:
             page: list[SignedRequest | Exception],
         ) -> list[tuple[SignedRequest, PageResult]]:
             requests = [entry for entry in page if isinstance(entry, SignedRequest)]
+            if outage.error:
+                return [(request, outage.error) for request in requests]
             if record_request and requests:
                 started_at = time.monotonic()
                 for request in requests:
                     record_request(request)
                 self._bulk_sizer.record_storage(len(requests), time.monotonic() - started_at)
             submission = Submission(self._pool, self.verifier, self._bulk_sizer, requests)
-            return list(zip(requests, submission.submit_page(), strict=True))
+            return list(zip(requests, outage.submit_page(submission), strict=True))
 
         pages = iter(partial(self._bulk_sizer.take_page, take_entries()), [])
         answers = map_pages(pages, submit_page)

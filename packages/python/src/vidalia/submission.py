@@ -136,3 +136,21 @@ class Submission:
             return UnconfirmedError(f"{code}: {message}")
         self._results[request] = RefusedError(code, message)
         return None
+
+
+class OutageDetector:
+    """Ends a bulk call, each further page of which would add its own timeout."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s, self._answered_page_count = timeout_s, 0
+        self.error: UnavailableError | None = None
+        """Set once no page had an answer during the timeout of one."""
+
+    def submit_page(self, submission: Submission) -> list[PageResult]:
+        previous_count = self._answered_page_count
+        results = submission.submit_page()
+        if not all(isinstance(result, UnavailableError) for result in results):
+            self._answered_page_count += 1
+        elif results and self._answered_page_count == previous_count:
+            self.error = UnavailableError(f"not sent after {self._timeout_s} s without an answer")
+        return results
