@@ -23,7 +23,30 @@ who skips it. These designs were considered, and none was built:
 | Prove the members' URLs under the group key, and count no other URL | It needs a new route that earlier releases lack, and a parser of the governance state in three clients. Every client that reaches operators through its own proxies would lose its listings and lookups. |
 | Have operators sign these answers, with keys that are proved under the group key | It is sound and keeps proxies working, but changes the format of every such answer. |
 
+## Attempt: confirm an expiry with existing proofs
+
+A prototype on the Python client reported `expired` only if a proof after the expiry still had the version that the
+request names, or the receipt's title lacked the request, and otherwise `unknown`. It ran against four operator
+processes, and against a forged list of four URLs that relayed all proofs and denied every request.
+
+| Request | True list | Forged list | Prototype, true list | Prototype, forged list |
+|---|---|---|---|---|
+| Committed transfer | `committed` | **`expired`** | `committed` | `committed` |
+| Unsent transfer, also of a receipt that changed later | `expired` | `expired` | `expired` | `expired` |
+| Rejected transfer | `not_holder` | **`expired`** | `not_holder` | **`expired`** |
+| Committed `open_account` | `committed` | **`expired`** | `committed` | `unknown` |
+| Unsent `open_account` | `expired` | `expired` | **`unknown`** | `unknown` |
+
+It was not kept. It needs the signed request, but `vidalia request`, the Rust client and the reported case have only
+the id, which is a hash, and the expiry. All those lookups would answer `unknown` for ever, also with a true list, so
+no user of the command line could learn that it is safe to sign again.
+
+For an id alone, no client can do better with today's routes. Every proved answer is public, so the faulty operator
+can relay it, and no HTTP answer has an operator's own signature, so its four URLs look like four operators. The absence
+of a result is proved only by all results of 60 s of blocks, and no route lists the rejected ones. The members are in the
+first governance leaf, which no route serves. A fix needs one of the last two designs above.
+
 ## Test
 
 `registry_files::report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself` in
-`crates/vidalia/tests/cluster` is expected to fail.
+`crates/vidalia/tests/cluster` is expected to fail. Its operator lists four URLs, so a minimum length does not pass it.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::{Router, http::StatusCode, routing::get};
 use serde_json::json;
+use tokio::sync::watch;
 use vidalia_client::{Client, ClientOptions, RequestLookup};
 use vidalia_types::{AccountId, OperatorId, RequestId};
 
@@ -45,7 +46,7 @@ async fn list_holdings_of_two_operators_under_other_urls() {
     assert!(error.to_string().contains("registry file"), "{error}");
 }
 
-/// The operator is faulty, and has supplied a registry file with the true key and only its own URL.
+/// The operator is faulty, and has supplied a registry file with the true key and only its own URLs.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: forged list of operators")]
 async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
@@ -56,16 +57,24 @@ async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
     let id: RequestId = serde_json::from_value(written["request_id"].clone()).unwrap();
     let history = json!({"result": null, "first_timestamp_ms": 0, "last_timestamp_ms": u64::MAX});
     let refusal = json!({"code": "not_found", "message": "no result"});
+    let (info, forged_info) =
+        watch::channel(cluster.get_path(OperatorId(0), "/v1/info").await.json);
     let router = Router::new()
+        .route(
+            "/v1/info",
+            get(async move || forged_info.borrow().to_string()),
+        )
         .route(
             &format!("/v1/requests/{id}/history"),
             get(history.to_string()),
         )
         .fallback((StatusCode::NOT_FOUND, refusal.to_string()));
-    let client = Client::new(
-        &cluster.registry.group_public_key,
-        [start_server(router).await],
-    );
+    let mut urls = Vec::new();
+    for index in 0..4 {
+        urls.push(start_server(router.clone()).await);
+        info.send_modify(|info| info["operators"][index]["api_url"] = json!(urls[index]));
+    }
+    let client = Client::new(&cluster.registry.group_public_key, urls);
     let expiry_ms = written["acknowledgment"]["result"]["expires_at_ms"].as_u64();
     let lookup = client.unwrap().find_request(&id, expiry_ms).await;
     assert_ne!(
