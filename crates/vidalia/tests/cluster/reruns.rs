@@ -281,7 +281,7 @@ async fn ignore_cache_of_abandoned_chain() {
     // One of version 2, which claims the same serials and no number, is rebuilt.
     let earlier_cache = CacheBytes([&cache.0[..48], &[0; 4]].concat());
     write_atomic_file(&directory, "key.issued", 2, &earlier_cache).unwrap();
-    assert!(import_cached_rows(workspace, "NEW").1.0 == cache.0);
+    assert_eq!(import_cached_rows(workspace, "NEW").0["issued_count"], 0);
     for (number, expected_count) in [("NEW", 0), ("LOST", 1)] {
         write_atomic_file(&directory, "key.issued", CACHE_VERSION, &lost_cache).unwrap();
         let (report, _) = import_cached_rows(workspace, number);
