@@ -11,7 +11,7 @@ use vidalia_types::OperatorId;
 #[derive(Debug, thiserror::Error)]
 pub enum CeremonyError {
     #[error(
-        "{0} holds no operator secrets; restore them, or create a new operator with `vidalia init`"
+        "{0} holds no operator secrets; mount their volume or restore them; `vidalia init` is only for a new operator"
     )]
     MissingSecrets(String),
     #[error("{0} already holds operator secrets")]

@@ -114,6 +114,8 @@ fn classify_file_error(error: &FileError) -> ExitStatus {
         Some(CeremonyError::Storage(StorageError::Io { cause, .. })) => Some(cause),
         // An unreadable sector is reported as corruption.
         Some(CeremonyError::Storage(StorageError::Corrupt { .. })) => return ExitStatus::Failed,
+        // Their volume may be mounted later.
+        Some(CeremonyError::MissingSecrets(_)) => return ExitStatus::Failed,
         _ => error.get_cause().downcast_ref(),
     };
     match io_error.map(io::Error::kind) {

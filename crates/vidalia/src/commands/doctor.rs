@@ -94,12 +94,13 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     let diagnostics = diagnostics
         .ok()
         .filter(|diagnostics| check_operator(&config, &genesis, diagnostics).is_ok());
+    let diagnostics = diagnostics.as_ref();
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
-    let get_usage = |name| Some(*diagnostics.as_ref()?.disks.get(name)?);
+    let get_usage = |name| Some(*diagnostics?.disks.get(name)?);
     let results = [
         ("genesis", check_genesis(&genesis)),
-        ("secrets", check_secrets(&config, &genesis)),
+        ("secrets", check_secrets(&config, &genesis, diagnostics)),
         (
             "data disk",
             check_disk(&config.data_directory, get_usage("data")),
@@ -109,23 +110,17 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
             check_disk(config.get_bulk_directory(), get_usage("bulk")),
         ),
         ("data", check_data(&config, &genesis, diagnostics.is_some())),
-        (
-            "archive",
-            check_archive(&config, &genesis, diagnostics.as_ref()),
-        ),
+        ("archive", check_archive(&config, &genesis, diagnostics)),
         ("ports", check_ports(&config, diagnostics.is_some())),
         (
             "api",
             check_api(&config, own.first(), &probe, diagnostics.is_some()).await,
         ),
-        ("peers", check_peers(&peers, diagnostics.as_ref()).await),
-        (
-            "clock",
-            check_clock(&peers, &probe, diagnostics.as_ref()).await,
-        ),
-        ("signing", check_signing(diagnostics.as_ref())),
+        ("peers", check_peers(&peers, diagnostics).await),
+        ("clock", check_clock(&peers, &probe, diagnostics).await),
+        ("signing", check_signing(diagnostics)),
         ("tcp", check_congestion_control()),
-        ("cpu", check_cpu(&config, &genesis, diagnostics.as_ref())),
+        ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
     let checks = results.map(|(name, result)| {
         let (level, description) =
@@ -329,7 +324,15 @@ fn check_genesis(genesis: &Genesis) -> Result<Finding> {
     )
 }
 
-fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
+fn check_secrets(
+    config: &Config,
+    genesis: &Genesis,
+    diagnostics: Option<&Diagnostics>,
+) -> Result<Finding> {
+    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
+    if let Some(error) = key_files.and_then(|files| files.repair_error.as_ref()) {
+        anyhow::bail!("not stored, so do not stop the operator: {error}");
+    }
     let directory = &config.secrets_directory;
     let entries =
         fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))?;
@@ -349,6 +352,7 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
             path.display()
         );
     }
+    measure_sync_duration(directory)?;
     let directory = open_existing_directory(directory)?;
     let secrets = load_secrets(config, genesis, &*directory)?;
     let registry_id = genesis.compute_registry_id();
@@ -378,19 +382,25 @@ fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
     ))
 }
 
-fn check_disk(directory: &Path, usage: Option<DiskUsage>) -> Result<Finding> {
-    let mut file = tempfile::tempfile_in(directory)
-        .with_context(|| format!("cannot write to {}", directory.display()))?;
-    let free_bytes = DiskFileSystem::open(directory)?.get_free_bytes()?;
+/// Returns the median duration of a synced write to a temporary file in `directory`.
+fn measure_sync_duration(directory: &Path) -> Result<Duration> {
+    let describe_error = || format!("cannot write to {}", directory.display());
+    let mut file = tempfile::tempfile_in(directory).with_context(describe_error)?;
     let mut durations = [Duration::ZERO; SYNC_SAMPLE_COUNT];
     for duration in &mut durations {
         let start = Instant::now();
-        file.write_all(&[0; 4_096])?;
-        file.sync_data()?;
+        file.write_all(&[0; 4_096])
+            .and_then(|()| file.sync_data())
+            .with_context(describe_error)?;
         *duration = start.elapsed();
     }
     durations.sort_unstable();
-    let median = durations[SYNC_SAMPLE_COUNT / 2];
+    Ok(durations[SYNC_SAMPLE_COUNT / 2])
+}
+
+fn check_disk(directory: &Path, usage: Option<DiskUsage>) -> Result<Finding> {
+    let median = measure_sync_duration(directory)?;
+    let free_bytes = DiskFileSystem::open(directory)?.get_free_bytes()?;
     let days_until_full = usage.and_then(|usage| usage.days_until_full);
     let forecast = match days_until_full {
         Some(days) => format!("{days:.1} days at the recent rate"),

@@ -36,6 +36,7 @@ mod recovery;
 mod registry_files;
 mod reruns;
 mod runbook;
+mod secrets_volume;
 mod serving_state;
 mod spreadsheets;
 mod trader;
