@@ -71,3 +71,27 @@ fn serve_proofs_and_acknowledgments_after_a_restart_in_a_halt() -> Result<(), Vi
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restart shortens the proof window")]
+fn prove_each_recent_period_after_a_restart() {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    commit_transfer(&mut cluster).unwrap();
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let period = Some(frontend.get_latest_checkpoint().unwrap().period);
+    let is_provable = |cluster: &Cluster, period| {
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        frontend.prove_receipt(ReceiptId(1), period).is_ok()
+    };
+    cluster.run_for(10_000).unwrap();
+    assert!(is_provable(&cluster, period));
+    stop_operators(&mut cluster, &[OBSERVER].into());
+    cluster.start_operator(OBSERVER).unwrap();
+    cluster.run_for(5_000).unwrap();
+    assert!(is_provable(&cluster, None));
+    assert!(
+        is_provable(&cluster, period),
+        "known issue: a restart shortens the proof window"
+    );
+}
