@@ -194,10 +194,10 @@ def check_block_timestamps(evidence: Evidence) -> Iterator[str]:
 
 def check_write_progress(evidence: Evidence) -> Iterator[str]:
     """An exempt interval lets a request expire, but one that has committed must be acknowledged."""
-    proved_versions: dict[int, int] = defaultdict(int)
+    proved_versions: dict[int, list[int]] = defaultdict(list)
     for proof in evidence.proofs:
         receipt = proof.response["receipt"]
-        proved_versions[receipt["id"]] = max(proved_versions[receipt["id"]], receipt["version"])
+        proved_versions[receipt["id"]].append(receipt["version"])
     acknowledged_versions = {
         (request.write.receipt, request.write.version)
         for request in evidence.requests.values()
@@ -205,10 +205,11 @@ def check_write_progress(evidence: Evidence) -> Iterator[str]:
     }
     for request in evidence.list_unknown_requests():
         sent_ms, write = evidence.first_sent_ms[request.id], request.write
+        versions = proved_versions.get(write.receipt, [0])
         if not evidence.assumptions.is_exempt(sent_ms, write.expires_at_ms):
             yield f"request {request.id}, sent at {sent_ms}, has no acknowledgment"
         elif (
-            write.version < proved_versions[write.receipt]
+            min(versions) <= write.version < max(versions)
             and (write.receipt, write.version) not in acknowledged_versions
         ):
             yield f"receipt {write.receipt} left version {write.version} without an acknowledgment"

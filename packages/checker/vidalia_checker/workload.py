@@ -38,6 +38,8 @@ class ReceiptWorkload:
         self.past_requests: deque[bytes] = deque(maxlen=24)
         # The requests without an outcome, each of which may have committed.
         self.unknown_requests: dict[bytes, Request] = {}
+        self.first_version = self.state.version
+        self.acknowledged_versions: set[int] = set()
 
     async def run_steps(self, mean_interval_ms: float) -> None:
         steps = [self.send_valid, self.send_race, self.send_rejected, self.send_unexecutable]
@@ -109,14 +111,9 @@ class ReceiptWorkload:
         self.transport.start_calls("result", {"request_id": request_id})
 
     def record_outcome(self, encoding: bytes, acknowledgment: Json) -> None:
-        """A commit also shows that no other request for its version has committed."""
         request = self.unknown_requests.pop(encoding, None) if acknowledgment else None
         if request and acknowledgment["result"]["outcome"] == "committed":
-            self.unknown_requests = {
-                other_encoding: other
-                for other_encoding, other in self.unknown_requests.items()
-                if other.write.version != request.write.version
-            }
+            self.acknowledged_versions.add(request.write.version)
 
     async def fetch_missing_acknowledgments(self, proved_version: int, deadline_ms: int) -> None:
         """Repeats unknown requests until each version below `proved_version` has its commit."""
@@ -124,7 +121,8 @@ class ReceiptWorkload:
             candidates := [
                 (encoding, request)
                 for encoding, request in self.unknown_requests.items()
-                if request.write.version < proved_version
+                if self.first_version <= request.write.version < proved_version
+                and request.write.version not in self.acknowledged_versions
             ]
         ):
             for encoding, request in candidates:
