@@ -43,3 +43,13 @@ Both failed for a demand that the documents do not make, and are now among the f
 - **A late period while pruning is held.** A member asked for pruned blocks for 12 minutes, which held pruning for
   over 9. No period was late: `sign_on_time_while_requests_for_unsigned_blocks_hold_pruning`. That run has no model of the
   disk, so it does not show what removing the retained segments costs.
+
+## Mutations
+
+Three mutations of `scripts/check-mutations` were no longer caught.
+
+| Mutation | Cause | Now |
+|---|---|---|
+| `prune-after-outage` | It still applied, but did not compile. | Rewritten |
+| `fixed-deadlines` | With 0.7 cores, the mutant replaced no honest leader in the test's three seeds. | The test also runs with 0.6 cores, where the product replaced none and the mutant ten. |
+| `seal-state-before-reset` | A second rule covers that test's case. | It removes both rules. A new unit test catches the removal of the first alone. |

@@ -47,7 +47,7 @@ No existing test became an expected failure or was ignored. Three names are gone
 | Test | What it lost | Action |
 |---|---|---|
 | `give_successor_three_of_the_slowest_recent_rounds_…` | Its five cases moved to the second successor. The first had none with moderate or single slow round trips. | Three such cases added |
-| The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Reported to the clients' developer |
+| The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Restored by the clients' developer |
 | The page's age of a proof | It was exactly 0 s, and could now be negative. | The same |
 | `decode_cache_of_version_2` | No test opens such a cache and sees it rebuilt. | The same |
 | `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Reported to the node's developer |

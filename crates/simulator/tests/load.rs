@@ -106,6 +106,8 @@ fn keep_honest_successors_without_headroom() {
     let runs = Runs::run_case("saturated", |test| test.hardware.cpu_millicores = 700);
     assert_eq!(runs.count_replaced_honest_leaders(), 0);
     runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
+    let runs = Runs::run_case("saturated", |test| test.hardware.cpu_millicores = 600);
+    assert!(runs.count_replaced_honest_leaders() <= 2);
 }
 
 #[test]

@@ -278,6 +278,21 @@ mod tests {
     }
 
     #[test]
+    fn seal_no_period_with_a_state_from_before_an_exclusion() {
+        let sealed = SealedPeriods {
+            first: Period(5),
+            last: Period(9),
+            height: Height(0),
+            root: Default::default(),
+        };
+        assert!(
+            build_exclusions(&[(10, 20)])
+                .restrict_periods(sealed)
+                .is_none()
+        );
+    }
+
+    #[test]
     fn exclude_each_expiry_that_a_block_of_an_excluded_period_accepts() {
         let exclusions = build_exclusions(&[(100, 102)]);
         let expiries_ms = [
