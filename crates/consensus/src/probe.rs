@@ -76,7 +76,7 @@ pub(crate) struct Probe {
     /// Members that replied in this epoch, and those among them that remember their own votes.
     repliers: BTreeSet<usize>,
     authoritative_repliers: BTreeSet<usize>,
-    fence: Option<Round>,
+    pub fence: Option<Round>,
 }
 
 impl Probe {

@@ -11,8 +11,8 @@ use vidalia_ledger::LedgerContext;
 use vidalia_peers::RateLimiter;
 use vidalia_sync::SyncClient;
 use vidalia_types::{
-    BlsPublicKey, Committee, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
-    RestartDocument, RestartId,
+    BlsPublicKey, Committee, Epoch, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity,
+    Recipient, RestartDocument, RestartId, Round,
 };
 
 use crate::{
@@ -41,6 +41,8 @@ pub(crate) struct Host {
     pub halt_requests: RateLimiter<OperatorId>,
     pub successor_file: ValueFile<Successor>,
     pub signed_block_file: SignedBlockFile,
+    /// The result of `Consensus::get_newcomer_fence`, which outlasts a rebuild of the state.
+    pub newcomer_fence: Option<(Epoch, Round)>,
     /// The last document that this operator has endorsed or applied.
     pub restart_record: Option<RestartDocument>,
     pub rng: ChaCha12Rng,

@@ -420,6 +420,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         successor_file: ValueFile::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         signed_block_file,
+        newcomer_fence: None,
         restart_record,
     };
     Ok((host, recovered))

@@ -25,6 +25,70 @@ fn sign_after_adding_newcomers_that_have_no_vote_log() -> Result<(), Violation> 
     Ok(())
 }
 
+/// A newcomer without a vote log queries the old committee, but gets no block until it is a member
+/// whose vote is needed. With `should_rebuild`, it gets later snapshots meanwhile.
+fn switch_with_lagging_newcomer(should_rebuild: bool) -> Result<(), Violation> {
+    let allows_sync = &Cell::new(true);
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    // One page then reaches the final block.
+    scenario.limits.catch_up.min_page_blocks = scenario.limits.catch_up.max_page_blocks;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 2;
+        genesis.parameters.switch_deadline_ms = 10_000;
+    })?;
+    // The snapshots are then of the current epoch.
+    cluster.run_for(12_000)?;
+    let newcomer = cluster.create_newcomer();
+    cluster.get_disks(newcomer).wipe_data();
+    cluster.set_filter(move |envelope| match envelope.message {
+        _ if envelope.to != newcomer => Delivery::Deliver,
+        Message::Sync(_) if !allows_sync.get() => Delivery::Drop,
+        Message::CatchUp(vidalia_sync::catch_up::Message::Blocks { .. }) => Delivery::Drop,
+        Message::Consensus(message)
+            if matches!(message.body, Body::Proposal(_) | Body::Block(_)) =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&[newcomer].into(), &[OperatorId(3)].into());
+    cluster.run_until(20_000, |cluster| {
+        (cluster.get_frontend(newcomer))
+            .is_some_and(|frontend| frontend.get_status().consensus.is_some())
+    })?;
+    let frontend = cluster.get_frontend(newcomer).unwrap();
+    let first_height = frontend.get_status().height;
+    allows_sync.set(should_rebuild);
+    cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(0)))?;
+    let status = frontend.get_status();
+    assert_eq!(
+        (status.key_epoch, status.height > first_height),
+        (0, should_rebuild)
+    );
+    assert_eq!(
+        status.consensus.as_ref().unwrap().is_vote_log_incomplete,
+        !should_rebuild
+    );
+    cluster.stop_operator(OperatorId(2));
+    // A snapshot of the next epoch would not show the round of the final block.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Sync(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until_checkpoint(&[OperatorId(0), newcomer].into(), 20_000)?;
+    cluster.check_history()
+}
+
+#[test]
+fn vote_as_newcomer_that_passes_its_fence_with_the_final_block() -> Result<(), Violation> {
+    switch_with_lagging_newcomer(false)
+}
+
+#[test]
+fn vote_as_newcomer_that_passes_its_fence_by_a_snapshot() -> Result<(), Violation> {
+    switch_with_lagging_newcomer(true)
+}
+
 /// Returns whether the final block had a batch that the observer lacked.
 fn switch_with_one_observer(seed: u64) -> Result<bool, Violation> {
     let (scenario, lacks_batch) = (Scenario::new(seed, Setup::new(4)), &Cell::new(false));

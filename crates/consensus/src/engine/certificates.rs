@@ -200,6 +200,7 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         self.persist_commit_certificate(&committed);
         for mut commit in committed {
+            self.try_pass_newcomer_fence(commit.block.round);
             self.unexecuted_ms.push_front(now_ms);
             let passed_ms = self.commit_batches(now_ms, &mut commit);
             if commit.block.round.view == self.get_view() {

@@ -3,6 +3,7 @@
 mod batches;
 mod certificates;
 mod messages;
+mod newcomer;
 mod takeover;
 mod views;
 
@@ -14,7 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
-    Block, BlockHash, BlsSignature, ChainPosition, Committee, Height, LeaderSchedule, Now,
+    Block, BlockHash, BlsSignature, ChainPosition, Committee, Epoch, Height, LeaderSchedule, Now,
     OperatorId, ParsedBatch, RestartId, Round, SafetyState, View, split_payload,
 };
 
@@ -53,6 +54,8 @@ pub struct EpochStart {
     /// The round of a block that this operator knows to be committed, even if its log has lost it.
     /// Every certificate from that round on extends the block, so no vote has an older parent.
     pub min_parent_round: Round,
+    /// The result of `Consensus::get_newcomer_fence` at an earlier instance of this process.
+    pub newcomer_fence: Option<(Epoch, Round)>,
     pub secret_seed: [u8; 32],
 }
 
@@ -219,6 +222,7 @@ impl Consensus {
             safety,
             lanes,
         };
+        consensus.restore_newcomer_fence(start.newcomer_fence);
         consensus.restore_votes(now, start.voted);
         consensus
             .own_lane

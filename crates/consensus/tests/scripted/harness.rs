@@ -194,6 +194,7 @@ impl Harness {
             is_continuation,
             is_secrets_copy: false,
             min_parent_round: Round::default(),
+            newcomer_fence: None,
             secret_seed: [1; 32],
         };
         let now = Now {

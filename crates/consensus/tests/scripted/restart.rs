@@ -106,6 +106,23 @@ fn abstain_until_commit_above_fence() {
     assert_eq!(harness.take_votes(), [build_vote(&block)]);
 }
 
+#[test]
+fn confirm_vote_log_of_newcomer_only_by_a_commit_above_its_fence() {
+    let safety = SafetyState {
+        is_vote_log_incomplete: true,
+        ..SafetyState::default()
+    };
+    let mut harness = Harness::start_operator(4, safety, Vec::new(), false);
+    let reply = build_reply(&mut harness);
+    let block = harness.extend_chain(None, 20, 30);
+    // Round 19 is certified, so the fence is 21; the proposal of round 24 commits round 22.
+    deliver_replies(&mut harness, &[0, 1, 2], &reply);
+    let block = harness.extend_chain(Some(block), 3, 30);
+    assert!(harness.safety.is_vote_log_incomplete);
+    harness.extend_chain(Some(block), 1, 0);
+    assert!(!harness.safety.is_vote_log_incomplete);
+}
+
 /// Only the last block of a commit is logged with the certificate, which catch-up needs.
 #[test]
 fn commit_again_after_crash_within_commit_of_several_blocks() {

@@ -347,6 +347,9 @@ impl Running {
         self.poll_ceremony(host, now);
         self.poll_versions(host, now);
         self.poll_consensus(host, now);
+        if let Some(consensus) = &self.consensus {
+            host.newcomer_fence = consensus.get_newcomer_fence();
+        }
         self.poll_execution(host);
         self.poll_catch_up(host, now);
         self.poll_signer(host, now);
@@ -440,6 +443,7 @@ impl Running {
             is_secrets_copy: host.signed_block_file.is_copied(),
             min_parent_round: signed_block
                 .get_min_parent_round(self.governance.get_committee().epoch),
+            newcomer_fence: host.newcomer_fence,
             secret_seed: host.rng.random(),
         };
         tracing::info!(epoch = %start.committee.epoch, height = %start.position.height, "starting consensus");

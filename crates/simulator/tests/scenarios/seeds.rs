@@ -16,7 +16,8 @@ fn keep_every_promise_in_the_fixed_seeds() {
 fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
     // In seed 2102994, an operator is removed while it is offline, and all its peers stop.
     // In seed 2104233, a removed operator holds blocks that a restart declares lost.
-    for seed in (0..30).chain([2_102_994, 2_104_233]) {
+    // In seed 2104522, a newcomer without a vote log replaces its state during the switch.
+    for seed in (0..30).chain([2_102_994, 2_104_233, 2_104_522]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
     }
 }
