@@ -14,15 +14,17 @@ A model that wrote none of these checks went through what they excuse.
 | The independent checker's `write_progress` | Excused any request that overlapped an outage | A write that a proof shows as committed needs its acknowledgment, for which the client keeps asking. |
 | Its `checkpoint_backfill` | Excused all but the last 150 periods of an outage | Excuses only those without a known block. |
 
-## Two failing schedules
+## Three failing schedules
 
-Both failed for a demand that the documents do not make, and are now among the fixed seeds.
+They failed for a demand that the documents do not make, and are now among the fixed seeds.
 
 - **2102994.** An operator was removed while offline, and all its peers had stopped, so it kept its share. This is
   the open bug of `rejoin_without_identity_files_after_all_peers_were_replaced`. Like an isolated member, it now gets
   `peers.identity_files`, and must then erase the share.
 - **2104233.** A removed operator still reported the root of a block that a later restart declared lost. The checker now accepts
   exactly such a root, and only from an operator that knows of its removal.
+- **2108800.** A pinned request executed in a final block. The schedule noticed its operator's removal only
+  100 s later, when all members had pruned the block. It now looks every 2 s.
 
 ## Kept
 

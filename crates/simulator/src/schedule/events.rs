@@ -3,7 +3,7 @@
 use rand::{RngExt, seq::IteratorRandom};
 use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Input, Message, VersionApproval};
-use vidalia_types::{OperatorId, get_fault_limit};
+use vidalia_types::{OperatorId, get_fault_limit, limits::PERIOD_MS};
 
 use super::{Schedule, list_members};
 use crate::{Delivery, OperatorSet, Violation, generator::choose_item};
@@ -108,8 +108,11 @@ impl Schedule<'_> {
                 Message::Signing(_) if faulty.contains(&envelope.from) => Delivery::Drop,
                 _ => Delivery::Deliver,
             });
-        self.cluster.run_for(SIGNING_OUTAGE_MS)?;
-        self.follow_committee();
+        // A write that is pinned to a removed operator must move before its block is pruned.
+        for _ in 0..SIGNING_OUTAGE_MS / PERIOD_MS {
+            self.cluster.run_for(PERIOD_MS)?;
+            self.follow_committee();
+        }
         Ok(())
     }
 
