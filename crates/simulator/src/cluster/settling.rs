@@ -85,3 +85,37 @@ impl Cluster<'_> {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vidalia_checkpoint::{Message as SigningMessage, Subject};
+    use vidalia_replica::Message;
+
+    use super::*;
+    use crate::{Delivery, Scenario, Setup, Violation};
+
+    #[test]
+    fn report_period_with_a_block_until_it_is_signed() -> Result<(), Violation> {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        let period = Period(Period::from_timestamp(cluster.get_unix_ms()).0 + 2);
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Signing(SigningMessage::Shares(shares))
+                if (shares.iter()).any(|share| share.subject == Subject::Period(period)) =>
+            {
+                Delivery::Drop
+            }
+            _ => Delivery::Deliver,
+        });
+        let end = Period(period.0 + 3);
+        cluster.run_for(15_000)?;
+        assert_eq!(
+            cluster.checker.find_unsigned_block_period(end),
+            Some(period)
+        );
+        cluster.set_filter(|_| Delivery::Deliver);
+        cluster.run_until(30_000, |cluster| {
+            cluster.checker.find_unsigned_block_period(end).is_none()
+        })
+    }
+}
