@@ -224,9 +224,7 @@ impl Consensus {
         };
         consensus.restore_newcomer_fence(start.newcomer_fence);
         consensus.restore_votes(now, start.voted);
-        consensus
-            .own_lane
-            .restore_batches(&consensus.context, start.own_batches);
+        (consensus.own_lane).restore_batches(&consensus.context, start.own_batches);
         consensus
     }
 
