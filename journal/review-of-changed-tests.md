@@ -50,7 +50,7 @@ No existing test became an expected failure or was ignored. Three names are gone
 | The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Restored by the clients' developer |
 | The page's age of a proof | It was exactly 0 s, and could now be negative. | The same |
 | `decode_cache_of_version_2` | No test opens such a cache and sees it rebuilt. | The same |
-| `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Reported to the node's developer |
+| `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Added by the node's developer |
 | `halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot` | The newcomer now gets the document. | The old case is an expected failure. |
 | The mutation `tenfold-window` | Another test must catch it, so no mutation targets `sign_on_time_and_keep_the_rate_under_overload`. | None |
 
