@@ -1,6 +1,8 @@
 //! Committees that grow and shrink.
 
+use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_sync::catch_up;
 use vidalia_types::OperatorId;
 
 #[test]
@@ -72,4 +74,74 @@ fn rejoin_without_identity_files_after_all_peers_were_replaced() {
         assert_eq!(cluster.list_peers(absent), Some(retired.into()));
         panic!("known issue: a member whose peers were all replaced cannot rejoin: {violation}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a removed operator without a running peer keeps its share")]
+fn erase_share_after_a_removal_together_with_all_peers() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let founders = [0, 1, 2, 3].map(OperatorId);
+    cluster.stop_operator(founders[0]);
+    let successors = [(); 4].map(|()| cluster.create_newcomer());
+    cluster.propose_membership(&successors.into(), &founders.into());
+    (cluster.run_until(60_000, |cluster| cluster.has_switched(successors[0]))).unwrap();
+    (cluster.run_until_checkpoint(&successors.into(), 5_000)).unwrap();
+    founders[1..]
+        .iter()
+        .for_each(|id| cluster.stop_operator(*id));
+    cluster.start_operator(founders[0]).unwrap();
+    cluster.run_for(60_000).unwrap();
+    let status = cluster.get_frontend(founders[0]).unwrap().get_status();
+    assert!(
+        !status.ceremony.has_share,
+        "known issue: a removed operator without a running peer keeps its share"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a removed operator reports a lost root")]
+fn report_no_lost_root_at_a_removed_operator() {
+    let mut scenario = Scenario::new(0, Setup::new(5));
+    scenario.load_ms = 0;
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (removed, members) = (
+        OperatorId(4),
+        OperatorSet::from_iter((0..4).map(OperatorId)),
+    );
+    cluster.stop_operator(removed);
+    cluster.propose_membership(&OperatorSet::new(), &[removed].into());
+    (cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(0)))).unwrap();
+    cluster.run_for(10_000).unwrap();
+    let backups = Vec::from_iter(members.iter().map(|id| cluster.get_disks(*id).copy_files()));
+    cluster.run_for(30_000).unwrap();
+    // It learns of its removal from a snapshot, which is later than the backups.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::CatchUp(catch_up::Message::Blocks { .. }) if envelope.to == removed => {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.start_operator(removed).unwrap();
+    (cluster.run_until(60_000, |cluster| cluster.has_switched(removed))).unwrap();
+    members.iter().for_each(|id| cluster.stop_operator(*id));
+    for (operator, backup) in members.iter().zip(backups) {
+        cluster.restore_data(*operator, backup);
+        cluster.start_operator(*operator).unwrap();
+    }
+    cluster.run_until_halted(&members).unwrap();
+    members.iter().for_each(|id| cluster.stop_operator(*id));
+    let (file, _) = cluster.restart_registry(&members).unwrap();
+    let frontend = cluster.get_frontend(removed).unwrap();
+    let lost_status = frontend.get_status();
+    assert!(lost_status.height > file.document.base_height);
+    (members.iter()).for_each(|id| cluster.start_operator(*id).unwrap());
+    cluster.run_until_checkpoint(&members, 100_000).unwrap();
+    cluster.run_for(60_000).unwrap();
+    let status = frontend.get_status();
+    assert!(
+        status.state_root != lost_status.state_root
+            || (status.restrictions.get_restrictions()).contains(&Restriction::ConflictingChain),
+        "known issue: a removed operator reports a lost root"
+    );
 }
