@@ -6,7 +6,9 @@
 use std::path::Path;
 
 use vidalia_replica::{initialize_log, read_known_peers};
-use vidalia_storage::{DiskFileSystem, FileSystem, LOG_PREFIX, StorageResult, inspect_log};
+use vidalia_storage::{
+    DiskFileSystem, FileSystem, LOG_PREFIX, SPAN_FILE_NAME, StorageResult, inspect_log,
+};
 
 use crate::{config::Config, directories::Directories, directory_lock::DirectoryLock};
 
@@ -38,6 +40,7 @@ pub fn is_initial_log_missing(
 fn remove_log(directory: &dyn FileSystem) -> StorageResult<()> {
     (directory.list_files_with_prefix(LOG_PREFIX)?.iter())
         .try_for_each(|name| directory.remove_file(name))?;
+    directory.remove_file(SPAN_FILE_NAME)?;
     directory.sync_directory()
 }
 

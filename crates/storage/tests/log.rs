@@ -101,7 +101,10 @@ fn keep_safety_state_and_voted_blocks_after_pruning() {
             .unwrap();
     }
     log.prune_below(Height(10)).unwrap();
-    assert_eq!(disks.data.list_files().unwrap().len(), 1);
+    assert_eq!(
+        disks.data.list_files_with_prefix(LOG_PREFIX).unwrap().len(),
+        1
+    );
     assert_eq!(log.get_reader().get_first_height(), Height(10));
 
     let (mut log, recovered) = disks.open_log().unwrap();

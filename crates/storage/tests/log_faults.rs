@@ -196,9 +196,11 @@ fn ignore_frame_within_request_behind_damage() {
     });
 }
 
-fn check_frame_within_request(
+/// Returns disks whose only request is a valid `Safety` frame, their segment's name, and the byte
+/// range of that frame.
+fn write_frame_within_request(
     build_record: fn(Vec<std::sync::Arc<vidalia_types::ParsedBatch>>) -> Record,
-) {
+) -> (Disks, String, std::ops::Range<u64>) {
     let body = [&[4], &encode(&build_safety(77))[..]].concat();
     let write_vote = |request: &[u8]| {
         let (disks, batches) = (Disks::default(), vec![build_batch_of(0, 1, request)]);
@@ -214,9 +216,29 @@ fn check_frame_within_request(
     let header = [body.len() as u32, checksum].map(u32::to_le_bytes).concat();
 
     let (name, disks) = write_vote(&[header, body].concat());
-    disks.data.flip_bit(&name, 8 * u64::from(offset - 20));
-    let safety = disks.open_log().unwrap().1.safety.unwrap();
-    assert!(safety.is_vote_log_incomplete && safety.last_vote.height == Height(0));
+    let start = u64::from(offset);
+    (disks, name, start..start + marker.len() as u64)
+}
+
+fn check_frame_within_request(
+    build_record: fn(Vec<std::sync::Arc<vidalia_types::ParsedBatch>>) -> Record,
+) {
+    let (disks, name, frame) = write_frame_within_request(build_record);
+    let check_safety = |disks: &Disks| {
+        let safety = disks.copy_files().open_log().unwrap().1.safety.unwrap();
+        assert!(safety.is_vote_log_incomplete && safety.last_vote.height == Height(0));
+    };
+    let truncated = disks.copy_files();
+    disks.data.flip_bit(&name, 8 * (frame.start - 20));
+    check_safety(&disks);
+    // This bit is in the entry that has the span of the batch.
+    assert!(disks.data.flip_bit(&name, 8 * (frame.end + 10)));
+    check_safety(&disks);
+    disks.data.remove_file("recovery-spans").unwrap();
+    check_safety(&disks);
+    let file = truncated.data.open_writable_file(&name).unwrap().unwrap();
+    file.truncate(frame.end).unwrap();
+    check_safety(&truncated);
 }
 
 #[test]
@@ -294,20 +316,18 @@ fn shadow_corrupt_segment_with_backfilled_history() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a corrupt last write looks torn")]
-fn report_corrupt_last_vote_whose_watermark_a_power_loss_has_dropped() {
-    let disks = Disks::default();
-    let mut log = disks.write_rounds(1);
-    let (name, length) = list_segments(&disks, ".active").remove(0);
-    let file = disks.data.open_writable_file(&name).unwrap().unwrap();
-    let old_watermark = file.read_bytes(HEADER_BYTES as u64, 8).unwrap();
-    log.append(&[Record::Safety(build_safety(2))], true)
-        .unwrap();
-    file.write_at(HEADER_BYTES as u64, &old_watermark).unwrap();
-    assert!(disks.data.flip_bit(&name, 8 * (length + 10)));
-    let safety = disks.copy_files().open_log().unwrap().1.safety.unwrap();
-    assert!(
-        safety == build_safety(2) || safety.is_vote_log_incomplete,
-        "known issue: a corrupt last write looks torn"
-    );
+fn report_corrupt_last_vote_after_a_power_loss() {
+    for (seed, is_synced_by_open) in (0..40).zip([false, true].into_iter().cycle()) {
+        let disks = Disks::default();
+        let mut log = disks.write_rounds(1);
+        let (name, length) = list_segments(&disks, ".active").remove(0);
+        log.append(&[Record::Safety(build_safety(2))], !is_synced_by_open)
+            .unwrap();
+        if is_synced_by_open {
+            disks.open_log().unwrap();
+        }
+        disks.lose_power(seed);
+        assert!(disks.data.flip_bit(&name, 8 * (length + 10)));
+        check_damage_report(&disks);
+    }
 }

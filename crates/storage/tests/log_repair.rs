@@ -171,8 +171,9 @@ fn leave_log_unchanged_if_most_of_it_is_unreadable() {
     for offset in (0..length).step_by(512) {
         disks.data.make_sector_unreadable(&name, offset);
     }
+    let expected = list_segments(&disks, "");
     assert!(matches!(disks.open_log(), Err(StorageError::Io { .. })));
-    assert_eq!(list_segments(&disks, ""), [(name, length)]);
+    assert_eq!(list_segments(&disks, ""), expected);
 }
 
 #[test]
@@ -268,4 +269,52 @@ fn report_missing_execution_records_below_a_jump_before_any_read() {
     log.append(&[1, 2, 3].map(execute), true).unwrap();
     log.append(&[build_commit(20), execute(20)], true).unwrap();
     assert_eq!(log.get_reader().list_gaps(), [Height(4)..Height(20)]);
+}
+
+#[test]
+fn keep_diverged_records_void_after_any_damage_to_the_active_segment() {
+    for is_in_summary in [false, true] {
+        let original = Disks::default();
+        let mut log = original.write_rounds(12);
+        log.append(&[Record::Diverged(Height(2)..Height(5))], true)
+            .unwrap();
+        if is_in_summary {
+            append_rounds(&mut log, 13..=20);
+        }
+        let check_void = |disks: &Disks| {
+            for seed in 0..2 {
+                let reader = disks.open_log().unwrap().0.get_reader();
+                assert_eq!(reader.read_execution(Height(3)).unwrap(), None);
+                assert_eq!(reader.list_gaps()[0], Height(2)..Height(5));
+                disks.lose_power(seed);
+            }
+        };
+        let (name, length) = list_segments(&original, ".active").remove(0);
+        for offset in (0..length).step_by(7) {
+            let disks = original.copy_files();
+            disks.data.flip_bit(&name, 8 * offset);
+            check_void(&disks);
+        }
+        original.data.remove_file(&name).unwrap();
+        check_void(&original);
+    }
+}
+
+#[test]
+fn rewrite_corrupt_copy_of_diverged_heights_without_the_replaced_ones() {
+    let disks = Disks::default();
+    let records = [
+        Record::Diverged(Height(9)..Height(11)),
+        Record::Executed(build_execution(9)),
+    ];
+    let mut log = disks.write_rounds(12);
+    for record in records {
+        log.append(&[record], true).unwrap();
+    }
+    assert!(disks.bulk.flip_bit("recovery-diverged", 8 * 20));
+    append_rounds(&mut disks.open_log().unwrap().0, 13..=20);
+    let (name, _) = list_segments(&disks, ".active").remove(0);
+    disks.data.remove_file(&name).unwrap();
+    let reader = disks.open_log().unwrap().0.get_reader();
+    assert_eq!(reader.list_gaps(), [Height(10)..Height(11)]);
 }

@@ -50,8 +50,8 @@ fn move_old_segments_out_of_listed_directory_and_prune_them() {
     let count_entries = || std::fs::read_dir(path.path()).unwrap().count();
     let log = open_log(directory.clone());
     log.get_maintenance().move_below(END).unwrap();
-    // The shard, its manifest file, four sealed segments and the active one.
-    assert_eq!(count_entries(), 7);
+    // The shard, its manifest file, four sealed segments, the active one and its spans.
+    assert_eq!(count_entries(), 8);
     check_whole_history(&log);
 
     let log = open_log(directory);
@@ -65,7 +65,7 @@ fn move_old_segments_out_of_listed_directory_and_prune_them() {
     log.get_maintenance().prune_below(Height(4_099)).unwrap();
     assert_eq!(
         (count_entries(), reader.get_first_height()),
-        (3, Height(4_099))
+        (4, Height(4_099))
     );
     assert!(!reader.has_damage());
 }

@@ -7,12 +7,14 @@ use vidalia_types::{Height, RegistryId};
 use super::{
     LogMaintenance, LogReader, Record, Recovered,
     catalog::Catalog,
-    frame::{Entry, FrameBuffer},
+    diverged_file::DivergedFile,
+    frame::{Entry, FrameBuffer, SAFETY_TAGS},
     index::{Index, Table, format_active_name},
     record::Summary,
     recovery::{ScannedSegment, open_active_file},
     sealed::Shared,
     segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
+    span_file::{SpanFile, TaggedSpan},
 };
 use crate::{File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file};
 
@@ -26,7 +28,8 @@ struct ActiveSegment {
     /// The length of the frames that were copied from the previous segment, if known.
     initial_length: u32,
     length: u32,
-    synced_length: u32,
+    /// The frames that the `SpanFile` lacks. Between appends, these are the unsynced ones.
+    pending_spans: Vec<TaggedSpan>,
     commit_count: u64,
     /// The heights of its execution records.
     executed_heights: Range<u64>,
@@ -59,7 +62,7 @@ impl ActiveSegment {
             file: open_active_file(data, number)?,
             initial_length: length,
             length,
-            synced_length: length,
+            pending_spans: frames.spans,
             commit_count: 0,
             executed_heights: 0..0,
             has_old_format: false,
@@ -76,7 +79,7 @@ impl ActiveSegment {
             file: scanned.file,
             initial_length: 0,
             length: scanned.length,
-            synced_length: scanned.length,
+            pending_spans: scanned.spans,
             commit_count: name.get_range(Table::Commits).count() as u64,
             executed_heights: name.get_range(Table::Executions),
             has_old_format: scanned.version != Some(FORMAT.version),
@@ -91,6 +94,8 @@ pub struct BlockLog {
     data: Arc<dyn FileSystem>,
     reader: LogReader,
     active: ActiveSegment,
+    span_file: SpanFile,
+    diverged_file: DivergedFile,
     summary: Summary,
     segment_bytes: u32,
     segment_blocks: u64,
@@ -107,11 +112,13 @@ impl BlockLog {
     ) -> StorageResult<(Self, Recovered)> {
         // A killed process may have left a rename that is visible but not durable.
         data.sync_directory()?;
+        let diverged_file = DivergedFile::open(bulk.clone())?;
         let (mut shared, active_numbers) = Shared::open(data.clone(), bulk)?;
         let catalog = shared.catalog.get_mut();
         let (active, index, summary, is_damaged) = recover_active(
             &*data,
             catalog,
+            &diverged_file,
             active_numbers.last().copied(),
             &registry_id,
         )?;
@@ -134,7 +141,9 @@ impl BlockLog {
             is_damaged,
         };
         catalog.active_file = Some(active.file.clone());
-        let log = Self {
+        let mut log = Self {
+            span_file: SpanFile::create(&*data, active.number)?,
+            diverged_file,
             reader: LogReader::new(shared, registry_id),
             data,
             active,
@@ -143,6 +152,8 @@ impl BlockLog {
             segment_blocks: u64::MAX,
             is_poisoned: false,
         };
+        log.store_spans()?;
+        log.diverged_file.store_ranges(&log.summary)?;
         log.reader.extend_active(index, &log.summary);
         for height in (damaged_names.iter()).flat_map(|name| name.get_range(Table::Commits)) {
             log.reader.check_height(Height(height))?;
@@ -195,12 +206,23 @@ impl BlockLog {
             self.push_record(&mut frames, record)?;
         }
         self.write_frames(frames)?;
-        if should_sync && self.active.synced_length < self.active.length {
-            sync_segment(&*self.active.file, self.active.length)?;
-            self.active.synced_length = self.active.length;
+        let has_new_range = !self.diverged_file.has_all_ranges(&self.summary);
+        let spans = &self.active.pending_spans;
+        if (should_sync || has_new_range) && !spans.is_empty() {
+            let has_new_safety = spans.iter().any(|span| SAFETY_TAGS.contains(&span.tag));
+            sync_segment(&*self.active.file, self.active.length, has_new_safety)?;
+            self.store_spans()?;
+        }
+        if has_new_range {
+            self.diverged_file.store_ranges(&self.summary)?;
         }
         self.is_poisoned = false;
         Ok(())
+    }
+
+    /// Moves `pending_spans` to the span file. The active segment must be durable.
+    fn store_spans(&mut self) -> StorageResult<()> {
+        (self.span_file).append_spans(&std::mem::take(&mut self.active.pending_spans))
     }
 
     /// Returns whether `record` cannot follow offset `end_offset` of the active segment.
@@ -281,6 +303,7 @@ impl BlockLog {
     fn write_frames(&mut self, frames: FrameBuffer<'_>) -> StorageResult<()> {
         frames.append_to(&*self.active.file)?;
         self.active.length = frames.get_end_offset();
+        self.active.pending_spans.extend(frames.spans);
         self.reader.extend_active(frames.index, &self.summary);
         Ok(())
     }
@@ -298,7 +321,9 @@ impl BlockLog {
         self.data
             .rename_file(&format_active_name(number), &name.to_string())?;
         self.reader.replace_active(name, self.active.file.clone());
-        Ok(())
+        self.span_file = SpanFile::create(&*self.data, self.active.number)?;
+        self.store_spans()?;
+        self.diverged_file.store_ranges(&self.summary)
     }
 }
 
@@ -306,6 +331,7 @@ impl BlockLog {
 fn recover_active(
     data: &dyn FileSystem,
     catalog: &Catalog,
+    diverged_file: &DivergedFile,
     active_number: Option<u64>,
     registry_id: &RegistryId,
 ) -> StorageResult<(ActiveSegment, Index, Summary, bool)> {
@@ -331,6 +357,7 @@ fn recover_active(
         summary.last_height = summary.last_height.max(sealed_height);
         summary.last_executed_height =
             (summary.last_executed_height).max(catalog.get_last_sealed_height(Table::Executions));
+        diverged_file.restore_ranges(&mut summary);
         previous.retain_blocks_above(summary.last_height);
         let blocks = previous.get_blocks();
         has_last_vote &= summary.safety.is_some_and(|safety| {

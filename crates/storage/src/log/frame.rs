@@ -14,12 +14,15 @@ use vidalia_types::{
 use super::{
     index::{Index, Span, Table},
     record::Summary,
+    span_file::TaggedSpan,
 };
 use crate::{File, StorageError, StorageResult};
 
-pub(super) const FRAME_HEADER_BYTES: usize = 8;
+const FRAME_HEADER_BYTES: usize = 8;
 /// The Borsh discriminant of `Entry::Batch`.
 pub(super) const BATCH_TAG: u8 = 0;
+/// The discriminants of `Entry::Safety` and `Entry::Summary`, which have a safety state.
+pub(super) const SAFETY_TAGS: [u8; 2] = [4, 7];
 
 /// A stored block.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -172,6 +175,7 @@ pub(super) struct FrameBuffer<'a> {
     payloads: Vec<(usize, &'a [u8])>,
     /// The index entries of these frames.
     pub(super) index: Index,
+    pub(super) spans: Vec<TaggedSpan>,
 }
 
 impl<'a> FrameBuffer<'a> {
@@ -182,6 +186,7 @@ impl<'a> FrameBuffer<'a> {
             bytes: Vec::new(),
             payloads: Vec::new(),
             index: Index::default(),
+            spans: Vec::new(),
         }
     }
 
@@ -220,7 +225,9 @@ impl<'a> FrameBuffer<'a> {
         self.end_offset = offset
             .checked_add(length)
             .expect("a segment is below 4 GiB");
-        Span { offset, length }
+        let (span, tag) = (Span { offset, length }, fields[0]);
+        self.spans.push(TaggedSpan { span, tag });
+        span
     }
 
     pub(super) fn append_to(&self, file: &dyn File) -> StorageResult<()> {

@@ -7,6 +7,7 @@
 mod block_log;
 mod catalog;
 mod coverage;
+mod diverged_file;
 mod frame;
 mod index;
 mod inspection;
@@ -19,6 +20,7 @@ mod scan;
 mod sealed;
 mod segment;
 mod shards;
+mod span_file;
 
 pub use block_log::*;
 pub use index::PREFIX as LOG_PREFIX;
@@ -28,3 +30,4 @@ pub use manifest::{MANIFEST_PREFIX, format_manifest_name};
 pub use reader::LogReader;
 pub use record::{MAX_OWN_BATCHES, Record, Recovered};
 pub use recovery::{LogInspection, inspect_log};
+pub use span_file::SPAN_FILE_NAME;

@@ -13,6 +13,7 @@ use super::{
         FORMAT, FRAMES_OFFSET, Uncommitted, append_index, check_header, parse_watermark,
         sync_segment,
     },
+    span_file::{TaggedSpan, read_spans},
 };
 use crate::{
     File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file, salvage_bytes,
@@ -38,7 +39,7 @@ pub fn inspect_log(data: &dyn FileSystem) -> StorageResult<LogInspection> {
         if let Some(number) = parse_active_name(name)
             && let Some(file) = data.open_file(name)?
         {
-            let segment = ScannedSegment::from_file(file, number)?;
+            let segment = ScannedSegment::from_file(data, file, number)?;
             inspection.registry_id = segment.registry_id.or(inspection.registry_id);
             inspection.is_damaged |= segment.is_damaged;
             inspection.is_unused = names.len() == 1 && segment.is_unused();
@@ -62,6 +63,7 @@ pub(super) struct ScannedSegment {
     /// The end of the last valid frame.
     pub(super) length: u32,
     pub(super) index: Index,
+    pub(super) spans: Vec<TaggedSpan>,
     pub(super) summary: Summary,
     /// Whether synced bytes are invalid or missing.
     pub(super) is_damaged: bool,
@@ -79,16 +81,16 @@ pub(super) struct ScannedSegment {
 
 impl ScannedSegment {
     pub(super) fn read(data: &dyn FileSystem, number: u64) -> StorageResult<Self> {
-        Self::from_file(open_active_file(data, number)?, number)
+        Self::from_file(data, open_active_file(data, number)?, number)
     }
 
-    fn from_file(file: Arc<dyn File>, number: u64) -> StorageResult<Self> {
+    fn from_file(data: &dyn FileSystem, file: Arc<dyn File>, number: u64) -> StorageResult<Self> {
         let (mut bytes, unreadable_end) = salvage_bytes(&*file, 0..file.get_length()?)?;
         let version = ignore_corruption(check_header(file.get_name(), &bytes))?;
         // Without a watermark, any invalid frame may have been synced.
         let watermark = parse_watermark(&bytes).map_or(bytes.len(), |length| length as usize);
         let synced_length = watermark.max(unreadable_end as usize);
-        let scan = scan_frames(&bytes, synced_length);
+        let scan = scan_frames(&bytes, synced_length, || read_spans(data, number))?;
         bytes.truncate(scan.length as usize);
         let mut segment = Self {
             number,
@@ -96,6 +98,7 @@ impl ScannedSegment {
             version,
             length: scan.length,
             index: Index::default(),
+            spans: scan.spans,
             summary: Summary::default(),
             is_damaged: scan.is_damaged || version.is_none() || unreadable_end > 0,
             may_lack_vote: scan.may_lack_vote,
@@ -193,7 +196,7 @@ impl ScannedSegment {
         // After a failed sync, Linux may keep pages in its cache that it will never write back.
         let offset = self.synced_length.min(self.bytes.len());
         self.file.write_at(offset as u64, &self.bytes[offset..])?;
-        sync_segment(&*self.file, self.length)
+        sync_segment(&*self.file, self.length, true)
     }
 
     /// Seals the valid frames, or removes the segment if it has none. A later active segment must
@@ -215,6 +218,8 @@ impl ScannedSegment {
         append_index(&*self.file, self.length, self.index)?;
         self.file.sync()?;
         data.rename_file(&active_name, &name.to_string())?;
+        // The spans of this segment are replaced next, so it must not become active again.
+        data.sync_directory()?;
         Ok(Some(name))
     }
 }

@@ -53,10 +53,16 @@ pub(super) fn parse_watermark(bytes: &[u8]) -> Option<u32> {
     watermark.try_into().ok().map(u32::from_le_bytes)
 }
 
-/// Syncs `file`, which has `length` bytes, and then advances its watermark.
-pub(super) fn sync_segment(file: &dyn File, length: u32) -> StorageResult<()> {
+/// Syncs `file`, which has `length` bytes, and then advances its watermark. With `has_new_safety`,
+/// it syncs the watermark too, so that damage to that safety state never looks like a torn write.
+pub(super) fn sync_segment(
+    file: &dyn File,
+    length: u32,
+    has_new_safety: bool,
+) -> StorageResult<()> {
     file.sync()?;
-    file.write_at(HEADER_BYTES as u64, &encode_watermark(length))
+    file.write_at(HEADER_BYTES as u64, &encode_watermark(length))?;
+    if has_new_safety { file.sync() } else { Ok(()) }
 }
 
 /// Writes a segment with `frames` to the empty `file`, which must be synced before it is named.

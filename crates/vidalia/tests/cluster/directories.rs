@@ -186,5 +186,8 @@ async fn start_without_a_vote_log_if_the_initial_one_cannot_be_removed() {
         send_request(Method::GET, &format!("{url}/v1/status"), "").await
     };
     wait_until("the operator answers", get_status).await;
-    assert_eq!(read_files(&workspace.get_path("0/data")).len(), 1);
+    assert_eq!(
+        list_file_names(&workspace.get_path("0/data"), "log-").len(),
+        1
+    );
 }
