@@ -13,8 +13,17 @@ when it executes the final block, and `handover_pending` keeps the removed opera
 Asking former operators was rejected: they are outside the fault limit, so the transport discards their large
 messages.
 
-**Cost.** Such a recipient catches up more slowly. It still takes a snapshot after executing more slowly than
-the round interval for 20 s, because its peers may have pruned the blocks, and can then have a gap.
+**Cost.** Such a recipient catches up more slowly.
 
 **Test.** `keep_history_of_newcomers_that_fall_behind_after_their_reports` in
 crates/simulator/tests/serving/handover.rs fails without the fix.
+
+## A catch-up that is slow for 20 s
+
+The first fix still took a snapshot after 20 s of slow execution, because the peers might have pruned the blocks. The recipient now
+asks them. While `f + 1` members claim the blocks, it starts no download and ends a running one.
+
+Their claims stop counting after 60 s without any executed block: a member that has backfilled a final block lacks its certificate,
+so waiting for ever could halt the recipient. A gap thus needs at most `f` holders, or peers that send a whole snapshot and no block.
+
+`keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports` lacked the heights 75 to 403 without this change.

@@ -1,14 +1,20 @@
-# A slow rebuild never finishes (open)
+# A slow rebuild never finished
 
-**Finder.** docs/recovery.md lists it as a limit. A test now shows it.
+**Finder.** docs/recovery.md listed it as a limit.
 
-**Symptom.** If every chunk changes between snapshots, and peers replace each snapshot before it has arrived,
-the rebuild starts over without end.
+**Symptom.** If every chunk changed between snapshots, and peers replaced each snapshot before it had arrived,
+the rebuild started over without end.
 
-**Cause.** Servers keep no session, and only their two newest snapshots.
+**Cause.** Servers kept only their two newest snapshots, and the client left one as soon as it was no longer offered.
 
-**Not fixed.** No fix was attempted. A server would have to keep a snapshot for as long as a client reads it,
-within a bound on the disk space that faulty clients can hold.
+**Fix.** A server keeps one removed file open while its chunks are read. The client stays with a snapshot that was agreed
+until a quorum has denied a chunk, or nothing has arrived for 20 s. A denial by `f + 1` would not do, because an honest
+peer that was not asked in time has closed the file. No message changes.
 
-**Test.** `finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived` in
-crates/sync/tests/sync/rebuild.rs is expected to fail.
+**Cost.** One more snapshot of disk space, taken only while twice its size is free. A faulty client, or a second slow one,
+can occupy that file with another snapshot, which restores the old limit. A link that is slower than the log grows never
+catches up.
+
+**Test.** `finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived` in crates/sync/tests/sync/rebuild.rs was an
+expected failure before. `serve_one_removed_snapshot_while_it_is_read_and_space_is_free` checks the bounds. Neither runs real
+processes.

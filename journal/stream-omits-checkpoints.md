@@ -14,12 +14,14 @@ in eight attempts over 2 minutes.
 One of 22 runs without a pause, on an overloaded machine, still found a period missing at the moment of its check. That did not
 repeat, and its cause is not established. The mirror then waited 1 s before it read a gap; it now starts at once.
 
-**Cost.** Periods in a stream are no longer ascending after an outage. Of a gap of more than 300 periods, a mirror reads
-only the first and last 150.
+**Cost.** Periods in a stream are no longer ascending after an outage.
 
 **Test.** `stream_periods_that_are_signed_after_a_later_one` in crates/vidalia/tests/cluster/checkpoint_stream.rs.
 
-**Still open.** The HTTP API promises each later checkpoint to a reader that keeps up, on a mirror too. The middle of a long gap
-can be signed, as when only the mirror was cut off, and its stream omits those periods. No fix was tried.
-`stream_signed_period_in_the_middle_of_a_long_gap` in crates/vidalia/tests/cluster/mirror_gap.rs is expected to fail: of a mock
-operator's gap of 400 periods, the stream has the 399th and lacks the 200th.
+## The middle of a long gap
+
+The first fix read only the first and last 150 periods of a gap. The middle is signed if only the mirror was cut off. The mirror now
+reads it beside the ends. After a read without an answer it waits for a new checkpoint, so a second disconnection uses up no attempts.
+
+After a halt, the mirror asks a quorum eight times for each period that was never signed, one period at a time and at most 100 a second.
+`stream_signed_period_in_the_middle_of_a_long_gap` in crates/vidalia/tests/cluster/mirror_gap.rs was an expected failure before.

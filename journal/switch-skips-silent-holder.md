@@ -15,3 +15,20 @@ still not awaited: it cannot be told from a faulty member, which must not block 
 
 **Test.** `wait_for_sole_holder_that_restarts_within_the_holder_timeout` in
 crates/sync/tests/sync/repair/deadlines.rs fails without the fix.
+
+## A holder whose archive is unmounted
+
+A model that tested the operator's tools replaced the only holder while its archive was unmounted for 70 s. The newcomer reported
+after the holder timeout, and then `status` succeeded at all members, so the README's advice led to deleting the last copy.
+
+A newcomer can delay a switch by `switch_deadline_ms` in any case, so for that time it now reports only with a complete history.
+That replaces the rule that full pages postponed its deadline. If at most `f` reachable members keep the whole history, replacing
+a dead member now takes that hour. `wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer` fails without the change.
+
+## Why the rest stays open
+
+Take two runs in which a quorum lacks some blocks and one member is silent: in one it is honest and returns after time T, in the
+other it is faulty. Before T the others see the same messages. They must remove it in the second run, at some time, and so they lose
+the blocks in the first whenever T is later. A longer deadline only moves that time. Without a newcomer it stays short, because a
+removal can be urgent. Fetching from former operators afterwards would narrow the case and was not built: the transport discards
+their large messages, and they may stop at any time.

@@ -14,7 +14,7 @@ use crate::{
     HistoryError, HistoryResult,
     block::ExecutedBlock,
     entry::{Entry, Key},
-    merge::{Merge, select_sources},
+    merge::{Merge, PROGRESS_SUFFIX, list_merge_files, remove_merge_files, select_sources},
     run::{INDEX_PREFIX, Run, RunDescriptor, RunName, RunWriter},
 };
 
@@ -119,6 +119,38 @@ fn push_entries(block: &ExecutedBlock, offset: u64, entries: &mut Vec<Entry>) {
     });
 }
 
+/// Returns the merges of `runs` whose progress is among `file_names`, and removes the other files.
+fn resume_merges(
+    directory: &Arc<dyn FileSystem>,
+    file_names: Vec<String>,
+    runs: &[Arc<Run>],
+) -> StorageResult<BTreeMap<u8, Merge>> {
+    let mut merges = BTreeMap::new();
+    for file_name in file_names
+        .iter()
+        .filter(|name| name.ends_with(PROGRESS_SUFFIX))
+    {
+        match Merge::load_progress(directory.clone(), file_name, runs) {
+            Ok(Some(merge)) => {
+                _ = merges.insert(merge.writer.run.name.level.saturating_sub(1), merge)
+            }
+            Err(error @ StorageError::Io { .. }) => return Err(error),
+            _ => {}
+        }
+    }
+    let used_names = Vec::from_iter(
+        merges
+            .values()
+            .flat_map(|merge| list_merge_files(merge.writer.run.name)),
+    );
+    (file_names.iter().filter(|name| !used_names.contains(name)))
+        .try_for_each(|name| directory.remove_file(name))?;
+    if !file_names.is_empty() {
+        directory.sync_directory()?;
+    }
+    Ok(merges)
+}
+
 impl IndexState {
     /// Returns the first height of the range that lookups use.
     fn get_first_height(&self) -> Height {
@@ -155,7 +187,7 @@ impl IndexState {
 }
 
 impl HistoryIndex {
-    /// Opens the runs in `directory`, and removes every other index file.
+    /// Opens the runs and the unfinished merges in `directory`, and removes every other index file.
     pub fn open(
         log: LogReader,
         directory: Arc<dyn FileSystem>,
@@ -169,6 +201,7 @@ impl HistoryIndex {
             diverged_end: log.get_diverged_end(),
             ..IndexState::default()
         };
+        let mut other_names = Vec::new();
         for file_name in file_names {
             let name = RunName::parse(&file_name).filter(|name| {
                 state
@@ -179,9 +212,10 @@ impl HistoryIndex {
             match name.map(|name| Run::open(&*directory, name).map(Arc::new)) {
                 Some(Ok(run)) if state.check_run(&run, &log)? => state.runs.push(run),
                 Some(Err(error @ StorageError::Io { .. })) => return Err(error),
-                _ => directory.remove_file(&file_name)?,
+                _ => other_names.push(file_name),
             }
         }
+        let merges = resume_merges(&directory, other_names, &state.runs)?;
         state.restart_pending(
             state
                 .runs
@@ -192,7 +226,7 @@ impl HistoryIndex {
             log,
             directory,
             settings,
-            merges: Mutex::default(),
+            merges: Mutex::new(merges),
             state: Mutex::new(state),
         })
     }
@@ -455,26 +489,52 @@ impl HistoryIndex {
     fn advance_merges(&self, mut budget: usize) -> StorageResult<()> {
         let (mut merges, mut runs, mut level) =
             (self.merges.lock(), self.state.lock().runs.clone(), 0);
-        merges.retain(|_, merge| merge.find_sources(&runs).is_some());
+        for (_, merge) in merges.extract_if(.., |_, merge| merge.find_sources(&runs).is_none()) {
+            remove_merge_files(&*self.directory, merge.writer.run.name)?;
+        }
+        let unverified = self.state.lock().unverified_runs.clone();
         while budget > 0 && runs.iter().any(|run| run.name.level >= level) {
             let running = merges.remove(&level).map(Ok);
-            let Some(mut merge) = running
+            let Some(merge) = running
                 .or_else(|| self.start_merge(&merges, &runs, level).transpose())
                 .transpose()?
             else {
                 level += 1;
                 continue;
             };
-            if !merge.write_entries(&mut budget)? {
+            let name = merge.writer.run.name;
+            let result = if unverified.iter().any(|run| merge.has_source(run)) {
+                Ok(Some(merge))
+            } else {
+                self.advance_merge(merge, &mut runs, &mut budget)
+            };
+            if let Ok(Some(merge)) = result {
                 merges.insert(level, merge);
-            } else if let Some(sources) = merge.find_sources(&runs) {
-                let removed = Vec::from_iter(runs.splice(sources, [merge.writer.finish_run()?]));
-                self.state.lock().runs.clone_from(&runs);
-                (removed.iter())
-                    .try_for_each(|run| self.directory.remove_file(&run.name.to_string()))?;
+                level += 1;
+            } else {
+                result.and(remove_merge_files(&*self.directory, name))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns `merge` if `budget` ends first. Otherwise its result replaces its sources in `runs`.
+    fn advance_merge(
+        &self,
+        mut merge: Merge,
+        runs: &mut Vec<Arc<Run>>,
+        budget: &mut usize,
+    ) -> StorageResult<Option<Merge>> {
+        if !merge.write_entries(budget)? {
+            return merge.store_progress(&*self.directory).map(|()| Some(merge));
+        }
+        if let Some(sources) = merge.find_sources(runs) {
+            let removed = Vec::from_iter(runs.splice(sources, [merge.writer.finish_run()?]));
+            self.state.lock().runs.clone_from(runs);
+            (removed.iter())
+                .try_for_each(|run| self.directory.remove_file(&run.name.to_string()))?;
+        }
+        Ok(None)
     }
 
     /// Starts a merge of `level`, if one is due and leaves at least half of the free disk space.

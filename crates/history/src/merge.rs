@@ -1,4 +1,5 @@
 //! Which runs to merge, and merges that advance in steps, because the largest take hours.
+//! After each step, a progress file records where a restart continues.
 
 use std::{
     cmp::Reverse,
@@ -7,15 +8,18 @@ use std::{
     sync::Arc,
 };
 
-use vidalia_storage::{FileSystem, StorageResult};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_storage::{FileSystem, StorageResult, read_atomic_file, write_atomic_file};
 
 use crate::{
     entry::{Entry, MAX_RUN_HEIGHTS},
-    run::{Run, RunDescriptor, RunName, RunReader, RunWriter},
+    run::{LayerBuffer, Run, RunDescriptor, RunName, RunReader, RunWriter},
 };
 
 /// Number of runs of one level that are merged into one.
 const MERGE_WIDTH: usize = 16;
+pub(crate) const PROGRESS_SUFFIX: &str = ".progress";
+const PROGRESS_VERSION: u32 = 1;
 
 /// Returns the indexes of consecutive `runs`, given by name and size, that are due to become one
 /// run of at most `max_bytes`. They are `MERGE_WIDTH` runs of `level`, or as many as the heights
@@ -45,9 +49,19 @@ pub(crate) fn select_sources(
     })
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct MergeProgress {
+    merged: (RunName, RunDescriptor),
+    /// Each with its number of merged entries.
+    sources: Vec<(RunName, RunDescriptor, u64)>,
+    buffers: Vec<LayerBuffer>,
+}
+
 pub(crate) struct Merge {
     pub(crate) writer: RunWriter,
     readers: Vec<RunReader>,
+    /// The number of written entries of each reader.
+    merged_counts: Vec<u64>,
     /// The next entry of each reader, with its index.
     heads: BinaryHeap<Reverse<(Entry, usize)>>,
 }
@@ -56,6 +70,20 @@ pub(crate) struct Merge {
 fn read_shifted_entry(reader: &mut RunReader, merged: RunName) -> StorageResult<Option<Entry>> {
     let shift = reader.run.name.first.0 - merged.first.0;
     Ok(reader.read_entry()?.map(|entry| entry + shift))
+}
+
+/// Returns the names of the progress file and of the unfinished run `merged`.
+pub(crate) fn list_merge_files(merged: RunName) -> [String; 2] {
+    [
+        format!("{merged}{PROGRESS_SUFFIX}"),
+        merged.format_temporary_name(),
+    ]
+}
+
+/// Durably removes `list_merge_files`, so that no later merge of that name finds their progress.
+pub(crate) fn remove_merge_files(directory: &dyn FileSystem, merged: RunName) -> StorageResult<()> {
+    (list_merge_files(merged).iter()).try_for_each(|name| directory.remove_file(name))?;
+    directory.sync_directory()
 }
 
 impl Merge {
@@ -75,16 +103,59 @@ impl Merge {
             entry_count: sources.iter().map(|run| run.descriptor.entry_count).sum(),
             ..newest.descriptor
         };
-        let mut readers = Vec::from_iter(sources.iter().cloned().map(RunReader::new));
-        let mut heads = BinaryHeap::new();
-        for (index, reader) in readers.iter_mut().enumerate() {
-            heads.extend(read_shifted_entry(reader, name)?.map(|entry| Reverse((entry, index))));
+        let writer = RunWriter::create(directory, name, descriptor)?;
+        Self::from_writer(writer, sources.iter().map(|run| (run.clone(), 0)).collect())
+    }
+
+    fn from_writer(writer: RunWriter, sources: Vec<(Arc<Run>, u64)>) -> StorageResult<Self> {
+        let (mut readers, mut merged_counts, mut heads) =
+            (Vec::new(), Vec::new(), BinaryHeap::new());
+        for (index, (run, merged_count)) in sources.into_iter().enumerate() {
+            let mut reader = RunReader::open_at(run, merged_count)?;
+            let head = read_shifted_entry(&mut reader, writer.run.name)?;
+            heads.extend(head.map(|entry| Reverse((entry, index))));
+            readers.push(reader);
+            merged_counts.push(merged_count);
         }
         Ok(Self {
-            writer: RunWriter::create(directory, name, descriptor)?,
+            writer,
             readers,
+            merged_counts,
             heads,
         })
+    }
+
+    /// Continues the merge of the progress file `file_name`, if `runs` has all of its sources.
+    pub(crate) fn load_progress(
+        directory: Arc<dyn FileSystem>,
+        file_name: &str,
+        runs: &[Arc<Run>],
+    ) -> StorageResult<Option<Self>> {
+        let progress = read_atomic_file::<MergeProgress>(&*directory, file_name, PROGRESS_VERSION)?;
+        let find_source = |(name, descriptor, merged_count)| {
+            let run = (runs.iter()).find(|run| (run.name, run.descriptor) == (name, descriptor))?;
+            Some((run.clone(), merged_count))
+        };
+        if let Some(progress) = progress
+            && let Some(sources) = progress.sources.into_iter().map(find_source).collect()
+            && let Some(writer) =
+                RunWriter::resume_run(directory, progress.merged, progress.buffers)?
+        {
+            return Self::from_writer(writer, sources).map(Some);
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn store_progress(&mut self, directory: &dyn FileSystem) -> StorageResult<()> {
+        let sources = (self.readers.iter().zip(&self.merged_counts))
+            .map(|(reader, count)| (reader.run.name, reader.run.descriptor, *count));
+        let progress = MergeProgress {
+            merged: (self.writer.run.name, self.writer.run.descriptor),
+            sources: sources.collect(),
+            buffers: self.writer.save_buffers()?,
+        };
+        let [file_name, _] = list_merge_files(progress.merged.0);
+        write_atomic_file(directory, &file_name, PROGRESS_VERSION, &progress)
     }
 
     pub(crate) fn has_source(&self, run: &Arc<Run>) -> bool {
@@ -115,6 +186,7 @@ impl Merge {
                 None => drop(PeekMut::pop(head)),
             }
             self.writer.push_entry(entry)?;
+            self.merged_counts[index] += 1;
             *budget -= 1;
         }
         Ok(self.heads.is_empty())

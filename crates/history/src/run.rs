@@ -39,7 +39,7 @@ const TRANSFER_PAGES: u64 = 32;
 const ENTRIES_PER_SYNC: u64 = 1 << 19;
 
 /// A run covers the heights `first..end`. Its `level` is the number of merges that built it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunName {
     pub(crate) first: Height,
     pub(crate) end: Height,
@@ -49,6 +49,10 @@ pub(crate) struct RunName {
 impl RunName {
     pub(crate) fn get_last_height(&self) -> Height {
         Height(self.end.0 - 1)
+    }
+
+    pub(crate) fn format_temporary_name(&self) -> String {
+        format!("{self}{TEMPORARY_SUFFIX}")
     }
 
     pub(crate) fn parse(name: &str) -> Option<Self> {
@@ -81,7 +85,7 @@ impl fmt::Display for RunName {
 }
 
 /// What follows the file header.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunDescriptor {
     pub(crate) registry_id: RegistryId,
     /// The state root after the last block of the run.
@@ -278,6 +282,18 @@ impl RunReader {
         }
     }
 
+    /// Returns a reader whose first entry has `entry_index`.
+    pub(crate) fn open_at(run: Arc<Run>, entry_index: u64) -> StorageResult<Self> {
+        let mut reader = Self {
+            next_page: entry_index / PAGE_ENTRIES,
+            ..Self::new(run)
+        };
+        for _ in 0..entry_index % PAGE_ENTRIES {
+            reader.read_entry()?;
+        }
+        Ok(reader)
+    }
+
     pub(crate) fn read_entry(&mut self) -> StorageResult<Option<Entry>> {
         if self.entries.len() == 0 {
             let entries =
@@ -290,8 +306,8 @@ impl RunReader {
 }
 
 /// The part of one layer that is not written yet.
-#[derive(Clone, Default)]
-struct LayerBuffer {
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LayerBuffer {
     bytes: Vec<u8>,
     /// Includes the written entries.
     entry_count: u64,
@@ -303,6 +319,8 @@ pub(crate) struct RunWriter {
     temporary_name: String,
     pub(crate) run: Run,
     buffers: Vec<LayerBuffer>,
+    /// Whether the file outlives this writer.
+    is_resumable: bool,
 }
 
 impl RunWriter {
@@ -311,16 +329,42 @@ impl RunWriter {
         name: RunName,
         descriptor: RunDescriptor,
     ) -> StorageResult<Self> {
-        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let temporary_name = name.format_temporary_name();
         let run = Run::new(name, descriptor, directory.create_file(&temporary_name)?);
         let writer = Self {
             buffers: vec![LayerBuffer::default(); run.layers.len()],
             directory,
             temporary_name,
             run,
+            is_resumable: false,
         };
         (writer.run.file).append_parts(&[&FORMAT.encode_header(), &encode(&descriptor)])?;
         Ok(writer)
+    }
+
+    /// Makes the written pages durable, and returns what `resume_run` needs to continue after them.
+    pub(crate) fn save_buffers(&mut self) -> StorageResult<Vec<LayerBuffer>> {
+        self.run.file.sync()?;
+        self.directory.sync_directory()?;
+        self.is_resumable = true;
+        Ok(self.buffers.clone())
+    }
+
+    /// Continues after `save_buffers` returned `buffers`, unless the file is missing.
+    pub(crate) fn resume_run(
+        directory: Arc<dyn FileSystem>,
+        (name, descriptor): (RunName, RunDescriptor),
+        buffers: Vec<LayerBuffer>,
+    ) -> StorageResult<Option<Self>> {
+        let temporary_name = name.format_temporary_name();
+        let file = directory.open_writable_file(&temporary_name)?;
+        Ok(file.map(|file| Self {
+            directory,
+            temporary_name,
+            run: Run::new(name, descriptor, file),
+            buffers,
+            is_resumable: true,
+        }))
     }
 
     /// Adds the next of the ascending entries.
@@ -364,7 +408,10 @@ impl RunWriter {
     pub(crate) fn finish_run(self) -> StorageResult<Arc<Run>> {
         let run = &self.run;
         assert_eq!(self.buffers[0].entry_count, run.descriptor.entry_count);
-        run.file.append(&run.compute_checksum(0, &[]))?;
+        (run.file).write_at(
+            run.layers[0].get_end_offset(),
+            &run.compute_checksum(0, &[]),
+        )?;
         run.file.sync()?;
         self.directory
             .rename_file(&self.temporary_name, &run.name.to_string())?;
@@ -376,7 +423,9 @@ impl RunWriter {
 impl Drop for RunWriter {
     /// If this fails, the next start removes the file.
     fn drop(&mut self) {
-        self.directory.remove_file(&self.temporary_name).ok();
+        if !self.is_resumable {
+            self.directory.remove_file(&self.temporary_name).ok();
+        }
     }
 }
 

@@ -624,6 +624,29 @@ fn answer_like_model_during_merge_and_after_corruption_of_its_source() {
 }
 
 #[test]
+fn finish_merge_although_a_power_loss_follows_each_step() {
+    let mut harness = Harness::new(13);
+    let has_file = |harness: &Harness, suffix: &str| {
+        (harness.directory.list_files().unwrap().iter()).any(|name| name.ends_with(suffix))
+    };
+    let index = harness.open_index(SETTINGS);
+    while !has_file(&harness, "-2.tmp") {
+        harness.append_and_index(&index, 1);
+    }
+    drop(index);
+    for seed in 0..300 {
+        let index = harness.open_index(SETTINGS);
+        index.run_maintenance().unwrap();
+        harness.directory.lose_power(seed);
+    }
+    assert!(has_file(&harness, "-2") && !has_file(&harness, ".progress"));
+    assert_eq!(
+        harness.check_index(&harness.open_index(SETTINGS)),
+        Height(1)
+    );
+}
+
+#[test]
 fn rebuild_index_of_another_chain_whose_heights_are_archived() {
     let mut other = Harness::new(8);
     other.append_and_index(&other.open_index(SETTINGS), 100);

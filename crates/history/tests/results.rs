@@ -109,3 +109,15 @@ fn refuse_block_whose_account_ids_format_1_lost() {
     assert!((0..3).any(|_| index.run_maintenance().unwrap()));
     assert_eq!(index.get_indexed_range(), Height(2)..Height(3));
 }
+
+#[test]
+#[should_panic(expected = "known issue: results of release 0.1.0 are not recovered")]
+fn recover_results_of_release_0_1_0_with_several_long_rejected_requests() {
+    let (log, expected) = write_block(true, &interleave_accounts(&[1, 2]), &[200; 4]);
+    let result = read_results(&log.log.get_reader(), Height(1));
+    assert!(
+        !matches!(result, Err(HistoryError::Ambiguous(_))),
+        "known issue: results of release 0.1.0 are not recovered"
+    );
+    assert_eq!(result.unwrap().1, expected);
+}

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use vidalia_ledger::{LedgerContext, LedgerResult, read_manifests};
-use vidalia_storage::{LogMaintenance, StorageError, StorageResult, replace_file};
+use vidalia_replica::find_unsigned_height;
+use vidalia_storage::{LogMaintenance, StorageError, StorageResult, open_log_reader, replace_file};
+use vidalia_types::StateSummary;
 
 use crate::{
     archive::ObjectArchive,
@@ -85,11 +87,81 @@ fn free_disk_space(
             }
         }
     } else if config.prune_history {
-        while get_free_bytes(context)? < TARGET_FREE_BYTES
-            && segments.prune_oldest_segment(height)?
-        {}
+        prune_signed_segments(context, &segments, &oldest_snapshot.summary)?;
     } else {
         segments.move_below(height)?;
     }
     Ok(())
+}
+
+/// Prunes below the snapshot with `summary`, and keeps the blocks that must still be signed.
+fn prune_signed_segments(
+    context: &LedgerContext,
+    segments: &LogMaintenance,
+    summary: &StateSummary,
+) -> StorageResult<()> {
+    let log = open_log_reader(
+        context.data.clone(),
+        context.bulk.clone(),
+        summary.registry_id,
+    )?;
+    let unsigned_height = find_unsigned_height(&log, summary.timestamp_ms)?;
+    // A removed segment keeps its disk space while it is open.
+    drop(log);
+    if let Some(height) = unsigned_height {
+        tracing::warn!(%height, "pruning stops at a period that has no checkpoint yet");
+    }
+    while get_free_bytes(context)? < TARGET_FREE_BYTES
+        && segments.prune_oldest_segment(
+            unsigned_height
+                .unwrap_or(summary.height)
+                .min(summary.height),
+        )?
+    {}
+    Ok(())
+}
+
+#[cfg(test)]
+#[path = "../../storage/tests/common/mod.rs"]
+mod log_fixtures;
+
+#[cfg(test)]
+mod tests {
+    use vidalia_storage::Record;
+    use vidalia_types::{Height, Period};
+
+    use super::{log_fixtures::*, *};
+
+    #[test]
+    fn keep_blocks_of_an_unsigned_period_when_pruning_a_full_disk() {
+        // Period `p` has the heights from `20 * p` to `20 * p + 19`.
+        for (unsigned_period, expected_heights) in [(3, 50..=60), (9, 140..=150)] {
+            let disks = Disks::default();
+            let mut records = Vec::from_iter((1..=200).flat_map(build_round));
+            records.retain(|record| !matches!(record, Record::Checkpoint(_)));
+            let periods = (0..10).filter(|period| *period != unsigned_period);
+            records.extend(periods.map(build_checkpoint).map(Record::Checkpoint));
+            disks.open_log().unwrap().0.append(&records, true).unwrap();
+            let context = LedgerContext {
+                genesis: Arc::new(vidalia_governance::testing::derive_genesis(4)),
+                data: Arc::new(disks.data.clone()),
+                bulk: Arc::new(disks.bulk.clone()),
+            };
+            let summary = StateSummary {
+                registry_id: REGISTRY_ID,
+                height: Height(150),
+                timestamp_ms: Period(7).get_end_ms() - 1,
+                ..vidalia_ledger::compute_genesis_summary(&context.genesis).unwrap()
+            };
+            disks.data.set_capacity(Some(disks.data.get_used_bytes()));
+            let segments =
+                LogMaintenance::open(context.data.clone(), context.bulk.clone(), summary.height);
+            prune_signed_segments(&context, &segments.unwrap(), &summary).unwrap();
+            let first_height = disks.open_log().unwrap().0.get_reader().get_first_height();
+            assert!(
+                expected_heights.contains(&first_height.0),
+                "first_height {first_height}"
+            );
+        }
+    }
 }

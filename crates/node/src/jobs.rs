@@ -15,7 +15,7 @@ use vidalia_types::{Job, Queue};
 /// The niceness of `Verify` and `Execute` threads, which are always runnable on a saturated machine.
 /// A vote passes through the core and the log several times, and would wait for them each time.
 const WORKER_NICENESS: i32 = 4;
-/// The niceness of `Background` and `Transfer` threads: about a tenth of a worker's CPU share.
+/// The niceness of `Background`, `Transfer` and `Archive` threads: a tenth of a worker's CPU share.
 const BACKGROUND_NICENESS: i32 = WORKER_NICENESS + 10;
 
 type JobHistograms = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
@@ -88,6 +88,7 @@ impl<T: 'static> JobPools<T> {
             (Queue::Transfer, "transfer", cpu_count.clamp(2, 24)),
             // With two threads, a snapshot does not hold up a resharing.
             (Queue::Background, "background", cpu_count.clamp(2, 8)),
+            (Queue::Archive, "archive-read", cpu_count.clamp(2, 8)),
         ] {
             let jobs = Arc::new(JobQueue {
                 jobs: Mutex::new(Some(VecDeque::new())),
@@ -100,7 +101,9 @@ impl<T: 'static> JobPools<T> {
                     .name(name.to_owned())
                     .spawn(move || {
                         match queue {
-                            Queue::Background | Queue::Transfer => lower_thread_priority(),
+                            Queue::Background | Queue::Transfer | Queue::Archive => {
+                                lower_thread_priority()
+                            }
                             Queue::Verify | Queue::Execute => add_niceness(WORKER_NICENESS),
                             Queue::Log | Queue::SignedBlock => {}
                         }

@@ -45,6 +45,7 @@ pub use interface::*;
 pub use known_committee::read_known_peers;
 pub use log_writer::initialize_log;
 pub use message::Message;
+pub use old_statements::find_unsigned_height;
 pub use peer_directory::PeerDirectory;
 pub use protocol_clock::{MAX_STEP_MS, TimeMessage};
 pub use replica::Replica;

@@ -11,7 +11,7 @@ use vidalia_consensus::Body;
 use vidalia_peers::{RateLimiter, SharedRateLimiter};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_sync::{
-    ServingQueue, SyncServer,
+    Item, ServingQueue, SyncServer,
     catch_up::{self, CatchUpLimits, CatchUpServer},
 };
 use vidalia_types::{Job, OperatorId, Queue};
@@ -39,11 +39,32 @@ pub(crate) enum Request {
     Sync(vidalia_sync::Message),
 }
 
+impl Request {
+    fn needs_archive(&self, log: &LogReader) -> bool {
+        match *self {
+            Self::CatchUp(
+                catch_up::Request::Blocks { first: height, .. }
+                | catch_up::Request::Batches { height, .. },
+            ) => log.is_height_archived(height),
+            Self::Sync(vidalia_sync::Message::Request(item)) => match item {
+                Item::History { start, end } | Item::ExecutionHashes { start, end } => {
+                    log.has_archived_height(start..end)
+                }
+                Item::Checkpoints { start, end } => log.has_archived_period(start..end),
+                _ => false,
+            },
+            Self::Sync(_) => false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Budget {
     Recent,
     Bulk,
     Former,
+    /// Shares the rate of `Bulk`, but not its running requests, which a slow archive would occupy.
+    Archive,
 }
 
 impl Budget {
@@ -64,6 +85,7 @@ pub(crate) struct Response {
 pub(crate) struct PeerServer {
     pub catch_up: CatchUpServer,
     pub sync: SyncServer,
+    log: LogReader,
     queues: BTreeMap<Budget, ServingQueue<Request>>,
     shared_rate: SharedRateLimiter<Option<OperatorId>>,
     /// The time of the last `start_jobs`, at which responses are charged.
@@ -86,6 +108,7 @@ impl PeerServer {
         let rates = [
             (Budget::Recent, default_rate),
             (Budget::Bulk, bulk_rate),
+            (Budget::Archive, bulk_rate),
             (Budget::Former, bulk_rate.div_ceil(FORMER_RATE_DIVISOR)),
         ];
         let total_rate = default_rate.max(bulk_rate);
@@ -93,8 +116,9 @@ impl PeerServer {
             (total_rate / member_count.max(1) as u64).saturating_mul(GUARANTEED_SHARE_COUNT);
         sync.set_log(log.clone());
         Self {
-            catch_up: CatchUpServer::new(log, limits),
+            catch_up: CatchUpServer::new(log.clone(), limits),
             sync,
+            log,
             queues: rates
                 .map(|(budget, rate)| (budget, ServingQueue::new(rate)))
                 .into(),
@@ -112,6 +136,7 @@ impl PeerServer {
                 catch_up::Request::Blocks { first: height, .. }
                 | catch_up::Request::Batches { height, .. },
             ) if last_height.0.saturating_sub(height.0) < RECENT_BLOCK_COUNT => Budget::Recent,
+            _ if request.needs_archive(&self.log) => Budget::Archive,
             _ => Budget::Bulk,
         };
         if borsh::object_length(&request).is_ok_and(|length| length <= MAX_REQUEST_BYTES) {
@@ -138,14 +163,15 @@ impl PeerServer {
         for (&budget, requests) in &mut self.queues {
             let queue = match budget {
                 Budget::Recent => Queue::Verify,
-                Budget::Bulk | Budget::Former => Queue::Transfer,
+                Budget::Bulk | Budget::Former | Budget::Archive => Queue::Transfer,
             };
             let mut is_eligible = |peer| {
                 may_respond(peer)
                     && (self.shared_rate).check_budget(now_ms, budget.get_share_key(peer))
             };
             while let Some((peer, request)) = requests.try_start_request(now_ms, &mut is_eligible) {
-                let job = match request {
+                let needs_archive = request.needs_archive(&self.log);
+                let mut job = match request {
                     Request::CatchUp(request) => {
                         (self.catch_up.build_job(queue, request)).map(|result| {
                             result.map(|(reply, bytes)| (Some(Message::CatchUp(reply)), bytes))
@@ -154,6 +180,9 @@ impl PeerServer {
                     Request::Sync(request) => (self.sync.build_job(now_ms, request))
                         .map(|(reply, bytes)| Ok((reply.map(Message::Sync), bytes))),
                 };
+                if needs_archive {
+                    job.queue = Queue::Archive;
+                }
                 jobs.push(job.map(move |result| {
                     result.map(|(message, read_bytes)| Response {
                         peer,
@@ -182,6 +211,13 @@ impl PeerServer {
         (self.shared_rate).charge_tokens(self.polled_ms, key, response.read_bytes);
         (self.queues.entry(response.budget))
             .and_modify(|requests| requests.finish_request(response.peer, response.read_bytes));
+        let other_budget = match response.budget {
+            Budget::Bulk => Budget::Archive,
+            Budget::Archive => Budget::Bulk,
+            Budget::Recent | Budget::Former => return,
+        };
+        (self.queues.entry(other_budget))
+            .and_modify(|requests| requests.charge_rate(response.read_bytes));
     }
 }
 
@@ -191,7 +227,7 @@ mod tests {
 
     use vidalia_governance::testing::derive_genesis;
     use vidalia_ledger::LedgerContext;
-    use vidalia_storage::{BlockLog, MemoryFileSystem, Record};
+    use vidalia_storage::{BlockLog, MemoryArchive, MemoryFileSystem, Record};
     use vidalia_types::{BatchReference, Block, Height, RegistryId};
 
     use super::*;
@@ -216,6 +252,7 @@ mod tests {
     ) -> StorageResult<PeerServer> {
         let files = Arc::new(MemoryFileSystem::new());
         let (mut log, _) = BlockLog::open(files.clone(), files.clone(), RegistryId::default())?;
+        log.set_segment_blocks(2);
         for height in 1..=20 {
             let block = Arc::new(build_block(height));
             log.append(
@@ -295,6 +332,28 @@ mod tests {
             "{total_rate}"
         );
         assert!(served_bytes[0] / 60 >= 400_000, "{served_bytes:?}");
+        Ok(())
+    }
+
+    #[test]
+    fn serve_local_data_while_reads_of_the_archive_are_running() -> StorageResult<()> {
+        let mut server = build_server(100, None)?;
+        let segments = server.log.get_maintenance();
+        segments.set_archive_store(Arc::new(MemoryArchive::default()));
+        segments.move_below(Height(3))?;
+        segments.archive_oldest_segment()?;
+        let (start, end) = (Height(1), Height(10));
+        for peer in (0..20).map(OperatorId) {
+            let request = vidalia_sync::Message::Request(Item::History { start, end });
+            server.push_request(peer, false, Request::Sync(request));
+        }
+        let mut jobs = server.start_jobs(0, |_| true);
+        server.push_request(OperatorId(1), false, build_request(3));
+        jobs.extend(server.start_jobs(1_000, |_| true));
+        assert_eq!(
+            Vec::from_iter(jobs.iter().map(|job| job.queue)),
+            [Queue::Archive, Queue::Archive, Queue::Transfer]
+        );
         Ok(())
     }
 

@@ -296,3 +296,20 @@ fn continue_in_second_manifest_file() {
         );
     }
 }
+
+#[test]
+fn find_each_missing_object_in_one_pass_that_waits_for_an_outage() {
+    let (disks, store) = write_archived_log();
+    let objects = store.lock_state().objects.clone();
+    for key in objects.keys() {
+        store.lock_state().objects = objects.clone();
+        store.lock_state().objects.remove(key);
+        let (reader, mut next_height) = (open_log(&disks, &store).get_reader(), Height(20));
+        store.lock_state().is_unavailable = true;
+        reader.check_archived_heights(&mut next_height).unwrap_err();
+        assert_eq!((next_height, reader.has_damage()), (Height(20), false));
+        store.lock_state().is_unavailable = false;
+        reader.check_archived_heights(&mut next_height).unwrap();
+        assert!(reader.has_damage(), "{key}");
+    }
+}

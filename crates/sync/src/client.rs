@@ -80,6 +80,9 @@ pub struct SyncClient {
     staged_terms: Option<Arc<StagedTerms>>,
     /// The snapshot being fetched.
     target: Option<Offer>,
+    /// The peers that have denied a chunk of `target`, if it was agreed when its chunks were first
+    /// requested. The others may serve it although they no longer offer it.
+    chunk_deniers: Option<BTreeSet<OperatorId>>,
     step: Step,
     /// The governance chunks of the latest manifest; `None` until one has arrived.
     governance_chunks: BTreeMap<ChunkId, Option<Vec<u8>>>,
@@ -122,6 +125,7 @@ impl SyncClient {
             worker: Worker::new(Queue::Transfer, operator, seed),
             has_new_offers: false,
             target: None,
+            chunk_deniers: None,
             step: Step::Selection,
             governance_chunks: BTreeMap::new(),
             terms: None,
@@ -242,6 +246,12 @@ impl SyncClient {
             Message::Peers(identities) => self.handle_reported_peers(from, identities),
             Message::Response { item, bytes } => {
                 let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
+                if let (Item::Chunk(id), None, Step::Snapshot(_, missing), Some(deniers)) =
+                    (item, &bytes, &self.step, &mut self.chunk_deniers)
+                    && missing.contains(&id)
+                {
+                    deniers.insert(from);
+                }
                 if let Some(bytes) = bytes.filter(|_| is_needed) {
                     self.verify_response(from, item, bytes);
                 }
@@ -310,6 +320,8 @@ impl SyncClient {
                 terms.handle_event(&mut self.worker, event)
             }
             (Event::AssemblerOpened(assembler), Step::Reuse, _) => {
+                let agreed = self.target.filter(|target| self.offers.is_agreed(target));
+                self.chunk_deniers = agreed.map(|_| [self.operator].into());
                 let missing = assembler.get_missing_chunks();
                 self.remaining_snapshot_bytes = estimate_bytes(&missing);
                 (missing.iter()).for_each(|id| self.worker.fetcher.add_item(Item::Chunk(*id)));
@@ -433,10 +445,22 @@ impl SyncClient {
         } else if (needs_target || needs_committee)
             && !self.is_agreement_suspect
             && !self.offers.is_agreed(&target)
+            && !self.is_target_retained()
             && self.select_offer(now_ms, needs_committee).is_some()
         {
             self.abandon_target();
         }
+    }
+
+    /// Returns whether an honest member may still serve the chunks of the target.
+    fn is_target_retained(&self) -> bool {
+        matches!(self.step, Step::Snapshot(..))
+            && self.chunk_deniers.as_ref().is_some_and(|deniers| {
+                let committee = self.offers.get_committee();
+                !committee
+                    .count_members(deniers.iter().copied())
+                    .has_quorum()
+            })
     }
 
     /// Returns the highest agreed offer or, with `allows_fallback`, else a fallback offer.

@@ -12,6 +12,7 @@
 
 mod action;
 mod backfill;
+mod block_holders;
 pub mod catch_up;
 mod client;
 mod discovery;
@@ -21,6 +22,7 @@ mod progress;
 mod repair;
 mod scrub;
 mod scrub_cursor;
+mod served_snapshots;
 mod server;
 mod serving_queue;
 mod survey;
@@ -28,6 +30,7 @@ mod terms;
 mod worker;
 
 pub use action::{Action, Completion};
+pub use block_holders::BlockHolders;
 pub use client::SyncClient;
 pub use message::{Item, Message, Offer};
 pub use progress::{SyncPhase, SyncProgress};

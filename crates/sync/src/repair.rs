@@ -42,6 +42,10 @@ pub struct RepairClient {
     blocks: BlockBackfill,
     checkpoints: CheckpointBackfill,
     scrubber: Scrubber,
+    /// The time of the first step of the backfill.
+    backfill_start_ms: Option<u64>,
+    /// Set at a newcomer for `switch_deadline_ms`, by which it may delay the switch in any case.
+    needs_complete_history: bool,
     /// `None` until there is a group key.
     sources: Option<Sources>,
 }
@@ -60,7 +64,6 @@ impl Sources {
             now_ms: now.monotonic_ms,
             operator: self.operator,
             committee: &self.committee,
-            switch_deadline_ms: self.switch_deadline_ms,
             verifier: &self.verifier,
             worker,
         }
@@ -102,6 +105,8 @@ impl RepairClient {
             terms_reader: reader.get_terms_reader(),
             terms_repair: TermsRepair::Idle,
             sources: None,
+            backfill_start_ms: None,
+            needs_complete_history: false,
         }
     }
 
@@ -142,6 +147,7 @@ impl RepairClient {
     pub fn has_required_history(&self) -> bool {
         self.blocks.has_required_history()
             && (self.is_pruning || self.checkpoints.has_required_history())
+            && (!self.needs_complete_history || self.is_history_complete())
     }
 
     /// Returns whether the log has all blocks and checkpoints that this operator is to keep and
@@ -249,6 +255,9 @@ impl RepairClient {
         if let Some(sources) = &self.sources
             && self.log.get_last_height() >= self.snapshot_height
         {
+            let start_ms = *self.backfill_start_ms.get_or_insert(now.monotonic_ms);
+            self.needs_complete_history = sources.committee.find_index(self.operator).is_none()
+                && now.monotonic_ms - start_ms < sources.switch_deadline_ms;
             let context = &mut sources.build_context(now, &mut self.worker);
             self.blocks.advance_step(context);
             if !self.is_pruning {

@@ -3,10 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
-use vidalia_ledger::{
-    ChunkSource, LedgerContext, LedgerReader, LedgerResult, Manifest, SNAPSHOT_SUFFIX,
-    TERMS_PER_CHUNK, read_served_manifests,
-};
+use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, TERMS_PER_CHUNK};
 use vidalia_storage::{
     LogReader, SEGMENT_TERMS, StorageResult, TermsChunk, TermsReader, ignore_corruption,
     salvage_terms_segment,
@@ -17,17 +14,11 @@ use crate::{
     Item, Message, Offer,
     backfill::{read_checkpoints, read_execution_hashes, read_history_start, read_page},
     offers::MAX_OFFERS,
+    served_snapshots::ServedSnapshots,
 };
 
 /// Time without a request after which snapshot files are closed.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
-
-/// The open snapshot files.
-struct Snapshots {
-    file_names: Vec<String>,
-    manifests: Vec<Manifest>,
-    chunks: ChunkSource,
-}
 
 /// Serves the local snapshots, terms and history to authenticated peers.
 #[derive(Clone)]
@@ -37,7 +28,9 @@ pub struct SyncServer {
     terms: Option<TermsReader>,
     log: Option<LogReader>,
     peers: Arc<[OperatorIdentity]>,
-    snapshots: Arc<Mutex<Option<Arc<Snapshots>>>>,
+    snapshots: Arc<Mutex<ServedSnapshots>>,
+    /// The time of the last `build_job`.
+    request_ms: u64,
     idle_deadline_ms: Option<u64>,
 }
 
@@ -49,6 +42,7 @@ impl SyncServer {
             log: None,
             peers: Arc::default(),
             snapshots: Arc::default(),
+            request_ms: 0,
             idle_deadline_ms: None,
         }
     }
@@ -86,6 +80,7 @@ impl SyncServer {
     /// Returns the job that answers `request`, for which `Message::is_request` holds. Its result
     /// is the reply, if any, and the number of bytes that it read.
     pub fn build_job(&mut self, now_ms: u64, request: Message) -> Job<(Option<Message>, usize)> {
+        self.request_ms = now_ms;
         self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         let item = match request {
             Message::Request(item) => Some(item),
@@ -149,7 +144,7 @@ impl SyncServer {
             Item::Terms { start, end } => Ok(self
                 .read_terms(start..end, hashed_bytes)?
                 .map(TermsChunk::into_bytes)),
-            Item::Chunk(id) => self.open_snapshots(false)?.chunks.read_chunk(&id),
+            Item::Chunk(id) => self.open_snapshots(false)?.read_chunk(self.request_ms, &id),
             Item::History { start, end } => self.read_log(|log| read_page(log, start..end)),
             Item::ExecutionHashes { start, end } => {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
@@ -197,24 +192,11 @@ impl SyncServer {
     }
 
     /// Returns the open snapshots. With `should_refresh`, reopens them if the files have changed.
-    fn open_snapshots(&self, should_refresh: bool) -> LedgerResult<Arc<Snapshots>> {
-        let mut cached = self.snapshots.lock();
-        if let Some(snapshots) = cached.as_ref().filter(|_| !should_refresh) {
-            return Ok(snapshots.clone());
+    fn open_snapshots(&self, should_refresh: bool) -> LedgerResult<ServedSnapshots> {
+        let mut snapshots = self.snapshots.lock();
+        if should_refresh || !snapshots.is_open() {
+            snapshots.refresh_files(&self.context, self.request_ms)?;
         }
-        let mut file_names = self.context.data.list_files()?;
-        file_names.retain(|name| name.ends_with(SNAPSHOT_SUFFIX));
-        if let Some(snapshots) = cached
-            .as_ref()
-            .filter(|snapshots| snapshots.file_names == file_names)
-        {
-            return Ok(snapshots.clone());
-        }
-        let snapshots = Snapshots {
-            file_names,
-            manifests: read_served_manifests(&self.context)?,
-            chunks: ChunkSource::open(&self.context)?,
-        };
-        Ok(cached.insert(Arc::new(snapshots)).clone())
+        Ok(snapshots.clone())
     }
 }

@@ -83,6 +83,11 @@ impl<R: PartialEq> ServingQueue<R> {
         Some((*from, client.requests.pop_front()?))
     }
 
+    /// Charges `byte_count` bytes of another queue that shares the rate of this one.
+    pub fn charge_rate(&mut self, byte_count: usize) {
+        self.rate_limit.charge(byte_count);
+    }
+
     /// Ends a started request of `from`, for which `byte_count` bytes were read.
     pub fn finish_request(&mut self, from: OperatorId, byte_count: usize) {
         self.rate_limit.charge(byte_count);

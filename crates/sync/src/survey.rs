@@ -9,7 +9,7 @@ use std::sync::Arc;
 use vidalia_crypto::SignatureScheme;
 use vidalia_types::{BlsPublicKey, Committee, Genesis, Height, OperatorId, Parameters};
 
-use crate::{Offer, catch_up::HeightClaims, offers::OfferTable};
+use crate::{BlockHolders, Offer, catch_up::HeightClaims, offers::OfferTable};
 
 /// Time over which the progress of block catch-up is measured, and between requests for offers.
 const SURVEY_INTERVAL_MS: u64 = 2_000;
@@ -33,6 +33,7 @@ pub struct SnapshotSurvey {
     stalled_count: u64,
     /// Whether the blocks that a snapshot skips could not be backfilled later.
     pub should_keep_all_blocks: bool,
+    pub block_holders: BlockHolders,
     last_poll_ms: u64,
     next_request_ms: u64,
     next_selection_ms: u64,
@@ -45,6 +46,7 @@ impl SnapshotSurvey {
             interval: (Height(0), 0),
             stalled_count: 0,
             should_keep_all_blocks: false,
+            block_holders: BlockHolders::default(),
             last_poll_ms: 0,
             next_request_ms: 0,
             next_selection_ms: 0,
@@ -100,6 +102,11 @@ impl SnapshotSurvey {
             self.next_request_ms = now_ms + SURVEY_INTERVAL_MS;
         }
         peers
+    }
+
+    /// Returns whether block catch-up was slower than the chain in the previous interval.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_count > 0
     }
 
     /// Records the `offers` of `peer`, if offers were requested in the current interval.

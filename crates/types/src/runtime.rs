@@ -64,6 +64,8 @@ pub enum Queue {
     Transfer,
     /// Long work at low priority, such as snapshots and dealings; jobs may run in parallel.
     Background,
+    /// Reads for peers that may wait for the archive, at low priority; jobs may run in parallel.
+    Archive,
 }
 
 /// Blocking work that a core hands to its driver. The result returns to the core as an input.

@@ -200,6 +200,10 @@ impl SnapshotFile {
         self.find_payload(id)?.read_bytes(&*self.file)
     }
 
+    pub(super) fn get_name_and_length(&self) -> (String, u64) {
+        (self.file.get_name().to_owned(), self.end_offset)
+    }
+
     /// Like `read_chunk`, into a `buffer` of the chunk's length.
     pub(super) fn read_chunk_into(&self, id: &ChunkId, buffer: &mut [u8]) -> StorageResult<()> {
         self.find_payload(id)?.read_into(&*self.file, buffer)

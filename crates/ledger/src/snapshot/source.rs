@@ -56,6 +56,14 @@ impl ChunkSource {
         })
     }
 
+    /// Returns one source for each file, newest first, with the file's name and length.
+    pub fn split_files(self) -> impl Iterator<Item = (String, u64, Self)> {
+        self.files.into_iter().map(|file| {
+            let (name, length) = file.get_name_and_length();
+            (name, length, Self { files: vec![file] })
+        })
+    }
+
     /// Returns chunk `id` from any file in which it passes its checksum.
     pub fn read_chunk(&self, id: &ChunkId) -> LedgerResult<Option<Vec<u8>>> {
         let mut results = self

@@ -1,5 +1,6 @@
 //! The archive of old history (`docs/history.md`), and the thread that fills it.
 
+mod failures;
 mod store;
 
 use std::{
@@ -12,7 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 pub use store::{ArchiveSetupError, ObjectArchive};
-use vidalia_storage::{LogReader, StorageResult};
+use vidalia_storage::LogReader;
 use vidalia_types::Height;
 
 use crate::jobs::lower_thread_priority;
@@ -22,14 +23,14 @@ const MAX_UPLOAD_BYTES_PER_MS: u64 = 16_000;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed upload may have sent a whole segment.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
-/// Interval at which one random block is read, so that damage is found before a client needs it.
+/// Interval at which the next archived blocks are read, so that damage is found before a client needs it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What the archiver has done since the start of the process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchiveStatus {
     pub uploaded_bytes: u64,
-    /// Why the archive cannot be reached, or else why the last upload failed.
+    /// Why the archive cannot be reached, or else why the last upload or check failed.
     pub error: Option<String>,
 }
 
@@ -37,6 +38,7 @@ pub(crate) struct Archiver {
     log: LogReader,
     store: Arc<ObjectArchive>,
     status: Mutex<ArchiveStatus>,
+    check_error: Mutex<Option<String>>,
 }
 
 impl Archiver {
@@ -46,6 +48,7 @@ impl Archiver {
             log,
             store,
             status: Mutex::default(),
+            check_error: Mutex::default(),
         });
         let running = archiver.clone();
         thread::Builder::new()
@@ -57,7 +60,7 @@ impl Archiver {
     pub(crate) fn get_status(&self) -> ArchiveStatus {
         let status = self.status.lock().clone();
         ArchiveStatus {
-            error: self.store.get_outage().or(status.error),
+            error: (self.store.get_outage().or(status.error)).or(self.check_error.lock().clone()),
             ..status
         }
     }
@@ -65,6 +68,8 @@ impl Archiver {
     fn run_uploads(&self) {
         lower_thread_priority();
         let (mut next_upload, mut next_check) = (Instant::now(), Instant::now());
+        // Frequent restarts must leave no part unread.
+        let mut next_height = Height(rand::random_range(0..=self.log.get_last_height().0));
         loop {
             let now = Instant::now();
             if (now >= next_check || self.store.get_outage().is_some())
@@ -76,9 +81,9 @@ impl Archiver {
             }
             if now >= next_check {
                 next_check = now + CHECK_INTERVAL;
-                if let Err(error) = self.check_random_height() {
-                    tracing::warn!(%error, "cannot check the history");
-                }
+                let result = (self.log.check_archived_heights(&mut next_height))
+                    .inspect_err(|error| tracing::warn!(%error, "cannot check the history"));
+                *self.check_error.lock() = result.err().map(|error| error.to_string());
             }
             if now >= next_upload {
                 next_upload = now + self.upload_segment();
@@ -89,11 +94,6 @@ impl Archiver {
                     .min(POLL_INTERVAL),
             );
         }
-    }
-
-    fn check_random_height(&self) -> StorageResult<usize> {
-        self.log
-            .check_height(Height(rand::random_range(0..=self.log.get_last_height().0)))
     }
 
     /// Archives at most one segment, and returns the time from its start to the next one.

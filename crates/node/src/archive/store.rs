@@ -12,7 +12,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use object_store::{
@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use url::Url;
 use vidalia_storage::{ArchiveStore, StorageError, StorageResult};
 
+use super::failures::{HungCalls, ObjectFailures};
 use crate::jobs::lower_thread_priority;
 
 /// An object that tells a lost segment from an unmounted directory or a wrong URL.
@@ -32,6 +33,8 @@ const MARKER_CONTENT: &[u8] = b"format version 1\n";
 /// An operation may take this long, plus the time of its bytes at `MIN_BYTES_PER_MS`.
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_MS: u64 = 500;
+/// Exceeds the number of calls that `HungCalls` allows in ten years.
+const MAX_BLOCKING_THREADS: usize = 512;
 
 /// An `archive_url` that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +62,8 @@ pub struct ObjectArchive {
     /// Whether the marker must exist already.
     is_in_use: AtomicBool,
     outage: Mutex<Option<String>>,
+    object_failures: Mutex<ObjectFailures>,
+    hung_calls: Mutex<Option<HungCalls>>,
 }
 
 fn read_variable(name: &'static str) -> Result<String, ArchiveSetupError> {
@@ -151,7 +156,7 @@ impl ObjectArchive {
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
-            .max_blocking_threads(8)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
             .thread_name("archive")
             .on_thread_start(lower_thread_priority)
             .enable_all()
@@ -163,6 +168,8 @@ impl ObjectArchive {
             runtime: Box::leak(Box::new(runtime)).handle().clone(),
             is_in_use: is_in_use.into(),
             outage: Mutex::default(),
+            object_failures: Mutex::default(),
+            hung_calls: Mutex::default(),
         })
     }
 
@@ -244,6 +251,10 @@ impl ObjectArchive {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        let start = Instant::now();
+        if (self.hung_calls.lock().as_ref()).is_some_and(|calls| !calls.allows_call(start)) {
+            return Err("no answer to an earlier call".to_owned());
+        }
         let timeout = BASE_TIMEOUT + Duration::from_millis(byte_count / MIN_BYTES_PER_MS);
         let (future, (sender, receiver)) =
             (operation(self.store.clone(), key.into()), mpsc::channel());
@@ -251,7 +262,17 @@ impl ObjectArchive {
             .runtime
             .spawn(async move { sender.send(future.await).ok() });
         let result = receiver.recv_timeout(timeout);
-        task.abort();
+        let mut hung_calls = self.hung_calls.lock();
+        let first_start = hung_calls.take().map_or(start, |calls| calls.first_start);
+        if result.is_err() && self.directory.is_some() {
+            *hung_calls = Some(HungCalls {
+                first_start,
+                last_start: start,
+                last_task: task.abort_handle(),
+            });
+        } else {
+            task.abort();
+        }
         (result.map_err(|_| format!("no answer within {timeout:.1?}"))?)
             .map_err(|error| error.to_string())
     }
@@ -281,7 +302,21 @@ impl ObjectArchive {
         let result = self.run_operation(key, range.end - range.start, async |store, path| {
             Ok(store.get_range(&path, range).await.map(Vec::from))
         });
+        if matches!(result, Ok(Ok(_))) {
+            self.object_failures.lock().record_success(key);
+        }
         result.map_err(|reason| self.start_outage(reason))
+    }
+
+    /// Returns whether the store states that the object `key` is missing or ends before `end`.
+    fn is_range_missing(&self, key: &str, end: u64) -> bool {
+        let result = self.run_operation(key, 0, async move |store, path| {
+            match store.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(true),
+                result => Ok(result?.size < end),
+            }
+        });
+        result == Ok(true)
     }
 }
 
@@ -292,7 +327,8 @@ impl ArchiveStore for ObjectArchive {
             .map_err(StorageError::from_unavailability)
     }
 
-    /// An object is corrupt if it fails twice, and the marker is readable after each failure.
+    /// An object is corrupt if it fails twice, and the marker is readable after each failure. A
+    /// bucket's errors can be transient, so there it must also be missing, short or failing for long.
     fn read_object(&self, key: &str, range: Range<u64>) -> StorageResult<Vec<u8>> {
         if let Some(reason) = self.get_outage() {
             return Err(StorageError::from_unavailability(reason));
@@ -301,10 +337,19 @@ impl ArchiveStore for ObjectArchive {
             return Ok(bytes);
         }
         self.check_marker()?;
-        self.fetch_range(key, range)?.or_else(|error| {
+        self.fetch_range(key, range.clone())?.or_else(|error| {
             self.check_marker()?;
+            if self.directory.is_none()
+                && !self.is_range_missing(key, range.end)
+                && !(self.object_failures.lock()).record_failure(Instant::now(), key)
+            {
+                return Err(StorageError::from_unavailability(error));
+            }
             let name = format!("archive object {key}");
             Err(StorageError::from_corruption(name, error))
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

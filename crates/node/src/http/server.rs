@@ -148,14 +148,20 @@ async fn serve_connection(
     let mut connection = std::pin::pin!(connection);
     tokio::select! {
         _ = connection.as_mut() => return,
-        state = activity.wait_for_eviction() => if state == Some(ConnectionState::Busy) {
+        state = activity.wait_for_eviction(|_| true) => if state == Some(ConnectionState::Busy) {
             return;
         },
         _ = shutdown.changed() => {}
     }
     // This lets a request that has just arrived finish. It would also wait for a partial header.
     connection.as_mut().graceful_shutdown();
-    while timeout(DRAIN_TIMEOUT, connection.as_mut()).await.is_err() && activity.is_busy() {}
+    let drain_connection = async {
+        while timeout(DRAIN_TIMEOUT, connection.as_mut()).await.is_err() && activity.is_busy() {}
+    };
+    tokio::select! {
+        () = drain_connection => {}
+        _ = activity.wait_for_eviction(|state| state == ConnectionState::Busy) => {}
+    }
 }
 
 /// Returns one of `permits`, and calls `evict_connection` until one is free.

@@ -71,6 +71,28 @@ fn read_page(
     })
 }
 
+/// Returns the lowest height that an unsigned period needs, among the periods of the
+/// `MAX_SKIPPED_RETENTION_MS` before the block time `end_ms`.
+pub fn find_unsigned_height(log: &LogReader, end_ms: u64) -> StorageResult<Option<Height>> {
+    let start = Period::from_timestamp(end_ms.saturating_sub(MAX_SKIPPED_RETENTION_MS));
+    // No state is loaded, so a period that a restart has excluded counts as unsigned.
+    let (mut end, mut oldest, exclusions) =
+        (Period::from_timestamp(end_ms), None, Exclusions::default());
+    while start < end {
+        let mut page = read_page(log, &exclusions, start..end)?;
+        (end, oldest) = (page.first, page.unsigned.pop().or(oldest));
+    }
+    let Some(oldest) = oldest else {
+        return Ok(None);
+    };
+    let previous = ignore_corruption(find_last_block(log, &exclusions, Period(0)..oldest))?;
+    Ok(Some(
+        previous
+            .flatten()
+            .map_or(Height(1), |(height, _)| height.get_next()),
+    ))
+}
+
 struct Pass {
     /// The periods that no page has covered yet.
     remaining: Range<Period>,

@@ -6,5 +6,6 @@
 mod backlog;
 mod reads;
 
+pub use backlog::find_unsigned_height;
 pub(crate) use backlog::{BacklogPage, BacklogScan};
 pub(crate) use reads::read_statement;

@@ -3,16 +3,22 @@
 //! A snapshot needs a checkpoint, and a checkpoint may need this operator's share. An operator that
 //! stopped executing to wait for a snapshot could therefore stop checkpoints for ever.
 
-use vidalia_sync::{Action, Item, Message as SyncMessage};
+use vidalia_sync::{Action, BlockHolders, Item, Message as SyncMessage};
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::Download};
-use crate::host::Host;
+use crate::{Message, host::Host};
 
 impl Running {
     pub(super) fn poll_download(&mut self, host: &mut Host, now: Now) {
         // Only this state serves the uncommitted blocks for which the operator has voted.
         let min_height = (self.summary.height.get_next()).max(host.log.safety.last_vote.height);
+        let should_await_blocks = self.poll_block_holders(host, now);
+        let min_height = if should_await_blocks {
+            Height(u64::MAX)
+        } else {
+            min_height
+        };
         let Some(download) = &mut self.download else {
             return self.poll_survey(host, now, min_height);
         };
@@ -49,6 +55,21 @@ impl Running {
             })
     }
 
+    /// Returns whether a snapshot would skip promised blocks that an honest member can still send.
+    fn poll_block_holders(&mut self, host: &mut Host, now: Now) -> bool {
+        if !(self.survey.is_stalled() || self.download.is_some())
+            || !self.has_promised_history(host)
+        {
+            return false;
+        }
+        let (holders, claims) = (&mut self.survey.block_holders, self.catch_up.get_claims());
+        for peer in holders.poll_requests(now.monotonic_ms, claims, self.summary.height) {
+            let request = Message::Sync(SyncMessage::Request(BlockHolders::ITEM));
+            host.send_message(Recipient::Operator(peer), request);
+        }
+        holders.has_honest_holder(now.monotonic_ms, claims, self.governance.get_committee())
+    }
+
     fn poll_survey(&mut self, host: &mut Host, now: Now, min_height: Height) {
         // That client, like a snapshot that is being written, would remove the files of a download.
         if host.sync_client.is_some() {
@@ -79,6 +100,13 @@ impl Running {
     }
 
     pub(super) fn handle_sync_message(&mut self, now: Now, from: OperatorId, message: SyncMessage) {
+        if let SyncMessage::Response {
+            item: BlockHolders::ITEM,
+            bytes,
+        } = &message
+        {
+            (self.survey.block_holders).record_response(from, bytes.as_deref().unwrap_or_default());
+        }
         let is_for_download = matches!(
             message,
             SyncMessage::Offers(_)

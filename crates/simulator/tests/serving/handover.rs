@@ -89,6 +89,16 @@ fn report_pending_handover_until_next_committee_has_the_final_block() -> Result<
 
 #[test]
 fn keep_history_of_newcomers_that_fall_behind_after_their_reports() -> Result<(), Violation> {
+    check_history_after_partition(0)
+}
+
+#[test]
+fn keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports() -> Result<(), Violation> {
+    check_history_after_partition(30_000)
+}
+
+/// Separates the newcomers from the members, and then drops catch-up messages for `stall_ms`.
+fn check_history_after_partition(stall_ms: u64) -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, MEMBER_COUNT);
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
         genesis.parameters.switch_deadline_ms = 6_000;
@@ -100,6 +110,11 @@ fn keep_history_of_newcomers_that_fall_behind_after_their_reports() -> Result<()
         false => Delivery::Deliver,
     });
     cluster.run_for(30_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(stall_ms)?;
     // A snapshot arrives before the blocks.
     cluster.set_filter(|envelope| match envelope.message {
         Message::CatchUp(_) => Delivery::Delay { delay_ms: 300 },

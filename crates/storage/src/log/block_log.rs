@@ -354,9 +354,7 @@ fn recover_active(
     }
     let last_number = active_number.max(sealed_number);
     if let Some(number) = last_number {
-        summary.last_height = summary.last_height.max(sealed_height);
-        summary.last_executed_height =
-            (summary.last_executed_height).max(catalog.get_last_sealed_height(Table::Executions));
+        catalog.raise_to_sealed_heights(&mut summary);
         diverged_file.restore_ranges(&mut summary);
         previous.retain_blocks_above(summary.last_height);
         let blocks = previous.get_blocks();

@@ -18,6 +18,7 @@ use super::{
     coverage::{Coverage, Ranges, has_overlap, merge_ranges, subtract_ranges},
     index::{Index, SealedName, Table},
     manifest::{ManifestEntry, ManifestId, compute_coverage},
+    record::Summary,
 };
 use crate::{File, archive::ObjectDigest};
 
@@ -252,6 +253,14 @@ impl Catalog {
             .iterate_groups()
             .map(|group| group.listed.get_last_key(table));
         Height(keys.max().unwrap_or(0))
+    }
+
+    /// Raises the heights in `summary` to those of the sealed segments.
+    pub(super) fn raise_to_sealed_heights(&self, summary: &mut Summary) {
+        summary.last_height =
+            (summary.last_height).max(self.get_last_sealed_height(Table::Commits));
+        summary.last_executed_height =
+            (summary.last_executed_height).max(self.get_last_sealed_height(Table::Executions));
     }
 
     /// Returns the lowest and the highest height of an execution record in a sealed segment.

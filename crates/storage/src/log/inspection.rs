@@ -1,10 +1,17 @@
-//! The registries whose history a directory holds.
+//! Reads of a log that is not open, which change nothing.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_types::{ExecutionRecord, RegistryId};
 
-use super::{frame::read_indexed_entry, index::Table, sealed::Shared};
+use super::{
+    LogReader,
+    frame::read_indexed_entry,
+    index::{Index, Table, format_active_name},
+    record::Summary,
+    recovery::ScannedSegment,
+    sealed::Shared,
+};
 use crate::{ArchiveStore, FileSystem, StorageResult, ignore_corruption};
 
 /// Returns the registry ids of the lowest and the highest execution records in the sealed segments
@@ -31,4 +38,28 @@ pub fn sample_registry_ids(
         }
     }
     Ok(ids)
+}
+
+/// Returns a reader of the local history in `data` and `bulk`. It needs no free disk space.
+pub fn open_log_reader(
+    data: Arc<dyn FileSystem>,
+    bulk: Arc<dyn FileSystem>,
+    registry_id: RegistryId,
+) -> StorageResult<LogReader> {
+    let (mut shared, active_numbers) = Shared::list_segments(data.clone(), bulk)?;
+    let (catalog, mut index, mut summary) = (
+        shared.catalog.get_mut(),
+        Index::default(),
+        Summary::default(),
+    );
+    if let Some(&number) = active_numbers.last()
+        && let Some(file) = data.open_file(&format_active_name(number))?
+    {
+        let active = ScannedSegment::from_file(&*data, file, number)?;
+        (catalog.active_file, index, summary) = (Some(active.file), active.index, active.summary);
+    }
+    catalog.raise_to_sealed_heights(&mut summary);
+    let reader = LogReader::new(shared, registry_id);
+    reader.extend_active(index, &summary);
+    Ok(reader)
 }

@@ -24,7 +24,7 @@ mod span_file;
 
 pub use block_log::*;
 pub use index::PREFIX as LOG_PREFIX;
-pub use inspection::sample_registry_ids;
+pub use inspection::{open_log_reader, sample_registry_ids};
 pub use maintenance::LogMaintenance;
 pub use manifest::{MANIFEST_PREFIX, format_manifest_name};
 pub use reader::LogReader;

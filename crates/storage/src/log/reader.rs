@@ -22,6 +22,9 @@ use crate::{File, StorageError, StorageResult, ignore_corruption};
 
 /// Bounds the reads of one `LogReader::widen_gap`.
 const MAX_WIDENING_STEPS: usize = 1_024;
+/// `LogReader::check_archived_heights` ends at either of these limits.
+const MAX_CHECKED_HEIGHTS: u64 = 640;
+const MAX_CHECKED_BYTES: usize = 1 << 20;
 
 /// Reads the log concurrently with appends. It also sees records that are not yet synced.
 #[derive(Clone)]
@@ -40,17 +43,26 @@ impl LogReader {
 
     /// Returns whether a read of `height` may have to wait for the archive.
     pub fn is_height_archived(&self, height: Height) -> bool {
-        self.is_key_archived(Table::Commits, height.0)
-            || self.is_key_archived(Table::Executions, height.0)
+        self.has_archived_height(height..Height(height.0.saturating_add(1)))
+    }
+
+    /// Returns whether `is_height_archived` holds for one of `heights`.
+    pub fn has_archived_height(&self, heights: Range<Height>) -> bool {
+        ([Table::Commits, Table::Executions].into_iter())
+            .any(|table| self.has_archived_key(table, heights.start.0..heights.end.0))
     }
 
     /// Returns whether a read of the checkpoint of `period` may have to wait for the archive.
     pub fn is_period_archived(&self, period: Period) -> bool {
-        self.is_key_archived(Table::Checkpoints, period.0)
+        self.has_archived_period(period..Period(period.0.saturating_add(1)))
     }
 
-    fn is_key_archived(&self, table: Table, key: u64) -> bool {
-        let keys = key..key.saturating_add(1);
+    /// Returns whether `is_period_archived` holds for one of `periods`.
+    pub fn has_archived_period(&self, periods: Range<Period>) -> bool {
+        self.has_archived_key(Table::Checkpoints, periods.start.0..periods.end.0)
+    }
+
+    fn has_archived_key(&self, table: Table, keys: Range<u64>) -> bool {
         (self
             .shared
             .catalog
@@ -118,6 +130,33 @@ impl LogReader {
             keys.iter().for_each(|key| _ = lost.remove(key));
         }
         Ok((batches.iter().flatten().map(|batch| batch.payload.len())).sum())
+    }
+
+    /// Reads some archived heights from `next_height` on, and their checkpoints, so that damage
+    /// becomes a gap. `next_height` wraps around, and stays at a height that is unavailable.
+    pub fn check_archived_heights(&self, next_height: &mut Height) -> StorageResult<()> {
+        fn skip_corrupt<T>(result: StorageResult<Option<T>>) -> StorageResult<Option<T>> {
+            match result {
+                Err(error) if error.is_corruption() => Ok(None),
+                result => result,
+            }
+        }
+        let (height_count, mut byte_count) = (self.get_last_height().0, 0);
+        for _ in 0..height_count.min(MAX_CHECKED_HEIGHTS) {
+            if self.is_height_archived(*next_height) {
+                let batches = skip_corrupt(self.read_batches(*next_height))?.unwrap_or_default();
+                byte_count += (batches.iter().map(|batch| batch.payload.len())).sum::<usize>();
+                if let Some(execution) = skip_corrupt(self.read_execution(*next_height))? {
+                    let period = Period::from_timestamp(execution.digest.record.timestamp_ms);
+                    skip_corrupt(self.read_checkpoint(period))?;
+                }
+            }
+            *next_height = Height(next_height.0 % height_count + 1);
+            if byte_count >= MAX_CHECKED_BYTES {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Reads `gap` from the top down, as far as records that once failed are readable again.

@@ -84,7 +84,11 @@ impl ScannedSegment {
         Self::from_file(data, open_active_file(data, number)?, number)
     }
 
-    fn from_file(data: &dyn FileSystem, file: Arc<dyn File>, number: u64) -> StorageResult<Self> {
+    pub(super) fn from_file(
+        data: &dyn FileSystem,
+        file: Arc<dyn File>,
+        number: u64,
+    ) -> StorageResult<Self> {
         let (mut bytes, unreadable_end) = salvage_bytes(&*file, 0..file.get_length()?)?;
         let version = ignore_corruption(check_header(file.get_name(), &bytes))?;
         // Without a watermark, any invalid frame may have been synced.

@@ -55,6 +55,12 @@ impl State {
         self.unsynced_changes.push(change);
     }
 
+    fn get_free_bytes(&self) -> u64 {
+        (self.capacity_bytes).map_or(u64::MAX, |capacity| {
+            capacity.saturating_sub(self.get_used_bytes())
+        })
+    }
+
     fn get_used_bytes(&self) -> u64 {
         let lengths = self
             .entries
@@ -228,6 +234,10 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.state.lock().entries.keys().cloned().collect())
     }
 
+    fn get_free_bytes(&self) -> StorageResult<u64> {
+        Ok(self.state.lock().get_free_bytes())
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> StorageResult<()> {
         let mut state = self.begin_operation("rename", from)?;
         let inode = state.entries.get(from).cloned();
@@ -290,9 +300,7 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> StorageResult<()> {
         let state = self.begin_operation("write")?;
-        let free_bytes = state.capacity_bytes.map_or(u64::MAX, |capacity| {
-            capacity.saturating_sub(state.get_used_bytes())
-        });
+        let free_bytes = state.get_free_bytes();
         let max_length = self.get_length()?.saturating_add(free_bytes);
         let byte_count = max_length.saturating_sub(offset).min(bytes.len() as u64) as usize;
         if byte_count > 0 {

@@ -344,7 +344,7 @@ impl BlockBackfill {
             } => {
                 (self.expected_blocks).retain(|height, _| !compared_heights.contains(height));
                 self.should_add_frontiers = should_add_frontiers;
-                self.update_gaps(context, gaps);
+                self.update_gaps(gaps);
                 self.start_turn(context, selected);
             }
             BlockEvent::Verified(peer, item, None) => {
@@ -377,7 +377,7 @@ impl BlockBackfill {
         }
     }
 
-    fn update_gaps(&mut self, context: &Context, listed: Vec<Range<Height>>) {
+    fn update_gaps(&mut self, listed: Vec<Range<Height>>) {
         let mut known = self.gaps.take().unwrap_or_default();
         let update_gap = |Range { start, end }| {
             // What a quorum lacked says nothing about the new part of a gap that has grown.
@@ -385,7 +385,7 @@ impl BlockBackfill {
                 .remove(&start)
                 .filter(|gap| end <= gap.requirement.stored_end);
             let mut gap = gap.unwrap_or_else(|| Gap {
-                requirement: Requirement::new(context, end),
+                requirement: Requirement::new(end),
                 next_turn_ms: 0,
                 deniers: BTreeSet::new(),
             });
@@ -527,7 +527,7 @@ impl BlockBackfill {
         fetcher.record_verdict(now_ms, provider, &item, verdict);
         fetcher.remove_item(&item);
         let (turn, gap) = self.edit_turn();
-        (gap.requirement).record_page(context, turn.anchor.height, page.is_full);
+        (gap.requirement).record_page(context, turn.anchor.height);
         gap.deniers.clear();
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;

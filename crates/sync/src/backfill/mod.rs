@@ -17,5 +17,7 @@ pub(crate) use ancestry::ExpectedBlock;
 pub(crate) use blocks::BlockBackfill;
 pub(crate) use checkpoints::CheckpointBackfill;
 pub(crate) use event::BackfillEvent;
-pub(crate) use source::{read_checkpoints, read_execution_hashes, read_history_start, read_page};
+pub(crate) use source::{
+    decode_list, read_checkpoints, read_execution_hashes, read_history_start, read_page,
+};
 pub(crate) use survey::Context;

@@ -19,24 +19,16 @@ pub(super) struct Requirement {
     required_start: Height,
     /// Until when the blocks below `required_start` are required; `None` before the first survey.
     deadline_ms: Option<u64>,
-    /// Until when a full page below `required_start` postpones `deadline_ms`.
-    extension_end_ms: u64,
     /// The members whose next page `f + 1` members did not confirm. They count as lacking it.
     unconfirmed_providers: BTreeSet<OperatorId>,
 }
 
 impl Requirement {
-    pub(super) fn new(context: &Context, stored_end: Height) -> Self {
-        // A newcomer may delay the switch by this much in any case.
-        let extension_ms = match context.committee.find_index(context.operator) {
-            Some(_) => 0,
-            None => context.switch_deadline_ms,
-        };
+    pub(super) fn new(stored_end: Height) -> Self {
         Self {
             stored_end,
             required_start: Height(0),
             deadline_ms: None,
-            extension_end_ms: context.now_ms.saturating_add(extension_ms),
             unconfirmed_providers: BTreeSet::new(),
         }
     }
@@ -78,9 +70,9 @@ impl Requirement {
     }
 
     /// Records an accepted page whose highest block is the one before `end`.
-    pub(super) fn record_page(&mut self, context: &Context, end: Height, is_full: bool) {
+    pub(super) fn record_page(&mut self, context: &Context, end: Height) {
         self.unconfirmed_providers.clear();
-        if end > self.required_start || (is_full && context.now_ms < self.extension_end_ms) {
+        if end > self.required_start {
             self.deadline_ms = Some(context.now_ms + context.get_holder_timeout_ms());
         }
     }

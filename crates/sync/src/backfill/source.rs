@@ -27,7 +27,7 @@ pub(super) struct HistoryEntry {
 }
 
 /// Returns the list in `bytes`, unless it is malformed or longer than `MAX_LIST_LENGTH`.
-pub(super) fn decode_list<T: BorshDeserialize>(bytes: &[u8]) -> Option<Vec<T>> {
+pub(crate) fn decode_list<T: BorshDeserialize>(bytes: &[u8]) -> Option<Vec<T>> {
     let length = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
     (length <= MAX_LIST_LENGTH).then(|| decode(bytes).ok())?
 }

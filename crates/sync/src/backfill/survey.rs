@@ -15,7 +15,6 @@ pub(crate) struct Context<'a> {
     pub(crate) now_ms: u64,
     pub(crate) operator: OperatorId,
     pub(crate) committee: &'a Committee,
-    pub(crate) switch_deadline_ms: u64,
     pub(crate) verifier: &'a CheckpointVerifier,
     pub(crate) worker: &'a mut Worker,
 }

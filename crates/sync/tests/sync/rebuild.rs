@@ -286,7 +286,6 @@ fn replace_diverged_terms_without_blaming_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow rebuild never finishes")]
 fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
     let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
     let mut network = Network::new(&source, &[], 0);
@@ -300,8 +299,6 @@ fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
         source.write_snapshot();
         network.run_for(&mut client, 2_000);
     }
-    assert!(
-        network.is_finished,
-        "known issue: a slow rebuild never finishes"
-    );
+    assert!(network.is_finished);
+    assert!(Ledger::load(&disk.context).unwrap().is_some());
 }

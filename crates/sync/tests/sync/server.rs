@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vidalia_ledger::read_manifests;
+use vidalia_ledger::{Section, read_manifests};
 use vidalia_sync::*;
 use vidalia_types::*;
 
@@ -194,4 +194,39 @@ fn charge_execution_records_that_are_only_hashed() {
         .unwrap();
     assert_eq!(reply.unwrap().get_item_bytes(), 4 + 32);
     assert!(read_bytes > encode(&record).len());
+}
+
+#[test]
+fn serve_one_removed_snapshot_while_it_is_read_and_space_is_free() {
+    for is_disk_full in [false, true] {
+        let mut source = Source::create_with_snapshot();
+        let mut server = create_server(&source, u64::MAX).sync;
+        let mut has_chunk = |now_ms, id| {
+            server.build_job(now_ms, Message::ListOffers).run();
+            let job = server.build_job(now_ms, Message::Request(Item::Chunk(id)));
+            job.run().1 > 0
+        };
+        let ids = [(); 4].map(|()| {
+            source.change_every_chunk();
+            source.write_snapshot();
+            let ids = read_manifests(&source.disk.context).unwrap()[0].list_chunks();
+            let id = ids
+                .into_iter()
+                .find(|id| id.section == Section::Receipts)
+                .unwrap();
+            assert!(has_chunk(0, id));
+            id
+        });
+        assert_eq!(
+            ids.map(|id| has_chunk(50_000, id)),
+            [true, false, true, true]
+        );
+        assert!(has_chunk(100_000, ids[0]));
+        let files = &source.disk.files;
+        files.set_capacity(is_disk_full.then(|| files.get_used_bytes()));
+        assert!(!has_chunk(
+            if is_disk_full { 100_000 } else { 160_000 },
+            ids[0]
+        ));
+    }
 }

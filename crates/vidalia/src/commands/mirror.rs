@@ -1,6 +1,6 @@
 //! `mirror`: a cache of verified checkpoints and proofs, which takes read load off the operators.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use axum::{Router, body::Bytes, routing::any};
 use quick_cache::{Weighter, sync::Cache};
@@ -41,6 +41,8 @@ const ADDRESS_SHARE_DIVISOR: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first attempt to fill a gap is immediate. The delay then doubles, for 2 minutes in total.
 const GAP_ATTEMPT_COUNT: u32 = 8;
+/// Pause after each unsigned period in the middle of a gap, whose read asks a quorum.
+const MIDDLE_READ_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, clap::Args)]
 pub struct MirrorArguments {
@@ -119,22 +121,48 @@ impl Mirror {
     }
 
     /// Publishes the checkpoints between `previous` and `next`, which are signed after `next` when
-    /// an outage ends. Of a long gap only both ends are read: periods without a block between them
-    /// are never signed.
+    /// an outage ends. After a halt only both ends of a long gap are signed, so its middle must not
+    /// delay them.
     async fn fill_gap(self, previous: Period, next: Period) {
-        let middle = next.0.min(previous.0 + 1 + MAX_BACKLOG_PERIODS);
-        let last_periods = middle.max(next.0.saturating_sub(MAX_BACKLOG_PERIODS))..next.0;
-        let mut missing = Vec::from_iter((previous.0 + 1..middle).chain(last_periods).map(Period));
+        let middle_start = next.0.min(previous.0 + 1 + MAX_BACKLOG_PERIODS);
+        let middle = middle_start..middle_start.max(next.0.saturating_sub(MAX_BACKLOG_PERIODS));
+        let ends = vec![previous.0 + 1..middle.start, middle.end..next.0];
+        tokio::join!(
+            self.publish_periods(ends, Duration::ZERO),
+            self.publish_periods(vec![middle], MIDDLE_READ_PAUSE),
+        );
+    }
+
+    /// Publishes the checkpoints of the `missing` periods, and waits `pause` after a failed read.
+    async fn publish_periods(&self, mut missing: Vec<Range<u64>>, pause: Duration) {
         for attempt in 0..GAP_ATTEMPT_COUNT {
             tokio::time::sleep(RETRY_DELAY * ((1 << attempt) / 2)).await;
-            for period in std::mem::take(&mut missing) {
-                let read = self.client.fetch_past_checkpoint(period);
-                match self.checkpoints.get_or_insert_async(&period, read).await {
-                    Ok(checkpoint) => self.feed.publish_checkpoint(checkpoint),
-                    Err(_) => missing.push(period),
+            for period in std::mem::take(&mut missing).into_iter().flatten() {
+                let read = self.client.fetch_past_checkpoint(Period(period));
+                match self
+                    .checkpoints
+                    .get_or_insert_async(&Period(period), read)
+                    .await
+                {
+                    Ok(checkpoint) => {
+                        self.feed.publish_checkpoint(checkpoint);
+                        continue;
+                    }
+                    Err(ReadError::Refused(_)) => tokio::time::sleep(pause).await,
+                    // A further disconnection must not use up the attempts.
+                    Err(_) => self.wait_for_next_checkpoint().await,
+                }
+                match missing.last_mut() {
+                    Some(periods) if periods.end == period => periods.end += 1,
+                    _ => missing.push(period..period + 1),
                 }
             }
         }
+    }
+
+    async fn wait_for_next_checkpoint(&self) {
+        let next = (self.feed.get_latest()).map_or(Period(0), |latest| latest.period.get_next());
+        self.feed.wait_for_period(next, Duration::MAX).await.ok();
     }
 
     async fn read_cached_proof(&self, key: ProofKey) -> ApiResult<Bytes> {

@@ -76,7 +76,6 @@ async fn start_operator(gap_start: Arc<OnceLock<u64>>) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a mirror's stream omits the middle of a gap")]
 async fn stream_signed_period_in_the_middle_of_a_long_gap() {
     let (workspace, gap_start) = (Workspace::create(), Arc::new(OnceLock::new()));
     let url = start_operator(gap_start.clone()).await;
@@ -101,10 +100,5 @@ async fn stream_signed_period_in_the_middle_of_a_long_gap() {
     wait_for_offset(newest).await;
     wait_for_offset(last).await;
     let result = tokio::time::timeout(Duration::from_secs(3), wait_for_offset(middle)).await;
-    wait_for_success(&format!("{url}/v1/checkpoints/{}", start + middle)).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a mirror's stream omits the middle of a gap: period {} in {text}",
-        start + middle
-    );
+    assert!(result.is_ok(), "period {} is not in {text}", start + middle);
 }

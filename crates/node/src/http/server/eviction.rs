@@ -70,12 +70,15 @@ pub struct ConnectionActivity {
 }
 
 impl ConnectionActivity {
-    /// Returns the state in which the connection was evicted.
-    pub async fn wait_for_eviction(&self) -> Option<ConnectionState> {
+    /// Returns the state in which the connection was evicted, once `is_expected` holds for it.
+    pub async fn wait_for_eviction(
+        &self,
+        is_expected: fn(ConnectionState) -> bool,
+    ) -> Option<ConnectionState> {
         *self
             .eviction
             .subscribe()
-            .wait_for(Option::is_some)
+            .wait_for(|state| state.is_some_and(is_expected))
             .await
             .ok()?
     }

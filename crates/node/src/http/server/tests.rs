@@ -253,3 +253,31 @@ async fn slow_down_client_that_ignores_its_rate_limit() {
     let max_count = 101 * (start.elapsed().as_secs() as usize + 2);
     assert!((1..=max_count).contains(&count), "{count}");
 }
+
+#[tokio::test]
+async fn evict_stream_whose_header_ends_after_the_eviction_of_its_idle_connection() {
+    let get_stream =
+        async || Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>());
+    let address = start_server(Router::new().route("/", get(get_stream)), 1).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+    let new_request = tokio::spawn(start_request(address, "/"));
+    // The eviction starts after 1 s, and then waits `DRAIN_TIMEOUT` for the header.
+    tokio::time::sleep(DRAIN_TIMEOUT).await;
+    socket.write_all(b"\r\n").await.unwrap();
+    let result = timeout(TEST_TIMEOUT, new_request).await;
+    assert_eq!(&result.unwrap().unwrap().1, b"200");
+}
+
+#[tokio::test]
+async fn refuse_header_above_16_kib() {
+    let address = start_server(Router::new(), 4).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let mut header = b"GET / HTTP/1.1\r\npadding: ".to_vec();
+    header.resize(16 * 1024, b'x');
+    socket.write_all(&header).await.unwrap();
+    let mut status_line = [0; 12];
+    let result = timeout(TEST_TIMEOUT, socket.read_exact(&mut status_line)).await;
+    result.unwrap().unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 431");
+}

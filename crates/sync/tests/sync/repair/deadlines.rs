@@ -1,6 +1,6 @@
 //! History that a quorum lacks delays a committee switch for a bounded time, however it is sent.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use vidalia_storage::{LogReader, Record};
 use vidalia_sync::RepairClient;
@@ -99,6 +99,25 @@ fn wait_for_sole_holder_that_restarts_within_the_holder_timeout() {
     network.servers.get_mut(&OperatorId(1)).unwrap().1 = Honest;
     network.run_until(&mut client, |_, client| client.has_required_history());
     assert_eq!(log.list_gaps(), []);
+}
+
+#[test]
+fn wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer() {
+    let (disk, log) = copy_source_disk(&SOURCE, |height, _| height > 100);
+    let (ledger, _) = start_client(&disk, log.clone());
+    let (context, scheme) = (disk.context.clone(), Arc::new(vidalia_crypto::Bls));
+    let (newcomer, reader) = (OperatorId(100), ledger.get_reader());
+    let mut client = RepairClient::new(context, scheme, newcomer, &reader, log, false, [0; 32]);
+    client.set_governance(&ledger.get_governance());
+    let mut behaviors = [Deny; 9];
+    behaviors[0] = Offline;
+    let mut network = Network::new(&SOURCE, &behaviors, 0);
+    network.run_for(&mut client, 120_000);
+    assert!(!client.has_required_history());
+    let parameters = ledger.get_governance().get_rules().parameters;
+    network.now.monotonic_ms = parameters.switch_deadline_ms;
+    network.run_for(&mut client, 10_000);
+    assert!(client.has_required_history() && !client.is_history_complete());
 }
 
 #[test]

@@ -1,0 +1,68 @@
+use std::thread;
+
+use axum::{Router, http::StatusCode, routing::get};
+
+use super::*;
+
+/// Returns an archive in a mock bucket that answers with `status` for all objects but the marker.
+fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
+    let mut archive = ObjectArchive::open("file:///unused", true).unwrap();
+    let listener = (archive.runtime).block_on(tokio::net::TcpListener::bind("127.0.0.1:0"));
+    let listener = listener.unwrap();
+    let bucket = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_access_key_id("id")
+        .with_secret_access_key("key")
+        .with_bucket_name("bucket")
+        .with_retry(RetryConfig {
+            max_retries: 0,
+            ..RetryConfig::default()
+        });
+    let router = Router::new()
+        .route(&format!("/bucket/{MARKER_KEY}"), get(MARKER_CONTENT))
+        .fallback(status);
+    (archive.runtime).spawn(crate::http::serve_http(
+        listener,
+        router,
+        Default::default(),
+        std::future::pending(),
+    ));
+    (archive.store, archive.directory) = (Arc::new(bucket.build().unwrap()), None);
+    archive
+}
+
+#[test]
+fn report_throttled_object_as_unavailable_and_missing_one_as_corrupt() {
+    for (status, is_corrupt) in [
+        (503, false),
+        (500, false),
+        (429, false),
+        (403, false),
+        (404, true),
+    ] {
+        let archive = open_mock_bucket(status.try_into().unwrap());
+        let error = archive.read_object("segment", 0..10).unwrap_err();
+        assert_eq!(error.is_corruption(), is_corrupt, "{error}");
+        archive.check_marker().unwrap();
+    }
+}
+
+#[test]
+fn use_directory_again_although_earlier_calls_never_return() {
+    let directory = tempfile::tempdir().unwrap();
+    let marker = directory.path().join(MARKER_KEY);
+    // Opening a named pipe without a writer blocks, also after its removal.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &marker, rustix::fs::Mode::RUSR).unwrap();
+    let url = format!("file://{}", directory.path().display());
+    let archive = ObjectArchive::open(&url, true).unwrap();
+    thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| archive.check_marker().unwrap_err());
+        }
+    });
+    fs::remove_file(&marker).unwrap();
+    fs::write(&marker, MARKER_CONTENT).unwrap();
+    archive.check_marker().unwrap();
+    assert_eq!(archive.read_object(MARKER_KEY, 0..6).unwrap(), b"format");
+}
