@@ -25,3 +25,10 @@ reads it beside the ends. After a read without an answer it waits for a new chec
 
 After a halt, the mirror asks a quorum eight times for each period that was never signed, one period at a time and at most 100 a second.
 `stream_signed_period_in_the_middle_of_a_long_gap` in crates/vidalia/tests/cluster/mirror_gap.rs was an expected failure before.
+
+## An operator that was cut off
+
+A model that tested the API found 18 periods missing from the stream of an operator after a partition of 330 s. Only the signer
+published checkpoints, and it keeps 150 periods. The feed now knows its gaps exactly, and a thread publishes what the backfill has
+stored in the newest four, 128 checkpoints every 2 s. An operator that prunes backfills none, so it still omits those that it lacks.
+The test is `stream_each_stored_checkpoint_of_a_long_gap_once`.

@@ -7,8 +7,8 @@ use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{
     FileSystem, MANIFEST_PREFIX, StorageResult, TEMPORARY_SUFFIX, TERMS_PREFIX,
-    format_manifest_name, ignore_corruption, move_file, parse_file_number, read_atomic_file,
-    salvage_file, write_atomic_file,
+    format_manifest_name, ignore_corruption, move_file, move_intact_file, parse_file_number,
+    read_atomic_file, salvage_file, write_atomic_file,
 };
 use vidalia_types::RegistryId;
 
@@ -95,11 +95,14 @@ pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<(
                 Some(_) => compare_copies(context, &name)?,
             };
             match order {
+                Some(Ordering::Greater) if prefix == MANIFEST_PREFIX => {
+                    move_intact_file(data, bulk, &name)?
+                }
                 Some(Ordering::Greater) => move_file(data, bulk, &name)?,
                 Some(_) => bulk
                     .sync_directory()
                     .and_then(|()| data.remove_file(&name))?,
-                None => move_file(data, bulk, &renumber_manifest(context, &name)?)?,
+                None => move_intact_file(data, bulk, &renumber_manifest(context, &name)?)?,
             }
         }
     }

@@ -122,15 +122,12 @@ fn prune_signed_segments(
 }
 
 #[cfg(test)]
-#[path = "../../storage/tests/common/mod.rs"]
-mod log_fixtures;
-
-#[cfg(test)]
 mod tests {
     use vidalia_storage::Record;
     use vidalia_types::{Height, Period};
 
-    use super::{log_fixtures::*, *};
+    use super::*;
+    use crate::log_fixtures::*;
 
     #[test]
     fn keep_blocks_of_an_unsigned_period_when_pruning_a_full_disk() {

@@ -26,12 +26,16 @@ mod disk_preparation;
 pub mod disk_usage;
 mod driver;
 mod error;
+mod feed_backfill;
 pub mod files;
 mod history_service;
 pub mod http;
 pub mod initial_log;
 mod jobs;
 pub mod listener;
+#[cfg(test)]
+#[path = "../../storage/tests/common/mod.rs"]
+mod log_fixtures;
 mod metered_scheme;
 mod metrics;
 pub mod mirror_metrics;

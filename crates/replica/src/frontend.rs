@@ -72,6 +72,8 @@ impl ReadError {
 /// What the core has published. The lock is held only to copy from it.
 #[derive(Default)]
 struct Published {
+    /// Each stalled read holds a clone.
+    stalled_reads: Arc<()>,
     status: Arc<Status>,
     conditions: ServingConditions,
     /// Set once the log is replayed and no peer is known to be far ahead.
@@ -242,9 +244,16 @@ impl Frontend {
     pub fn get_serving_state(&self, now: Now) -> ServingState {
         let published = self.published.read();
         let latest_period = published.checkpoints.keys().next_back().copied();
-        published
-            .conditions
-            .evaluate_state(latest_period, now.unix_ms)
+        let mut state = (published.conditions).evaluate_state(latest_period, now.unix_ms);
+        if Arc::strong_count(&published.stalled_reads) > 1 {
+            state.add_restriction(Restriction::ReadsStalled);
+        }
+        state
+    }
+
+    /// Sets `Restriction::ReadsStalled` until the result is dropped.
+    pub fn record_stalled_read(&self) -> Arc<()> {
+        self.published.read().stalled_reads.clone()
     }
 
     /// Returns the timestamp of the last executed block, or 0 without one.

@@ -99,6 +99,8 @@ pub enum Restriction {
         "the operator releases no share, because a write of signed-block.public has not succeeded for {MAX_CHECKPOINT_LAG_MS} ms; check the disk of secrets_directory"
     )]
     SecretsStalled,
+    #[error("a read for a client has timed out and has not returned; check the disks")]
+    ReadsStalled,
     #[error("the operator fetches the history before it reports ready for a change of the members")]
     HistoryIncomplete,
     #[error("the operator has executed no current block since it loaded its state")]
@@ -161,6 +163,7 @@ impl Restriction {
             Self::HistoryIncomplete => capability == ReportReady,
             // The write is repeated only while the operator may sign.
             Self::SecretsStalled => capability == PassHealthCheck,
+            Self::ReadsStalled => capability == PassHealthCheck,
             Self::NoShare => capability == Sign,
             Self::NoCheckpoint => {
                 matches!(capability, AdmitClients | AdmitGovernance | PassHealthCheck)
@@ -206,6 +209,11 @@ impl ServingState {
         Self {
             restrictions: restriction.into_iter().collect(),
         }
+    }
+
+    pub(crate) fn add_restriction(&mut self, restriction: Restriction) {
+        self.restrictions.push(restriction);
+        self.restrictions.sort();
     }
 
     /// Returns the most fundamental restriction that removes `capability` as the error.

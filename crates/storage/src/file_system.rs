@@ -143,6 +143,20 @@ pub fn move_file(
     source.remove_file(name)
 }
 
+/// Like `move_file` for a file that fits in memory and may have no other copy. If a sector is
+/// unreadable, which can be transient, it fails with a `Corrupt` error and changes nothing.
+pub fn move_intact_file(
+    source: &dyn FileSystem,
+    destination: &dyn FileSystem,
+    name: &str,
+) -> StorageResult<()> {
+    if let Some(file) = source.open_file(name)? {
+        let bytes = file.read_all()?;
+        replace_file(destination, name, |copy| copy.append(&bytes))?;
+    }
+    source.remove_file(name)
+}
+
 /// Returns the bytes `range` of `file` with zeros for each unreadable sector, which the checksums of
 /// the format then detect, and the end of the last such sector or 0.
 pub(crate) fn salvage_bytes(file: &dyn File, range: Range<u64>) -> StorageResult<(Vec<u8>, u64)> {

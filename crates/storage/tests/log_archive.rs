@@ -313,3 +313,38 @@ fn find_each_missing_object_in_one_pass_that_waits_for_an_outage() {
         assert!(reader.has_damage(), "{key}");
     }
 }
+
+#[test]
+fn neither_move_nor_archive_segment_while_a_sector_is_unreadable() {
+    let (disks, store) = write_local_log();
+    let (name, _) = list_segments(&disks, ".sealed").remove(0);
+    let file = disks.data.open_writable_file(&name).unwrap().unwrap();
+    let (bytes, log) = (file.read_all().unwrap(), open_log(&disks, &store));
+    disks.data.make_sector_unreadable(&name, 600);
+    assert!(archive_segments(&log).unwrap_err().is_corruption());
+    file.write_at(0, &bytes).unwrap();
+    archive_segments(&log).unwrap();
+    assert!(log.get_reader().is_height_archived(Height(1)));
+    check_history(&open_log(&disks, &store), 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn use_manifest_again_after_a_transient_read_error() {
+    for fails_at_start in [false, true] {
+        let (disks, store) = write_archived_log();
+        let name = format_manifest_name(0);
+        let file = disks.bulk.open_writable_file(&name).unwrap().unwrap();
+        let (bytes, mut log) = (file.read_all().unwrap(), open_log(&disks, &store));
+        disks.bulk.make_sector_unreadable(&name, 0);
+        if fails_at_start {
+            log = open_log(&disks, &store);
+        }
+        assert!(!read_height(&log, 1).unwrap_or(false));
+        log.get_maintenance().reload_manifests();
+        assert!(log.get_reader().has_damage());
+        file.write_at(0, &bytes).unwrap();
+        log.get_maintenance().reload_manifests();
+        assert_eq!(log.get_reader().list_gaps(), []);
+        check_history(&log, 1..=LAST_HEIGHT);
+    }
+}

@@ -54,6 +54,7 @@ pub fn build_api_router(
         .route("/v1/governance/activation", post(versions::submit_approval))
         .route("/v1/status", get(reads::get_status))
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
+    crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;
     let state = ApiState {
         waiters: Waiters::start(&core),
         recent_writes: RecentWrites::default(),

@@ -1,6 +1,10 @@
 //! The threads for reads, which may wait for the disk or for the block in execution.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use tokio::{
     runtime::{Builder, Handle},
@@ -17,6 +21,7 @@ const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const STARTED_READS_PER_CORE: usize = 32;
 /// The read budget keeps this wait short, unless the disk stalls.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ReadPool {
     threads: Handle,
@@ -38,7 +43,27 @@ impl ReadPool {
         })
     }
 
-    pub async fn run_read<T: Send + 'static>(
+    /// Runs `read` for up to `READ_TIMEOUT`. After that, it keeps the result of `record_stall` until
+    /// `read` returns.
+    pub async fn run_timed_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+        record_stall: impl FnOnce() -> Arc<()>,
+    ) -> ApiResult<T> {
+        let stall = Arc::new(OnceLock::new());
+        let stall_of_read = stall.clone();
+        let task = self.run_read(move || {
+            let _stall = stall_of_read;
+            read()
+        });
+        timeout(READ_TIMEOUT, task).await.map_err(|_| {
+            stall.get_or_init(record_stall);
+            let message = format!("a read has not returned within {READ_TIMEOUT:?}");
+            ApiError::new(ErrorCode::NotReady, message)
+        })?
+    }
+
+    async fn run_read<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<T> {
@@ -60,6 +85,22 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn fail_hung_read_and_keep_its_stall_until_it_returns() {
+        let (pool, stall) = (ReadPool::start(1).unwrap(), Arc::new(()));
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let read = pool.run_timed_read(move || released.recv(), || stall.clone());
+        assert_eq!(read.await.unwrap_err().0.code, ErrorCode::NotReady);
+        assert_eq!(Arc::strong_count(&stall), 2);
+        drop(release);
+        drop(
+            pool.permits
+                .acquire_many(STARTED_READS_PER_CORE as u32)
+                .await,
+        );
+        assert_eq!(Arc::strong_count(&stall), 1);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn queue_read_while_the_pool_is_full_and_refuse_it_after_the_timeout() {

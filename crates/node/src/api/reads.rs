@@ -196,7 +196,8 @@ async fn claim_writer_proof(api: &Api, subject: &ProofSubject) -> bool {
     };
     let state = api.clone();
     let claim_proof = move || state.recent_writes.claim_proof(&state.core.frontend, id);
-    api.reads.run_read(claim_proof).await.unwrap_or(false)
+    let record_stall = || api.core.frontend.record_stalled_read();
+    (api.reads.run_timed_read(claim_proof, record_stall).await).unwrap_or(false)
 }
 
 pub fn find_issued_receipts(

@@ -98,6 +98,7 @@ impl ApiState {
     ) -> ApiResult<T> {
         charge_read(proof_count).await?;
         let api = self.clone();
-        self.reads.run_read(move || read(&api)).await?
+        let record_stall = || self.core.frontend.record_stalled_read();
+        (self.reads.run_timed_read(move || read(&api), record_stall)).await?
     }
 }

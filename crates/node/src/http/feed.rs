@@ -1,6 +1,6 @@
 //! New checkpoints, for any number of readers: polls, long polls and event streams.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
     body::Bytes,
@@ -25,6 +25,8 @@ use super::{ApiError, ApiResult, CACHE_BRIEFLY};
 
 /// Exceeds the number of periods that are signed in a burst after an outage.
 const MAX_QUEUED_EVENTS: usize = 256;
+/// Most gaps between published periods that a feed remembers.
+const MAX_GAP_COUNT: usize = 1_024;
 
 /// Returns the duration of a long poll whose `wait_ms` parameter is `wait_ms`.
 pub fn limit_wait(wait_ms: Option<u64>) -> Duration {
@@ -46,8 +48,9 @@ type EncodedCheckpoint = (Checkpoint, Bytes);
 pub struct CheckpointFeed {
     latest: watch::Sender<Option<EncodedCheckpoint>>,
     events: broadcast::Sender<EncodedCheckpoint>,
-    /// The highest periods of `events`. Its lock orders publications and subscriptions.
-    published_periods: Arc<Mutex<BTreeSet<Period>>>,
+    /// The ascending gaps between the periods of `events`. Its lock orders publications and
+    /// subscriptions.
+    gaps: Arc<Mutex<Vec<Range<Period>>>>,
 }
 
 impl Default for CheckpointFeed {
@@ -55,37 +58,55 @@ impl Default for CheckpointFeed {
         Self {
             latest: watch::Sender::default(),
             events: broadcast::Sender::new(MAX_QUEUED_EVENTS),
-            published_periods: Arc::default(),
+            gaps: Arc::default(),
         }
     }
 }
 
 impl CheckpointFeed {
-    /// Sends `checkpoint` to the streams once, and makes it the newest if its period is later.
+    /// Sends `checkpoint` to the streams once, and makes it the newest if its period is later. No
+    /// stream needs a period before the first published one.
     pub fn publish_checkpoint(&self, checkpoint: Checkpoint) {
-        let mut periods = self.published_periods.lock();
-        if !periods.insert(checkpoint.period) {
+        let (mut gaps, period) = (self.gaps.lock(), checkpoint.period);
+        let next = (self.get_latest()).map_or(period, |latest| latest.period.get_next());
+        if period >= next {
+            gaps.push(next..period);
+        } else if let Some(index) = gaps.iter().position(|gap| gap.contains(&period)) {
+            let end = std::mem::replace(&mut gaps[index].end, period);
+            gaps.insert(index + 1, period.get_next()..end);
+        } else {
             return;
         }
+        gaps.retain(|gap| !gap.is_empty());
+        if gaps.len() > MAX_GAP_COUNT {
+            gaps.remove(0);
+        }
+        self.send_event(checkpoint, period >= next);
+    }
+
+    fn send_event(&self, checkpoint: Checkpoint, is_latest: bool) {
         let json = serde_json::to_vec(&checkpoint).expect("a checkpoint has a JSON form");
         let event = (checkpoint, Bytes::from(json));
-        if periods.last() == Some(&checkpoint.period) {
+        if is_latest {
             self.latest.send_replace(Some(event.clone()));
-        }
-        if periods.len() > MAX_QUEUED_EVENTS {
-            periods.pop_first();
         }
         self.events.send(event).ok();
     }
 
     /// Like `publish_checkpoint`, and forgets all later periods, as a reset of block time requires.
     pub fn replace_latest(&self, checkpoint: Checkpoint) {
-        let mut periods = self.published_periods.lock();
-        if periods.last() > Some(&checkpoint.period) {
-            periods.retain(|period| *period < checkpoint.period);
+        let mut gaps = self.gaps.lock();
+        if self.get_latest().map(|latest| latest.period) > Some(checkpoint.period) {
+            gaps.retain(|gap| gap.end <= checkpoint.period);
+            self.send_event(checkpoint, true);
         }
-        drop(periods);
+        drop(gaps);
         self.publish_checkpoint(checkpoint);
+    }
+
+    /// Returns the ascending gaps between the published periods.
+    pub(crate) fn list_gaps(&self) -> Vec<Range<Period>> {
+        self.gaps.lock().clone()
     }
 
     pub fn get_latest(&self) -> Option<Checkpoint> {
@@ -138,7 +159,7 @@ impl CheckpointFeed {
         Option<EncodedCheckpoint>,
         broadcast::Receiver<EncodedCheckpoint>,
     ) {
-        let _periods = self.published_periods.lock();
+        let _gaps = self.gaps.lock();
         (self.latest.borrow().clone(), self.events.subscribe())
     }
 

@@ -95,3 +95,21 @@ fn prove_each_recent_period_after_a_restart() {
         "known issue: a restart shortens the proof window"
     );
 }
+
+#[test]
+fn fail_health_check_while_a_read_is_stalled() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    cluster.run_until(30_000, |_| frontend.get_status().signing)?;
+    let now = vidalia_types::Now {
+        unix_ms: cluster.get_unix_ms(),
+        monotonic_ms: 0,
+    };
+    let stall = frontend.record_stalled_read();
+    let expected = Err(vidalia_replica::Restriction::ReadsStalled);
+    assert_eq!(frontend.get_serving_state(now).check_signing(), expected);
+    drop(stall);
+    assert_eq!(frontend.get_serving_state(now).check_signing(), Ok(()));
+    Ok(())
+}

@@ -9,13 +9,13 @@ use super::{
     catalog::SegmentCopy,
     frame::{Entry, FrameBuffer},
     index::{BACKFILL_NUMBER, SealedName},
-    manifest::ManifestEntry,
+    manifest::{ManifestEntry, ManifestFile},
     sealed::{MaintenanceState, Shared},
     segment::{FRAMES_OFFSET, Uncommitted, append_index, write_segment},
 };
 use crate::{
-    ArchiveStore, FileSystem, StorageResult, archive::ObjectDigest, ignore_corruption, move_file,
-    replace_file, salvage_file,
+    ArchiveStore, FileSystem, StorageResult, archive::ObjectDigest, ignore_corruption,
+    move_intact_file, replace_file,
 };
 
 /// Changes sealed segments. Its methods are slow, but never block appends or reads.
@@ -41,6 +41,23 @@ impl LogMaintenance {
     /// Sets the store that holds the archived segments. Only the first call has an effect.
     pub fn set_archive_store(&self, store: Arc<dyn ArchiveStore>) {
         self.shared.archive.set(store).ok();
+    }
+
+    /// Reads the manifest files again that were found corrupt, because a read error can be transient.
+    pub fn reload_manifests(&self) {
+        let shared = &self.shared;
+        let cache = shared.manifests.lock();
+        let ids = Vec::from_iter(
+            (shared.catalog.read().manifests.iter())
+                .filter_map(|(id, group)| group.listed.last_number.is_none().then_some(*id)),
+        );
+        for id in ids {
+            let result = ManifestFile::open(&*shared.bulk, id).and_then(|file| file.read_entries());
+            if let Ok(entries) = result {
+                cache.remove(id);
+                shared.catalog.write().set_manifest(id, &entries);
+            }
+        }
     }
 
     /// Removes the local sealed segments that hold only heights below `height`. The safety state
@@ -107,7 +124,12 @@ impl LogMaintenance {
                 // One that cannot be opened stays, and is a gap once a read needs it.
                 && data.open_file(&file_name).is_ok()
             {
-                move_file(data, bulk, &file_name)?;
+                if ignore_corruption(move_intact_file(data, bulk, &file_name))?.is_none() {
+                    tracing::warn!(
+                        file_name,
+                        "an unreadable segment stays in the data directory"
+                    );
+                }
                 self.shared
                     .open_segments
                     .remove(SegmentCopy::from_local(name));
@@ -139,7 +161,7 @@ impl LogMaintenance {
         drop(maintenance);
 
         let store = &**shared.get_archive_store()?;
-        let digest = ObjectDigest::upload_file(store, &name.to_string(), &salvage_file(&*file)?)?;
+        let digest = ObjectDigest::upload_file(store, &name.to_string(), &file.read_all()?)?;
         let mut maintenance = shared.maintenance.lock();
         maintenance.failed_uploads.remove(&name);
         if maintenance.replacement_count == replacement_count {

@@ -45,6 +45,7 @@ pub(super) fn find_due_gap(
     now_ms: u64,
 ) -> StorageResult<(Vec<Range<Height>>, Option<Selection>)> {
     let get_turn_ms = |gap: &Range<Height>| *turn_times_ms.get(&gap.start).unwrap_or(&0);
+    log.get_maintenance().reload_manifests();
     for gap in log.list_gaps() {
         match get_turn_ms(&gap) {
             0 if log.has_damage() => log.widen_gap(gap.start)?,

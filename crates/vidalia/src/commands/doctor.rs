@@ -48,7 +48,7 @@ use super::{
 const PEAK_BYTES_PER_DAY: u64 = 432_000_000_000;
 const WARNING_FREE_BYTES: u64 = 16_000_000_000;
 const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
-/// Every vote waits for one `fsync`, and a round takes 100 ms.
+/// Every vote waits for two calls of `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 9;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -131,3 +131,20 @@ fn require_blocks_of_sole_holder_that_is_offline_for_two_minutes() {
         "known issue: a switch does not wait for a sole holder"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the backfill fills a slow link")]
+fn leave_half_of_a_slow_link_to_live_blocks_during_a_backfill() {
+    const BYTES_PER_MS: u64 = 500;
+    let (disk, log) = copy_source_disk(&SOURCE, |height, record| {
+        height > BLOCK_COUNT || is_checkpoint(record)
+    });
+    let (mut client, mut network) = (start_client(&disk, log).1, Network::new(&SOURCE, &[], 0));
+    network.link_bytes_per_ms = Some(BYTES_PER_MS);
+    network.run_for(&mut client, 10_000);
+    let byte_count: u64 = network.received_bytes.values().sum();
+    assert!(
+        byte_count <= 10_000 * BYTES_PER_MS / 2,
+        "known issue: the backfill fills a slow link: byte_count {byte_count}"
+    );
+}
