@@ -112,6 +112,16 @@ impl KeyFile {
 
     /// Makes both copies durably equal to `self`. Returns the number of files that it quarantined.
     pub fn store_copies(&self, directory: &dyn FileSystem) -> StorageResult<usize> {
+        self.repair_copies(directory, false)
+    }
+
+    /// Like `store_copies`. If `are_copies_own`, this process wrote the files from its ring, so a
+    /// damaged one is counted but only overwritten.
+    pub fn repair_copies(
+        &self,
+        directory: &dyn FileSystem,
+        are_copies_own: bool,
+    ) -> StorageResult<usize> {
         let mut quarantined_count = 0;
         for name in KEY_FILES {
             erase_file(directory, &format!("{name}{TEMPORARY_SUFFIX}"))?;
@@ -130,6 +140,7 @@ impl KeyFile {
                     if Some(file.generation) == self.generation.checked_sub(1) => {}
                 StoredCopy::Bare(ring) if ring == self.ring => {}
                 StoredCopy::Missing => {}
+                StoredCopy::Damaged(_) if are_copies_own => quarantined_count += 1,
                 StoredCopy::Foreign => rename_with_prefix(directory, name, FOREIGN_PREFIX)?,
                 StoredCopy::Valid(_) | StoredCopy::Bare(_) | StoredCopy::Damaged(_) => {
                     rename_with_prefix(directory, name, QUARANTINED_PREFIX)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vidalia_governance::Governance;
-use vidalia_storage::{FileSystem, StorageResult};
+use vidalia_storage::{FileSystem, StorageError, StorageResult};
 use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue};
 
 use crate::{
@@ -36,6 +36,8 @@ enum Quarantine {
     Unsearched,
     SearchDue(Box<MissingSecrets>),
     Searching,
+    /// A read has failed, so the search is repeated at the next check.
+    PartlySearched,
     Searched,
     ErasureDue,
 }
@@ -59,6 +61,8 @@ pub(crate) struct KeyStore {
     identity_file: IdentityFile,
     file: KeyFile,
     has_unwritten_changes: bool,
+    /// Whether the last successful job has replaced a damaged or outdated copy.
+    has_rewritten_copies: bool,
     running_job: Option<JobKind>,
     /// `None` before the first call of `try_start_job`.
     next_check_ms: Option<u64>,
@@ -72,23 +76,36 @@ fn run_disk_job(
     identity_file: &IdentityFile,
     file: &KeyFile,
     quarantine: Option<Quarantine>,
+    has_rewritten_copies: bool,
 ) -> StorageResult<DiskReport> {
-    let (quarantined_count, mut salvaged) = (file.store_copies(directory)?, KeyRing::default());
+    let (quarantined_count, mut salvaged) = (
+        file.repair_copies(directory, has_rewritten_copies)?,
+        KeyRing::default(),
+    );
+    if has_rewritten_copies && quarantined_count > 0 {
+        let reason = "it cannot be read back after it was rewritten; check the disk";
+        return Err(StorageError::from_corruption(
+            "a copy of the epoch secrets",
+            reason,
+        ));
+    }
     identity_file.store_file(directory)?;
     let names = list_quarantined_files(directory)?;
     let quarantine = match quarantine {
         _ if quarantined_count > 0 => Some(Quarantine::Unsearched),
         _ if names.is_empty() => Some(Quarantine::Empty),
         Some(Quarantine::SearchDue(missing)) => {
+            let mut next = Quarantine::Searched;
             for name in &names {
                 let result = directory.open_file(name).and_then(|file| {
                     file.map_or(Ok(()), |file| missing.search_file(&*file, &mut salvaged))
                 });
                 if let Err(error) = result {
                     tracing::error!(%error, "cannot search a quarantined file");
+                    next = Quarantine::PartlySearched;
                 }
             }
-            Some(Quarantine::Searched)
+            Some(next)
         }
         Some(Quarantine::ErasureDue) => {
             (names.iter()).try_for_each(|name| erase_file(directory, name))?;
@@ -117,6 +134,7 @@ impl KeyStore {
             identity_file,
             directory,
             has_unwritten_changes: false,
+            has_rewritten_copies: false,
             running_job: None,
             next_check_ms: None,
             quarantine: Quarantine::Unsearched,
@@ -127,6 +145,7 @@ impl KeyStore {
             &store.identity_file,
             &store.file,
             None,
+            false,
         ));
         Ok(store)
     }
@@ -172,7 +191,9 @@ impl KeyStore {
                 let missing = MissingSecrets::new(governance, operator, self.get_ring());
                 self.quarantine = Quarantine::SearchDue(Box::new(missing));
             }
-            Quarantine::Searched if has_share => self.quarantine = Quarantine::ErasureDue,
+            Quarantine::Searched | Quarantine::PartlySearched if has_share => {
+                self.quarantine = Quarantine::ErasureDue
+            }
             _ => {}
         }
         self.status.repair_error.is_some()
@@ -192,6 +213,9 @@ impl KeyStore {
     /// Returns the job that is due. Its result goes to `finish_job`.
     pub fn try_start_job(&mut self, now_ms: u64) -> Option<Job<StorageResult<DiskReport>>> {
         let is_check_due = now_ms >= *self.next_check_ms.get_or_insert(now_ms + CHECK_INTERVAL_MS);
+        if is_check_due && matches!(self.quarantine, Quarantine::PartlySearched) {
+            self.quarantine = Quarantine::Unsearched;
+        }
         let next_quarantine = match self.quarantine {
             Quarantine::SearchDue(_) => Some(Quarantine::Searching),
             Quarantine::ErasureDue => Some(Quarantine::Searched),
@@ -211,10 +235,19 @@ impl KeyStore {
         };
         (self.running_job, self.next_check_ms) = (Some(kind), Some(now_ms + CHECK_INTERVAL_MS));
         let step = next_quarantine.map(|next| std::mem::replace(&mut self.quarantine, next));
-        let identity_file = self.identity_file.clone();
+        let (identity_file, has_rewritten_copies) =
+            (self.identity_file.clone(), self.has_rewritten_copies);
         let (directory, file) = (self.directory.clone(), self.file.clone());
         Some(Job::new(Queue::Transfer, name, move || {
-            access_secrets(|| run_disk_job(&*directory, &identity_file, &file, step))
+            access_secrets(|| {
+                run_disk_job(
+                    &*directory,
+                    &identity_file,
+                    &file,
+                    step,
+                    has_rewritten_copies,
+                )
+            })
         }))
     }
 
@@ -233,6 +266,7 @@ impl KeyStore {
     }
 
     fn apply_report(&mut self, report: DiskReport) {
+        self.has_rewritten_copies = report.quarantined_count > 0;
         if report.salvaged != KeyRing::default() {
             tracing::warn!("recovered epoch secrets from a quarantined file");
             self.edit_ring().add_secrets(report.salvaged);

@@ -59,7 +59,7 @@ pub(crate) fn build_admin_router(
             version,
             registry_id: Some(registry_id),
             group_public_key,
-            status: node.frontend.get_status(),
+            status: node.get_status(),
             peers: node.transport.get_peers(),
             disks: node.disks.get_usage(),
             archive: node.get_archive_status(),

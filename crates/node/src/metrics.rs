@@ -17,6 +17,7 @@ use vidalia_types::{Channel, Period, ProtocolVersion};
 
 use crate::{
     archive::{ArchiveStatus, Archiver},
+    clock::CoreClock,
     disk_usage::DiskMonitor,
     transport::{ChannelCounters, TransportStatistics},
 };
@@ -24,12 +25,17 @@ use crate::{
 #[derive(Clone)]
 pub struct NodeCollector {
     pub frontend: Frontend,
+    pub clock: CoreClock,
     pub transport: Arc<TransportStatistics>,
     pub disks: DiskMonitor,
     pub archiver: Option<Arc<Archiver>>,
 }
 
 impl NodeCollector {
+    pub fn get_status(&self) -> Arc<Status> {
+        self.frontend.compute_current_status(self.clock.get_now())
+    }
+
     pub fn get_archive_status(&self) -> Option<ArchiveStatus> {
         self.archiver.as_ref().map(|archiver| archiver.get_status())
     }
@@ -43,7 +49,7 @@ impl fmt::Debug for NodeCollector {
 
 impl Collector for NodeCollector {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let (mut writer, status) = (MetricWriter(encoder), self.frontend.get_status());
+        let (mut writer, status) = (MetricWriter(encoder), self.get_status());
         write_status(&mut writer, &status)?;
         write_recovery(&mut writer, &status)?;
         write_governance(&mut writer, &self.frontend)?;

@@ -157,6 +157,7 @@ fn start_monitors(
 ) -> io::Result<NodeCollector> {
     let start_archiver = |store| Archiver::start(core.frontend.get_log(), store);
     Ok(NodeCollector {
+        clock: core.clock.clone(),
         frontend: core.frontend.clone(),
         transport,
         disks: DiskMonitor::start([

@@ -276,6 +276,18 @@ impl Frontend {
         self.published.read().status.clone()
     }
 
+    /// Returns the status with the serving state at `now`, which also shows a stalled core.
+    pub fn compute_current_status(&self, now: Now) -> Arc<Status> {
+        let (mut status, state) = (self.get_status(), self.get_serving_state(now));
+        // A restriction ends only with a new status, whose other fields agree with that.
+        if (state.get_restrictions().iter())
+            .any(|restriction| !status.restrictions.get_restrictions().contains(restriction))
+        {
+            Arc::make_mut(&mut status).set_serving_state(state);
+        }
+        status
+    }
+
     pub fn get_governance(&self) -> Option<Arc<Governance>> {
         self.published.read().governance.clone()
     }

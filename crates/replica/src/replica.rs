@@ -14,8 +14,8 @@ use vidalia_sync::{SyncClient, SyncServer, catch_up};
 use vidalia_types::{Genesis, Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
-    Action, Capability, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage,
-    Input, Message, PeerDirectory, Phase, Restriction, Settings, Status,
+    Action, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage, Input, Message,
+    PeerDirectory, Restriction, Settings, Status,
     block_signatures::SignatureWriter,
     host::Host,
     known_committee::CommitteeFile,
@@ -322,12 +322,7 @@ impl Replica {
             .frontend
             .get_latest_checkpoint()
             .map(|checkpoint| checkpoint.period);
-        let serving_state = host.frontend.get_serving_state(now);
         let mut status = Status {
-            phase: Phase::from(&serving_state),
-            signing: serving_state.check_signing().is_ok(),
-            is_ready: serving_state.has_capability(Capability::PassHealthCheck),
-            restrictions: serving_state,
             sync: (host.sync_client.as_ref()).map(|client| client.get_progress()),
             operator: host.local.id,
             rebuild_count: self.rebuild_count,
@@ -336,6 +331,7 @@ impl Replica {
             ceremony,
             ..Status::default()
         };
+        status.set_serving_state(host.frontend.get_serving_state(now));
         if let State::Running(running) = &self.state {
             running.fill_status(now, &mut status);
         }

@@ -72,3 +72,13 @@ pub struct Status {
     pub ceremony: CeremonyStatus,
     pub sync: Option<vidalia_sync::SyncProgress>,
 }
+
+impl Status {
+    /// Sets the fields that follow from `state`.
+    pub(crate) fn set_serving_state(&mut self, state: ServingState) {
+        self.phase = Phase::from(&state);
+        self.signing = state.check_signing().is_ok();
+        self.is_ready = state.has_capability(Capability::PassHealthCheck);
+        self.restrictions = state;
+    }
+}

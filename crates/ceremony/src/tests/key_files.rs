@@ -348,3 +348,47 @@ fn report_read_only_copy_and_decrypt_the_next_share() {
         assert!(cluster.can_sign(&[0, 1, 2]));
     }
 }
+
+#[test]
+fn report_failing_reads_and_quarantine_each_copy_once() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let directory = cluster.operators[&0].directory.clone();
+    let get_error =
+        |cluster: &mut Cluster| cluster.get_ceremony(0).get_status().key_files.repair_error;
+    directory.set_read_failure(true);
+    cluster.run_steps(3 * CHECK_STEPS);
+    assert_eq!(list_quarantined_files(&directory).unwrap().len(), 2);
+    assert!(get_error(&mut cluster).is_some());
+    directory.set_read_failure(false);
+    cluster.run_steps(CHECK_STEPS);
+    assert!(list_quarantined_files(&directory).unwrap().is_empty());
+    assert_eq!(get_error(&mut cluster), None);
+}
+
+#[test]
+fn search_quarantined_files_again_after_a_failed_read() {
+    let cluster = Cluster::create_keyed(0, 4);
+    let (directory, governance) = (&cluster.operators[&0].directory, &cluster.chain.governance);
+    let bytes = read_file(directory, KEY_FILES[0]);
+    for name in KEY_FILES {
+        directory.make_sector_unreadable(name, 0);
+    }
+    let mut store = open_store(directory).unwrap();
+    let mut find_share = |now_ms| {
+        for _ in 0..4 {
+            store.plan_salvage(governance, vidalia_types::OperatorId(0), false);
+            if let Some(job) = store.try_start_job(now_ms) {
+                store.finish_job(job.run());
+            }
+        }
+        assert!(store.is_durable(), "a new key could not be registered");
+        (store.get_ring()).find_share(governance.get_completed_ceremony().unwrap().id)
+    };
+    assert!(find_share(0).is_none());
+    // A write makes the sector readable again.
+    for name in list_quarantined_files(directory).unwrap() {
+        let file = directory.open_writable_file(&name).unwrap().unwrap();
+        file.write_at(0, &bytes).unwrap();
+    }
+    assert!(find_share(CHECK_INTERVAL_MS).is_some());
+}

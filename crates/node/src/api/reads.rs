@@ -360,10 +360,8 @@ pub async fn check_proposal(State(api): State<Api>, body: Body) -> ApiResult<Res
 
 pub async fn get_status(State(api): State<Api>) -> Response {
     charge_call().await;
-    let (status, unix_ms) = (
-        api.core.frontend.get_status(),
-        api.core.clock.get_now().unix_ms,
-    );
+    let now = api.core.clock.get_now();
+    let (status, unix_ms) = (api.core.frontend.compute_current_status(now), now.unix_ms);
     build_unproved_response(TimedStatus { status, unix_ms })
 }
 

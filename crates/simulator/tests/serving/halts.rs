@@ -113,3 +113,19 @@ fn fail_health_check_while_a_read_is_stalled() -> Result<(), Violation> {
     assert_eq!(frontend.get_serving_state(now).check_signing(), Ok(()));
     Ok(())
 }
+
+#[test]
+fn report_no_signing_while_the_core_is_stalled() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(5_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    for (stall_ms, expected) in [(0, true), (20_000, false)] {
+        let status = frontend.compute_current_status(vidalia_types::Now {
+            monotonic_ms: stall_ms,
+            unix_ms: cluster.get_unix_ms() + stall_ms,
+        });
+        assert_eq!([status.signing, status.is_ready], [expected; 2]);
+    }
+    Ok(())
+}

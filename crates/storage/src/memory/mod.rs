@@ -47,6 +47,7 @@ struct State {
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     read_only_name: Option<String>,
+    should_fail_reads: bool,
 }
 
 impl State {
@@ -134,6 +135,11 @@ impl MemoryFileSystem {
     /// Makes `open_writable_file` fail for `name`. `None` ends the fault.
     pub fn set_read_only_file(&self, name: Option<&str>) {
         self.state.lock().read_only_name = name.map(str::to_owned);
+    }
+
+    /// While `should_fail`, every read fails as that of an unreadable sector does.
+    pub fn set_read_failure(&self, should_fail: bool) {
+        self.state.lock().should_fail_reads = should_fail;
     }
 
     /// Returns the number of modifying operations attempted so far.
@@ -315,11 +321,12 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> StorageResult<()> {
+        let should_fail = self.directory.state.lock().should_fail_reads;
         let inode = self.inode.lock();
         let bytes = (inode.content.get(offset as usize..))
             .and_then(|rest| rest.get(..buffer.len()))
             .ok_or_else(|| build_short_read_error(&self.name, offset, buffer.len()))?;
-        if !inode.is_readable(offset as usize..offset as usize + bytes.len()) {
+        if should_fail || !inode.is_readable(offset as usize..offset as usize + bytes.len()) {
             return Err(StorageError::from_read(
                 &self.name,
                 rustix::io::Errno::IO.into(),

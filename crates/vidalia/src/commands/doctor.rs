@@ -6,7 +6,10 @@ use std::{
     net::TcpListener,
     os::unix::fs::PermissionsExt,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     time::{Duration, Instant},
 };
 
@@ -51,6 +54,7 @@ const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
 /// Every vote waits for two calls of `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 9;
+const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -98,19 +102,34 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
     let get_usage = |name| Some(*diagnostics?.disks.get(name)?);
+    let check_directory = |directory: &Path, name| {
+        let (directory, usage) = (directory.to_owned(), get_usage(name));
+        run_with_timeout(DISK_TIMEOUT, move || check_disk(&directory, usage))
+    };
+    let data_disk = check_directory(&config.data_directory, "data");
+    let bulk_disk = check_directory(config.get_bulk_directory(), "bulk");
+    let has_timeout = [&data_disk, &bulk_disk].into_iter().any(|result| {
+        result
+            .as_ref()
+            .is_err_and(|error| error.is::<RecvTimeoutError>())
+    });
+    let require_disks = || {
+        ensure!(!has_timeout, "not checked, because a disk does not answer");
+        Ok(())
+    };
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", check_secrets(&config, &genesis, diagnostics)),
+        ("data disk", data_disk),
+        ("bulk disk", bulk_disk),
         (
-            "data disk",
-            check_disk(&config.data_directory, get_usage("data")),
+            "data",
+            require_disks().and_then(|()| check_data(&config, &genesis, diagnostics.is_some())),
         ),
         (
-            "bulk disk",
-            check_disk(config.get_bulk_directory(), get_usage("bulk")),
+            "archive",
+            require_disks().and_then(|()| check_archive(&config, &genesis, diagnostics)),
         ),
-        ("data", check_data(&config, &genesis, diagnostics.is_some())),
-        ("archive", check_archive(&config, &genesis, diagnostics)),
         ("ports", check_ports(&config, diagnostics.is_some())),
         (
             "api",
@@ -122,6 +141,24 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ("tcp", check_congestion_control()),
         ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
+    report_checks(results, output)
+}
+
+/// Runs `check` on another thread, which a hung disk can block for ever.
+fn run_with_timeout(
+    timeout: Duration,
+    check: impl FnOnce() -> Result<Finding> + Send + 'static,
+) -> Result<Finding> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(check()));
+    (receiver.recv_timeout(timeout))
+        .with_context(|| format!("the disk has not answered within {timeout:?}"))?
+}
+
+fn report_checks<const COUNT: usize>(
+    results: [(&'static str, Result<Finding>); COUNT],
+    output: Output,
+) -> CommandResult {
     let checks = results.map(|(name, result)| {
         let (level, description) =
             result.unwrap_or_else(|error| (Level::Failure, format_error(&error)));
@@ -541,4 +578,16 @@ async fn check_clock(
         "{description}, expected at most {MAX_CLOCK_OFFSET_MS} ms"
     );
     Ok((Level::Ok, description))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fail_check_that_outlasts_its_timeout() {
+        let (_sender, receiver) = mpsc::channel();
+        let result = run_with_timeout(Duration::from_millis(10), move || Ok(receiver.recv()?));
+        assert!(result.unwrap_err().is::<RecvTimeoutError>());
+    }
 }
