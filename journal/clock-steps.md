@@ -30,3 +30,10 @@ tests would have passed without a fault. A Byzantine core therefore forces the a
 - An operator that restarts with the bad time counts as faulty: `f + 1` such members convince the
   others whose clocks have the same error.
 - Slewing moves the monotonic clock too.
+
+## A suspended machine beside restarted peers
+
+`resume_with_a_suspended_operator_after_its_peers_have_restarted` is expected to fail. The operator has a confirmed time, sees its
+system clock step forward, and hears that time from restarted peers while the other members are silent. It has the same inputs
+when one bad time source steps every clock and those peers reboot. Adopting the time then signs future periods, which cannot be
+undone, and no other operator is left to prevent it. No rule can tell the two apart, so the halt stays until SIGUSR2.

@@ -165,7 +165,7 @@ impl KeyRing {
         self.count_secrets() < count_before
     }
 
-    fn count_secrets(&self) -> usize {
+    pub fn count_secrets(&self) -> usize {
         self.decryption_keys.len() + self.shares.len()
     }
 }

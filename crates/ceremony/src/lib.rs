@@ -22,6 +22,7 @@ mod operator_secrets;
 mod outbox;
 mod own_entry;
 mod pass;
+mod rotation;
 mod salvage;
 mod shares;
 #[cfg(feature = "testing")]

@@ -11,7 +11,7 @@ use vidalia_types::{OperatorId, PublicSharing};
 
 use crate::{
     attempt::RESHARING_STAGGER_MS, jobs::JobBuilder, key_ring::access_secrets, key_store::KeyStore,
-    outbox::Subject, pass::Pass,
+    outbox::Subject, pass::Pass, rotation::KeyRotation,
 };
 
 enum Decryption {
@@ -29,6 +29,7 @@ pub(crate) struct Shares {
     decryptions: BTreeMap<CeremonyId, Decryption>,
     /// The running resharing, and when this operator first saw its sharing defined.
     defined_ms: Option<(CeremonyId, u64)>,
+    rotation: KeyRotation,
 }
 
 impl Shares {
@@ -38,6 +39,7 @@ impl Shares {
             keys: None,
             decryptions: BTreeMap::new(),
             defined_ms: None,
+            rotation: KeyRotation::default(),
         }
     }
 
@@ -149,6 +151,7 @@ impl Shares {
         };
         let ring = self.store.get_ring();
         if ring.has_decryption_key(&previous) && !governance.is_registered_key_used(operator) {
+            self.rotation.plan_steps(pass, &mut self.store, previous);
             return true;
         }
         let epoch = governance.get_committee().epoch;

@@ -213,6 +213,11 @@ impl Governance {
         self.rules.parameters.switch_deadline_ms.min(limit_ms)
     }
 
+    /// Returns when the scheduled refresh of this epoch starts.
+    pub fn get_refresh_due_ms(&self) -> u64 {
+        (self.state.epoch_started_ms).saturating_add(self.rules.parameters.refresh_interval_ms)
+    }
+
     /// Returns when the earliest request for a resharing starts one, if no ceremony is running.
     pub fn find_recovery_due_ms(&self) -> Option<u64> {
         (self.find_request_due_ms()).filter(|_| self.state.ceremony.is_none())

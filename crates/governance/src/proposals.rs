@@ -236,6 +236,23 @@ impl Governance {
             .ok_or(GovernanceError::UnknownProposal(id))
     }
 
+    /// Returns the last open proposal of a resharing that `operator` or `f + 1` members have approved.
+    pub fn find_resharing_proposal(&self, operator: OperatorId) -> Option<Hash> {
+        let fault_limit = self.state.committee.get_fault_limit();
+        (self.state.proposals.iter().rev())
+            .filter(|state| state.is_open())
+            .filter(|state| {
+                state.approvers.contains(&operator) || state.approvers.len() > fault_limit
+            })
+            .map(|state| state.id)
+            .find(|id| {
+                matches!(
+                    self.decode_blob::<Proposal>(id).change,
+                    Change::Refresh | Change::Membership { .. } | Change::Parameter(_)
+                )
+            })
+    }
+
     /// Closes each open proposal for whose id `is_stale` holds: its approvals assumed another state.
     pub(crate) fn lapse_open_proposals(&mut self, is_stale: impl Fn(&Hash) -> bool) {
         let proposals = &mut self.edit_state().proposals;

@@ -205,16 +205,60 @@ fn revoke_copied_shares_by_a_resharing() {
 #[test]
 #[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
 fn revoke_copied_decryption_key_by_a_resharing() {
+    assert!(
+        !check_copy_of_secrets(refresh_sharing),
+        "known issue: a copy of the epoch secrets yields the next share"
+    );
+}
+
+/// Returns whether a copy of the secrets of operator 0 yields its share after `reshare_key`.
+fn check_copy_of_secrets(reshare_key: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::create_keyed(0, 4);
     let copy = cluster.operators[&0].directory.copy_files();
-    refresh_sharing(&mut cluster);
+    reshare_key(&mut cluster);
+    assert!(cluster.get_epoch() == 2 && cluster.can_sign(&[0, 1, 2]));
     let next_share = cluster.find_share(0);
     cluster.start_operator(0, copy);
     cluster.run_steps(2);
-    assert!(
-        cluster.find_share(0) != next_share,
-        "known issue: a copy of the epoch secrets yields the next share"
-    );
+    cluster.find_share(0) == next_share
+}
+
+#[test]
+fn revoke_copied_decryption_key_while_a_refresh_is_open() {
+    for (approvers, expected) in [(&[0][..], false), (&[1, 2], false), (&[3], true)] {
+        let has_share = check_copy_of_secrets(|cluster| {
+            let operation =
+                GovernanceOperation::Propose(cluster.chain.build_proposal(Change::Refresh));
+            for id in approvers {
+                cluster
+                    .chain
+                    .apply_operation(OperatorId(*id), &operation)
+                    .unwrap();
+            }
+            cluster.run_steps(20);
+            for id in (0..4).filter(|id| !approvers.contains(id)).skip(1) {
+                cluster
+                    .chain
+                    .apply_operation(OperatorId(id), &operation)
+                    .unwrap();
+            }
+            cluster.run_until_epoch(2);
+            cluster.run_steps(10);
+        });
+        assert_eq!(has_share, expected, "approvers {approvers:?}");
+    }
+}
+
+#[test]
+fn revoke_copied_decryption_key_by_a_scheduled_refresh() {
+    assert!(!check_copy_of_secrets(|cluster| {
+        let parameters = cluster.chain.governance.get_rules().parameters;
+        cluster
+            .chain
+            .advance_block(parameters.refresh_interval_ms - 10_000);
+        cluster.run_until_epoch(2);
+        cluster.run_steps(10);
+    }));
 }
 
 #[test]

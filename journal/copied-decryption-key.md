@@ -1,0 +1,34 @@
+# A copy of the epoch secrets yielded the next share
+
+Found by a model that read the documented limits.
+
+## Symptom
+
+A copy of one `epoch.secret` decrypted that operator's share of the next epoch from the ledger.
+
+## Cause
+
+The key for the next resharing is registered right after a switch, and is on the disk for the whole epoch.
+
+## Fix
+
+Keeping that key only in memory until a ceremony addresses it was built first. The copy then yielded nothing, but eight other
+tests failed, among them `rejoin_after_sleeping_through_several_epochs` and `keep_key_through_power_loss_of_all_operators_in_each_phase`:
+an operator that stops around the start of a ceremony cannot decrypt its share.
+
+An operator now registers another key 60 s before a scheduled refresh, and once it or `f + 1` members have approved a proposal
+that starts a resharing. Faulty members alone cannot cause that.
+
+**Still open: a resharing that starts before that registration commits.** That is one for a lost share, one whose approvals arrive
+within about a second, or any during which the operator is offline. A ceremony must go on without `f` members, and an absent member must
+decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case. A wait before each
+resharing would narrow it for running operators; it needs a new protocol version, delays the repair of lost shares, and was not built.
+
+## Test
+
+`revoke_copied_decryption_key_while_a_refresh_is_open` and `revoke_copied_decryption_key_by_a_scheduled_refresh` in
+`crates/ceremony/src/tests/recovery.rs`. `revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is the expected failure.
+
+## Cost
+
+One more registration for each member and resharing.
