@@ -330,6 +330,7 @@ mod tests {
             .expect("the file exists");
         file.write_at(SLOT_OFFSETS[open_file()?.slot_index] + 40, &[0xff])?;
         assert_eq!(open_file()?.get_block().height, Height(2));
+        assert!(open_file()?.is_copied(), "the damaged slot was durable");
         let other = SignedBlockFile::open(directory.clone(), RegistryId([1; 32]))?;
         assert_eq!(other.get_block().height, Height(0));
         Ok(())

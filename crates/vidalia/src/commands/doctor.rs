@@ -176,7 +176,7 @@ fn report_checks<const COUNT: usize>(
             check.description
         )
     });
-    output.print_result(&json!({"checks": checks}), lines.join("\n"));
+    output.print_result(&json!({"checks": checks[..]}), lines.join("\n"));
     let has_failure = checks.iter().any(|check| check.level == Level::Failure);
     Ok(if has_failure {
         ExitStatus::Rejected
