@@ -18,6 +18,13 @@ needs no second holder, but a quorum of the current or the next committee that h
 no later restart. The next epoch needs such a quorum anyway. Endorsers are stopped until they have applied the document, so
 they are never part of it.
 
+A model that attacked this rule halted the registry: a member that had missed two switches found a quorum of neither committee.
+One peer's report of an epoch after the next therefore suffices too.
+
+**Still open: a faulty holder can send that report.** The operator's inputs then equal those of a member whose other peers have all
+left, which must follow its one honest peer. The rule also needs the ceremony in the executed state.
+`follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch` is the expected failure.
+
 An operator that had heard that quorum before the document existed still follows, as one that received the commit then would.
 The checks of [abandoned blocks](../docs/protocol/sync.md#abandoned-blocks) halt it. Four tests need such a holder, and now deliver delayed reports to it.
 
@@ -28,4 +35,4 @@ in `crates/simulator/tests/serving/restarts/abandoned_switches.rs`.
 
 ## Cost
 
-An operator that returns after over a third of both committees has left passes that switch only by a snapshot.
+An operator that starts during a switch passes it only once a quorum runs.

@@ -32,3 +32,6 @@ That file also has `sign_nothing_after_a_loss_if_the_next_committee_has_taken_ov
 
 In an epoch with a restart, the old committee halts instead of signing on while a ready switch lacks a quorum of the next
 one. Each change of the members waits for one more synced file.
+
+A member that cannot write it counts as faulty for that vote, which
+`replace_stopped_member_while_the_secrets_volume_of_another_is_full` shows as an expected failure.

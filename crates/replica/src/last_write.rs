@@ -42,17 +42,39 @@ pub(crate) fn detect_rollback(
     registry_id: RegistryId,
     block: Position,
 ) -> StorageResult<bool> {
+    Ok(read_record(directory, registry_id)?
+        .is_some_and(|(position, is_original)| position > block || !is_original))
+}
+
+/// Returns whether `block` follows a later restart or epoch than the original record. An earlier
+/// release, which keeps no record, has then written it.
+pub(crate) fn detect_earlier_release(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: Position,
+) -> StorageResult<bool> {
+    Ok(
+        read_record(directory, registry_id)?.is_some_and(|((epoch, number, _), is_original)| {
+            is_original && (epoch, number) < (block.0, block.1)
+        }),
+    )
+}
+
+/// Returns the position in an intact record, and whether that was written to this very file.
+fn read_record(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+) -> StorageResult<Option<(Position, bool)>> {
     let Some(file) = directory.open_file(FILE_NAME)? else {
-        return Ok(false);
+        return Ok(None);
     };
     let bytes = ignore_corruption(file.read_all())?.unwrap_or_default();
     let content = (bytes.strip_prefix(&FORMAT.encode_header()[..]))
         .and_then(strip_checksum)
         .and_then(|content| decode::<(RegistryId, Position, u128)>(content).ok());
     let actual_ns = file.get_times()?.created_ns;
-    Ok(content.is_some_and(|(id, position, created_ns)| {
-        id == registry_id && (position > block || created_ns != actual_ns)
-    }))
+    Ok((content.filter(|(id, ..)| *id == registry_id))
+        .map(|(_, position, created_ns)| (position, created_ns == actual_ns)))
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 //!
 //! One bad time source can move the clocks of a quorum, and block time never decreases. So once the
 //! wall clock has stepped by over `MAX_STEP_MS` in total since it was adopted, the operator keeps to
-//! its monotonic clock. It adopts the wall clock at its start, on `Input::AdoptWallClock`, when
-//! that matches the protocol time of an honest member, and when its last block refutes its own time.
+//! its monotonic clock. It adopts the wall clock at its start, on `Input::AdoptWallClock`, and when
+//! that matches the protocol time of an honest member.
 //!
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
 //! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
@@ -107,17 +107,6 @@ impl ProtocolClock {
     pub fn record_block_time(&mut self, reading: Now, timestamp_ms: u64) {
         let unix_ms = self.origin.correct_reading(reading).unix_ms;
         self.is_confirmed |= unix_ms.abs_diff(timestamp_ms) <= MAX_MISMATCH_MS;
-    }
-
-    /// Adopts a stepped wall clock if only that has reached `timestamp_ms`, of an executed block, and
-    /// the protocol time is unconfirmed. The operator has then started with a past clock.
-    pub fn correct_past_time(&mut self, reading: Now, timestamp_ms: u64) {
-        let unix_ms = self.origin.correct_reading(reading).unix_ms;
-        if !self.is_confirmed
-            && (unix_ms.saturating_add(MAX_STEP_MS)..=reading.unix_ms).contains(&timestamp_ms)
-        {
-            self.origin = ClockOrigin::from_reading(reading);
-        }
     }
 
     /// Returns the request to send to all peers, if one is due.

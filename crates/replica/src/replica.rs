@@ -495,8 +495,6 @@ impl Core for Replica {
                 .poll_components(&mut self.host, now)
                 .unwrap_or(u64::MAX)
                 .min(self.deadline_ms);
-            self.clock
-                .correct_past_time(reading, running.get_block_timestamp_ms());
             if let Some(timestamp_ms) = running.find_current_block_ms() {
                 self.clock.record_block_time(reading, timestamp_ms);
             }

@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    last_write::{Position, detect_rollback, record_write},
+    last_write::{Position, detect_earlier_release, detect_rollback, record_write},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -156,10 +156,11 @@ impl SignedBlockFile {
         }
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
+        let is_replaced = Origin::observe_files(&*directory, FILE_NAME, block.period)?
+            .is_copied(&*directory)?
+            && !detect_earlier_release(&*directory, registry_id, block.get_position())?;
         Ok(Self {
-            is_copied: Origin::observe_files(&*directory, FILE_NAME, block.period)?
-                .is_copied(&*directory)?
-                || (is_rolled_back && !Origin::is_accepted(&*directory)?),
+            is_copied: is_replaced || (is_rolled_back && !Origin::is_accepted(&*directory)?),
             directory,
             registry_id,
             block,
@@ -227,7 +228,15 @@ impl SignedBlockFile {
     ) -> StorageResult<()> {
         let bytes = encode_slot(self.registry_id, block);
         match should_remain_copy {
-            true => Origin::default().store_file(&*self.directory)?,
+            true => {
+                Origin::default().store_file(&*self.directory)?;
+                record_write(
+                    &*self.directory,
+                    self.registry_id,
+                    block.get_position(),
+                    true,
+                )?
+            }
             false => Origin::remove_file(&*self.directory)?,
         }
         replace_file(&*self.directory, FILE_NAME, |file| {
@@ -309,6 +318,24 @@ mod tests {
         let file = directory.open_file(FILE_NAME)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
         assert_eq!(open_file()?.get_block(), build_block(2));
+        Ok(())
+    }
+
+    #[test]
+    fn accept_file_that_an_earlier_release_has_replaced_at_a_restart() -> StorageResult<()> {
+        let (directory, registry_id) = (Arc::new(MemoryFileSystem::new()), RegistryId::default());
+        let open_file = || SignedBlockFile::open(directory.clone(), registry_id);
+        let mut block = SignedBlock {
+            height: Height(1),
+            ..SignedBlock::default()
+        };
+        open_file()?.start_write(block).run()?;
+        // This file system has no times, so the origin is made to describe another file.
+        Origin::default().store_file(&*directory)?;
+        assert!(open_file()?.is_copied());
+        block.round.view = View(1 << 48);
+        write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
+        assert!(!open_file()?.is_copied());
         Ok(())
     }
 

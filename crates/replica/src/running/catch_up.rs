@@ -156,8 +156,8 @@ impl Running {
                 self.record_handover(from, height)
             }
             catch_up::Message::Committed(height) => {
-                // Only an operator of a later epoch regards a member as a former one.
-                let epoch = self.signed_chain.restart_id.epoch.get_next();
+                // The sender regards this operator as a former one, and may be in any later epoch.
+                let epoch = vidalia_types::Epoch(u32::MAX);
                 (self.signed_chain.restart_claims).record_progress(
                     from,
                     epoch,

@@ -72,7 +72,11 @@ impl Running {
         from: OperatorId,
         proof: &HaltProof,
     ) {
-        if proof.contradicts_state(&self.summary, &host.collect_exclusions())
+        // A replay has not reached the restarts that its log holds.
+        if (self.consensus.is_some() || self.fork_check.is_some())
+            && [self.governance.get_exclusions(), &host.collect_exclusions()]
+                .iter()
+                .all(|exclusions| proof.contradicts_state(&self.summary, exclusions))
             && self.halt_limiter.try_take(now.monotonic_ms, from, 1)
             && (self.governance.get_group_key())
                 .is_some_and(|key| proof.verify_signature(&*host.local.scheme, &key))

@@ -61,7 +61,12 @@ impl Running {
 
     /// Returns whether a valid commit may end the epoch. A restart may have abandoned that block, so
     /// a quorum of either committee must have reported since the start, and no later restart.
+    /// Both may have left if any peer reports an epoch after the next.
     pub(super) fn may_follow_final_block(&self, host: &Host) -> bool {
+        let next_epoch = self.governance.get_committee().epoch.get_next();
+        if self.signed_chain.restart_claims.has_epoch_above(next_epoch) {
+            return true;
+        }
         let ceremony = (self.governance.get_running_ceremony())
             .filter(|_| self.governance.find_identity(host.local.id).is_some());
         let has_quorum = |committee: &Committee| {

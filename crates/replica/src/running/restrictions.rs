@@ -19,10 +19,6 @@ impl Running {
         self.serving_state = host.frontend.get_serving_state(now);
     }
 
-    pub fn get_block_timestamp_ms(&self) -> u64 {
-        self.summary.timestamp_ms
-    }
-
     /// Returns the timestamp of the last executed block, if the state is current and this operator
     /// has voted. By a clock that is behind, an old state is current too, but proposals are early.
     pub fn find_current_block_ms(&self) -> Option<u64> {

@@ -151,6 +151,10 @@ impl RestartClaims {
         (self.0.iter()).filter_map(move |(peer, claim)| is_match(claim).then_some(*peer))
     }
 
+    pub fn has_epoch_above(&self, epoch: Epoch) -> bool {
+        (self.0.values()).any(|claim| claim.committed_id.epoch > epoch)
+    }
+
     /// Returns the peers that are in a view of consensus epoch `id`, and have endorsed no later one.
     pub fn iterate_supporters(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
         self.iterate_peers(move |claim| claim.view_id == id)

@@ -145,3 +145,46 @@ fn report_no_lost_root_at_a_removed_operator() {
         "known issue: a removed operator reports a lost root"
     );
 }
+
+#[test]
+fn pass_old_final_block_after_both_of_its_committees_have_lost_their_quorum()
+-> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(5));
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 40_000;
+        genesis.parameters.switch_deadline_ms = 10_000;
+    })?;
+    let (observer, absent) = (OperatorId(3), OperatorId(4));
+    cluster.stop_operator(absent);
+    for retired_ids in [0..1, 1..3] {
+        let retired = OperatorSet::from_iter(retired_ids.map(OperatorId));
+        let added = OperatorSet::from_iter(retired.iter().map(|_| cluster.create_newcomer()));
+        cluster.propose_membership(&added, &retired);
+        cluster.run_until(60_000, |cluster| cluster.has_switched(observer))?;
+        cluster.run_until_checkpoint(&added, 10_000)?;
+        retired.into_iter().for_each(|id| cluster.stop_operator(id));
+    }
+    cluster.start_operator(absent)?;
+    cluster.run_until_checkpoint(&[absent].into(), 30_000)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a full secrets volume blocks a switch")]
+fn replace_stopped_member_while_the_secrets_volume_of_another_is_full() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let has_switched = |cluster: &mut Cluster| cluster.has_switched(OperatorId(0));
+    cluster.run_for(3_000).unwrap();
+    cluster.stop_operator(OperatorId(3));
+    let secrets = cluster.get_disks(OperatorId(2)).secrets.clone();
+    secrets.set_capacity(Some(0));
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &[OperatorId(3)].into());
+    let result = cluster.run_until(80_000, has_switched);
+    secrets.set_capacity(None);
+    cluster.run_until(30_000, has_switched).unwrap();
+    assert!(
+        result.is_ok(),
+        "known issue: a full secrets volume blocks a switch"
+    );
+}

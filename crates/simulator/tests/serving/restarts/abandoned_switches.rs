@@ -154,3 +154,28 @@ fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block()
     let stored = log.read_block(file.document.base_height.get_next());
     assert!(stored.unwrap().unwrap().0.round.is_restart());
 }
+
+#[test]
+#[should_panic(expected = "known issue: a false report leads to an abandoned final block")]
+fn follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (faulty, mut endorsers, _) = halt_before_final_commit(&mut cluster, 7).unwrap();
+    let absent = endorsers.pop_first().unwrap();
+    cluster.restart_registry(&endorsers).unwrap();
+    cluster.mark_byzantine(faulty);
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Consensus(message) if envelope.from == faulty => {
+            let mut message = message.clone();
+            message.epoch = message.epoch.get_next();
+            Delivery::Replace(Message::Consensus(message).into())
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.start_operator(absent).unwrap();
+    cluster.run_for(5_000).unwrap();
+    assert!(
+        !cluster.has_switched(absent),
+        "known issue: a false report leads to an abandoned final block"
+    );
+}
