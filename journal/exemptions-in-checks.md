@@ -50,10 +50,12 @@ Another model reviewed these changes.
 
 ## Mutations
 
-Three mutations of `scripts/check-mutations` were no longer caught.
+Five mutations of `scripts/check-mutations` were no longer caught.
 
 | Mutation | Cause | Now |
 |---|---|---|
 | `prune-after-outage` | It still applied, but did not compile. | Rewritten |
 | `fixed-deadlines` | With 0.7 cores, the mutant replaced no honest leader in the test's three seeds. | The test also runs with 0.6 cores, where the product replaced none and the mutant ten. |
 | `seal-state-before-reset` | A second rule covers that test's case. | It removes both rules. A new unit test catches the removal of the first alone. |
+| `small-window` | The mutant drained 64,000 requests a second, above the bound of 60,000. | The bound is 70,000; the product drains 80,000. |
+| `forget-signed-block` | The new detection of a rolled-back guard file halted the mutant. | It removes that detection too. |

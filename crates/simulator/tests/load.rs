@@ -162,7 +162,7 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
     );
     let rate = runs
         .compute_min(|report| report.compute_committed_rate(healed_ms + 2_000, healed_ms + 8_000));
-    assert!(rate >= 60_000);
+    assert!(rate >= 70_000);
     assert!(
         runs.compute_max(|report| report.compute_proof_ms(healed_ms + 11_000.., 99))
             <= MAX_PROOF_MS
