@@ -8,4 +8,5 @@ Found by a model that used the page in Chromium.
   milliseconds.
 - **Test:** "show the record after a change at the time of its row" in
   `packages/web/test/statements.test.ts`.
-- **Limit:** Of several changes within one second, the page shows the record after the last.
+- **Second find:** A model that tested the clients could not select the first of two changes in one second. The field
+  now also takes milliseconds, which the same test checks. A browser drops `.000`, which therefore means the whole second.

@@ -38,3 +38,11 @@ Tests: `commit_write_although_the_first_operator_confirms_a_wrong_clock` in `cra
 and `test_ignore_minority_that_confirms_wrong_clock` with its twin in JavaScript.
 
 Cost: the first write of a client takes `f + 1` status calls and one more round trip, or 3 s more if it reaches fewer operators.
+
+## Still open
+
+Without enough answers for a bound, a slow clock and a faulty operator still give an old live proof. A device that
+is 60 s slow and reaches only a faulty operator, which replays the registry 60 s late, sees exactly what a correct
+device saw 60 s earlier from one honest operator. Refusing the first therefore refuses the second, and one reachable
+honest operator must suffice for a proof. No checkpoint signs a client's nonce, so nothing else tells them apart.
+`accept_no_old_proof_with_a_slow_clock_if_only_faulty_operators_answer` in `crates/client/tests/failover` is expected to fail.

@@ -44,6 +44,8 @@ pub struct ClientOptions {
     pub submit_timeout: Duration,
     /// Longest duration of a read, from the end of the period that it waits for.
     pub read_timeout: Duration,
+    /// Longest time by which a call outlasts its timeout while a large response is arriving.
+    pub max_timeout_extension: Duration,
     /// Returns the device's Unix time in milliseconds.
     pub get_time_ms: fn() -> u64,
 }
@@ -54,6 +56,8 @@ impl Default for ClientOptions {
             request_lifetime: Duration::from_secs(20),
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(20),
+            // Enough for 16 MB at 2 Mbit/s.
+            max_timeout_extension: Duration::from_secs(64),
             get_time_ms: get_unix_ms,
         }
     }
@@ -208,7 +212,14 @@ impl Client {
         };
         self.shared
             .driver
-            .run_exchange(exchange, plan, timeout, record_head, record_date)
+            .run_exchange(
+                exchange,
+                plan,
+                timeout,
+                self.options.max_timeout_extension,
+                record_head,
+                record_date,
+            )
             .await
     }
 

@@ -14,7 +14,7 @@ use vidalia_verify::{
 };
 
 use crate::{
-    Client, ProofTarget, ReadError,
+    Client, DownloadWindow, ProofTarget, ReadError,
     failover::driver::Verdict,
     freshness::PeriodSelector,
     read_exchange::Read,
@@ -77,7 +77,9 @@ impl Client {
         ids: &[ReceiptId],
         period: Period,
     ) -> Result<Vec<ProofPage>, ReadError> {
-        let fetch_page = |ids| self.fetch_batch_page(ids, ProofTarget::Period(period));
+        let window = DownloadWindow::default();
+        let fetch_page =
+            |ids| window.run_page(self.fetch_batch_page(ids, ProofTarget::Period(period)));
         stream::iter(Vec::from_iter(
             ids.chunks(MAX_PROOF_RECEIPTS).map(fetch_page),
         ))

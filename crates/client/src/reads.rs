@@ -11,7 +11,7 @@ use vidalia_types::{
 use vidalia_verify::{Expectation, Freshness};
 
 use crate::{
-    Client, ProofTarget, ReadError,
+    Client, DownloadWindow, ProofTarget, ReadError,
     failover::{Plan, driver::Verdict},
     freshness::PeriodSelector,
     read_exchange::{Read, ReadExchange},
@@ -144,8 +144,9 @@ impl Client {
         };
         let proofs = self.fetch_proof_page(first_page, target).await?;
         let target = ProofTarget::Period(proofs[0].checkpoint.period);
+        let window = DownloadWindow::default();
         let fetches: Vec<_> = pages
-            .map(|page| self.fetch_proof_page(page, target))
+            .map(|page| window.run_page(self.fetch_proof_page(page, target)))
             .collect();
         let other_proofs = stream::iter(fetches)
             .buffered(MAX_CONCURRENT_PAGES)

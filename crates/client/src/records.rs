@@ -1,11 +1,11 @@
 //! Verified records of many receipts, without their proofs.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::OnceLock};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{Period, Receipt, ReceiptId, Terms, api::MAX_PROOF_RECEIPTS};
 
-use crate::{Client, ProofTarget, ReadError};
+use crate::{Client, DownloadWindow, ProofTarget, ReadError};
 
 const MAX_CONCURRENT_PAGES: usize = 8;
 
@@ -25,9 +25,20 @@ impl Client {
         ids: &[ReceiptId],
         target: ProofTarget,
     ) -> Result<Vec<ProvedRecord>, ReadError> {
+        let (window, first_period) = (DownloadWindow::default(), &OnceLock::new());
+        let fetch_page = |ids| async move {
+            // Later pages must not each wait for the end of another period.
+            let target = match (target, first_period.get()) {
+                (ProofTarget::Current, Some(period)) => ProofTarget::NotBefore(*period),
+                _ => target,
+            };
+            let records = self.fetch_record_page(ids, target).await?;
+            first_period.get_or_init(|| records[0].period);
+            Ok(records)
+        };
         let pages = ids
             .chunks(MAX_PROOF_RECEIPTS)
-            .map(|page| self.fetch_record_page(page, target));
+            .map(|page| window.run_page(fetch_page(page)));
         stream::iter(Vec::from_iter(pages))
             .buffered(MAX_CONCURRENT_PAGES)
             .try_concat()

@@ -1,5 +1,8 @@
 //! The outcome of a request, by its id.
 
+use std::time::Duration;
+
+use tokio::time::Instant;
 use vidalia_types::{
     Acknowledgment, RequestId,
     api::RequestStatus,
@@ -9,7 +12,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Client, ReadError, failover::driver::Verdict, read_exchange::Read, transport::parse_json,
+    Client, ClientOptions, ReadError, failover::driver::Verdict, read_exchange::Read,
+    transport::parse_json,
 };
 
 /// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
@@ -26,16 +30,24 @@ pub enum RequestLookup {
 }
 
 impl Client {
-    /// Looks up request `id`. Only with its `expires_at_ms` can the answer be `Expired`.
+    /// Looks up request `id` within one timeout. Only with its `expires_at_ms` can the answer be `Expired`.
     pub async fn find_request(
         &self,
         id: &RequestId,
         expires_at_ms: Option<u64>,
     ) -> Result<RequestLookup, ReadError> {
-        if let Ok(acknowledgment) = self.fetch_acknowledgment(id).await {
+        let (started_at, timeout) = (Instant::now(), self.options.read_timeout);
+        let limit_reads = |total: Duration| {
+            let read_timeout = total.saturating_sub(started_at.elapsed());
+            self.with_options(ClientOptions {
+                read_timeout,
+                ..self.options
+            })
+        };
+        if let Ok(acknowledgment) = limit_reads(timeout / 4 * 3).fetch_acknowledgment(id).await {
             return Ok(RequestLookup::Acknowledged(acknowledgment));
         }
-        let required_count = self.fetch_required_count().await?;
+        let required_count = limit_reads(timeout).fetch_required_count().await?;
         let select = |history: RequestHistory| classify_history(history, expires_at_ms);
         // Faulty operators and one that has pruned its history must not hide what the others know.
         let get_required_count = |lookup: &RequestLookup| match lookup {
@@ -43,7 +55,7 @@ impl Client {
             _ => required_count,
         };
         let path = format!("/v1/requests/{id}/history");
-        match self
+        match limit_reads(timeout)
             .fetch_confirmed_json(&path, select, get_required_count)
             .await
         {

@@ -184,12 +184,13 @@ export class DocumentReader {
   #fetchPages(ids: readonly bigint[], period: bigint): Promise<ProofPage[]> {
     const schedule = new MirrorSchedule();
     let receivedCount = 0;
-    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), async (chunk) => {
+    const fetchChunk = async (chunk: bigint[]) => {
       const allowsMirrors = schedule.allowsMirrors(receivedCount / ids.length);
       const { pages } = await this.#fetchBatchPage(chunk, { period }, allowsMirrors);
       receivedCount += chunk.length;
       return [...pages];
-    });
+    };
+    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), fetchChunk, 1);
   }
 
   #fetchBatchPage(

@@ -47,7 +47,7 @@ export type {
   TitleProof,
 } from "./history-formats.js";
 export type { PastResult, RequestLookup } from "./history.js";
-export { MAX_DOCUMENT_BYTES, MAX_LARGE_DOCUMENT_BYTES, formatJson } from "./json.js";
+export { MAX_DOCUMENT_BYTES, MAX_LARGE_DOCUMENT_BYTES, formatJson, parseJson } from "./json.js";
 export { type Holding, findCollateralError, listCollateral, listHoldings } from "./portfolio.js";
 export { type Registry, parseRegistry } from "./registry.js";
 export {

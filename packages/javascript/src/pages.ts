@@ -17,9 +17,9 @@ export function splitIntoChunks<T>(items: readonly T[], size: number): T[][] {
 export async function mapPages<T, U>(
   pages: Iterable<T> | AsyncIterable<T>,
   runPage: (page: T) => Promise<U[]>,
+  windowPages = INITIAL_WINDOW_PAGES,
 ): Promise<U[]> {
   const [running, results] = [new Set<Promise<void>>(), new Array<U[]>()];
-  let windowPages = INITIAL_WINDOW_PAGES;
   const errors: unknown[] = [];
   for await (const page of pages) {
     if (errors.length > 0) break;

@@ -122,6 +122,20 @@ test("end a bulk call after one timeout without an answer", async (context) => {
   assert.ok(bodies.size <= 8, `${bodies.size} pages`);
 });
 
+test("download one page at a time on a slow link", async (context) => {
+  let [elapsedMs, openCount, maxOpenCount] = [0, 0, 0];
+  context.mock.method(performance, "now", () => elapsedMs);
+  const readProof = async () => {
+    maxOpenCount = Math.max(maxOpenCount, ++openCount);
+    await setTimeout(10);
+    [elapsedMs, openCount] = [elapsedMs + 8_000, openCount - 1];
+    return { checkpoint: { period: 1n }, pages: [] };
+  };
+  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
+  await reader.fetchBatchProof([...Array(5 * 256).keys()], {});
+  assert.equal(maxOpenCount, 1);
+});
+
 test("leave a mirror that is behind schedule", async (context) => {
   let [elapsedMs, mirrorCallCount] = [0, 0];
   context.mock.method(performance, "now", () => elapsedMs);

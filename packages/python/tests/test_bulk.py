@@ -166,6 +166,21 @@ def test_end_bulk_call_after_one_timeout_without_answer(create_client: ClientFac
     assert len(bodies) <= 8
 
 
+def test_download_one_page_at_a_time_on_slow_link(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    document, start_times = HISTORY_VECTORS["documents"]["pledged_part"], []
+
+    def answer_slowly(_url: str, _body: bytes) -> Reply:
+        start_times.append(time.monotonic())
+        time.sleep(2.1)
+        return 200, document["text"]
+
+    monkeypatch.setattr("vidalia.document_reader._MAX_PAGE_RECEIPTS", 1)
+    create_client(answer_slowly)._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
+    assert min(right - left for left, right in itertools.pairwise(start_times)) > 2
+
+
 def test_leave_mirror_that_is_behind_schedule(
     create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:

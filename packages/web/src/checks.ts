@@ -5,9 +5,11 @@ import {
   type Expectation,
   MAX_CHECKPOINT_AGE_MS,
   MAX_CLOCK_SKEW_MS,
+  MAX_LARGE_DOCUMENT_BYTES,
   type ReceiptProof,
   VerifyError,
   listHoldings,
+  parseJson,
 } from "vidalia-client";
 
 import type { ProvedReceipt, ProvedSite } from "./descriptions.js";
@@ -64,6 +66,7 @@ function listEntries(outline: Outline): (Outline | null)[] {
 
 /** Returns the proof of `requestId` in a list, or else a proof for the verifier to judge. */
 function selectRequestText({ text, outline }: ProofFile, requestId: string): string {
+  parseJson(text, MAX_LARGE_DOCUMENT_BYTES); // `outline` has lost any repeated field.
   const entries = listEntries(outline);
   const match = entries.find((entry) => entry?.request?.result?.request_id === requestId);
   return Array.isArray(outline) ? JSON.stringify(match ?? entries[0]) : text;

@@ -54,11 +54,11 @@ function parseRequestId(text: string): string {
   return text.toLowerCase();
 }
 
-/** Returns the last millisecond of the second in `text`, so that the changes of that second apply. */
+/** A `text` without milliseconds means the end of its second, so that all its changes apply. */
 function parseTimeMs(text: string): number {
   const startMs = Date.parse(text);
   if (!(startMs <= getCurrentTimeMs())) throw new RangeError("the time is in the future");
-  return startMs - (startMs % 1_000) + 999;
+  return text.includes(".") ? startMs : startMs + 999;
 }
 
 function readTimeMs(): number | undefined {

@@ -133,3 +133,14 @@ test("name a suspended warehouse in the verdict on an old file", async (context)
     assert.equal(verdict.includes("suspended"), isSuspended, verdict);
   }
 });
+
+test("refuse a repeated field in a list of request proofs", async (context) => {
+  const { page } = await openPage(context);
+  const { text, request_id = "" } = getDocument("acknowledged_request");
+  const fields = { subject: "request", request: request_id };
+  assert.match((await verifyFile(page, `[${text}]`, fields)).verdict ?? "", /was committed/);
+  assert.equal(
+    (await verifyFile(page, `[${text.replace("{", '{"anchor":1,')}]`, fields)).tone,
+    "invalid",
+  );
+});

@@ -173,6 +173,14 @@ test("show the record after a change at the time of its row", async (context) =>
   assert.equal(result.Holder, "ACC-3-89");
   assert.match(result.verdict ?? "", /^Authentic as of .*:01\.999/);
   assert.match(await page.locator("#table td").first().innerText(), /:01\.900/);
+  for (const [fraction, expected] of [
+    [".9", "ACC-3-89"],
+    [".899", undefined],
+  ]) {
+    const time = `${fields.time}${fraction}`;
+    const { Holder } = await verifyFile(page, getDocument("split_title").text, { time });
+    assert.equal(Holder, expected);
+  }
 });
 
 test("name the cause of a damaged batch and of a time without a record", async (context) => {

@@ -12,8 +12,6 @@ use crate::transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport};
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An exchange outlasts its deadline while a large response arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
-/// The largest extension of a deadline: enough for 16 MB at 2 Mbit/s.
-const MAX_DEADLINE_EXTENSION: Duration = Duration::from_secs(64);
 
 /// The evaluation of one reply; see [`CallResult`].
 pub(crate) enum Verdict {
@@ -60,6 +58,7 @@ struct ExchangeState<'a> {
     driver: &'a Driver,
     attempts: Mutex<Attempts>,
     last_transfer_at: Mutex<Option<Instant>>,
+    max_extension: Duration,
 }
 
 impl ExchangeState<'_> {
@@ -106,7 +105,7 @@ impl ExchangeState<'_> {
             .last_transfer_at
             .lock()
             .map_or(deadline, |time| time + MAX_TRANSFER_PAUSE);
-        end.clamp(deadline, deadline + MAX_DEADLINE_EXTENSION)
+        end.clamp(deadline, deadline + self.max_extension)
     }
 }
 
@@ -155,6 +154,7 @@ impl Driver {
         exchange: &mut impl Exchange,
         plan: Plan,
         timeout: Duration,
+        max_extension: Duration,
         record_head: impl Fn(),
         record_date: impl Fn(u64),
     ) -> String {
@@ -162,6 +162,7 @@ impl Driver {
             driver: self,
             attempts: Mutex::new(Attempts::new(plan)),
             last_transfer_at: Mutex::default(),
+            max_extension,
         };
         let (deadline, mut last_error) =
             (Instant::now() + timeout, "no operator answered".to_owned());
@@ -196,7 +197,12 @@ impl Driver {
                 None => self.statistics.lock().failure_count += index.unwrap_or(0) as u64,
             }
         }
-        last_error
+        match *state.last_transfer_at.lock() {
+            Some(time) if !calls.is_empty() && time.elapsed() < MAX_TRANSFER_PAUSE => {
+                "a response was still arriving; the link is too slow".to_owned()
+            }
+            _ => last_error,
+        }
     }
 
     fn count_calls(&self, count: usize, is_hedge: bool) {

@@ -20,19 +20,19 @@ pub struct RegistryArguments {
     /// Registry file with the group key and the operators' URLs
     #[arg(long, value_name = "FILE")]
     registry: PathBuf,
-    /// Time after which a request expires and the command gives up
-    #[arg(long, value_name = "S", default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=55))]
-    timeout_seconds: u64,
+    /// Time after which a request expires and a read gives up [default: 20, and up to 64 more for a
+    /// response that is still arriving]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(1..=55))]
+    timeout_seconds: Option<u64>,
 }
 
 impl RegistryArguments {
     pub fn create_client(&self) -> Result<Client> {
-        let timeout = Duration::from_secs(self.timeout_seconds);
-        let options = ClientOptions {
-            request_lifetime: timeout,
-            read_timeout: timeout,
-            ..ClientOptions::default()
-        };
+        let mut options = ClientOptions::default();
+        if let Some(timeout) = self.timeout_seconds.map(Duration::from_secs) {
+            (options.request_lifetime, options.read_timeout) = (timeout, timeout);
+            options.max_timeout_extension = Duration::ZERO;
+        }
         Ok(Client::from_registry(&read_json(&self.registry)?)?.with_options(options))
     }
 }

@@ -11,6 +11,7 @@ use vidalia_client::{Client, ProofTarget};
 use vidalia_node::{
     files::write_checked_json,
     output_file::{OutputFile, PUBLIC_MODE},
+    shutdown::listen_for_shutdown,
 };
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
@@ -100,6 +101,7 @@ async fn write_receipt(
         proof_file,
         ..
     } = arguments.signer.open_session()?;
+    let interruption = listen_for_shutdown()?;
     let acknowledgment = run_interruptible_write(&proof_file, async |record_request| {
         client
             .write_observed_receipt(
@@ -114,7 +116,14 @@ async fn write_receipt(
     .await?;
     let status = report_acknowledgment(&acknowledgment, output);
     if let Some(path) = proof_path.filter(|_| status == ExitStatus::Success)
-        && let Err(error) = save_proof(&client, arguments.receipt, &acknowledgment, &path).await
+        && let Err(error) = save_proof(
+            &client,
+            arguments.receipt,
+            &acknowledgment,
+            &path,
+            interruption,
+        )
+        .await
     {
         print_diagnostic(format_args!(
             "error: the request committed, but its proof was not saved; use `prove`: {error:#}"
@@ -129,9 +138,13 @@ async fn save_proof(
     id: ReceiptId,
     acknowledgment: &Acknowledgment,
     path: &Path,
+    interruption: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let target = ProofTarget::from_acknowledgment(acknowledgment);
-    let proof = client.fetch_proof(id, target).await?;
+    let proof = tokio::select! {
+        proof = client.fetch_proof(id, target) => proof?,
+        () = interruption => anyhow::bail!("interrupted"),
+    };
     Ok(write_checked_json(path, &proof, &check_state_proof)?)
 }
 

@@ -5,15 +5,18 @@ use std::{
     fs,
     process::{Child, Stdio},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use axum::{Router, body::Body};
+use futures_util::{StreamExt, stream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::runtime::Handle;
 use vidalia_node::files::{read_json, write_json};
 
 use crate::{
-    faulty_operator::{SUBMISSION_PATH, start_proxy},
+    faulty_operator::{SUBMISSION_PATH, replace_operator, start_proxy},
     harness::{TestCluster, Workspace, wait_until},
 };
 
@@ -162,4 +165,75 @@ async fn import_book_that_takes_longer_than_one_upload_may() {
     write_book(&cluster.workspace, 2_000);
     let child = spawn_write(&cluster.workspace, "import book.csv --key 0.key");
     assert_eq!(wait_for_report(child, 0)["issued_count"], 2_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn download_one_page_at_a_time_on_a_slow_link() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    write_book(workspace, 300);
+    write_sales(workspace, 300);
+    workspace.check_write(0, "import book.csv", 0);
+    let page_starts = Arc::new(Mutex::new(Vec::new()));
+    let (proxy_starts, page_duration) = (page_starts.clone(), Duration::from_secs(2));
+    let delay_page = move |path: &str, _: &mut Vec<u8>| {
+        if matches!(path, "/v1/proofs/batch" | "/v1/sites/0/proofs") {
+            proxy_starts.lock().unwrap().push(Instant::now());
+            tokio::task::block_in_place(|| std::thread::sleep(page_duration));
+        }
+    };
+    let mut registry = start_proxy(&cluster, delay_page, |_| {}).await;
+    registry.operators.truncate(1);
+    write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
+    workspace.check_command("devnet-key --directory net --account 1 --output 1.key", 0);
+    wait_for_report(
+        spawn_write(workspace, "transfer-file sales.csv --key 1.key"),
+        0,
+    );
+    let starts = page_starts.lock().unwrap();
+    let is_sequential = starts.is_sorted_by(|left, right| *left + page_duration <= *right);
+    assert!(starts.len() >= 4 && is_sequential, "{starts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stop_waiting_for_the_proof_of_a_transfer_after_a_signal() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let withhold_proof = move |path: &str, _: &mut Vec<u8>| {
+        if path == "/v1/proofs" && sender.send(()).is_ok() {
+            tokio::task::block_in_place(|| Handle::current().block_on(sender.closed()));
+        }
+    };
+    let mut registry = start_proxy(&cluster, withhold_proof, |_| {}).await;
+    registry.operators.truncate(1);
+    write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
+    workspace.check_command("devnet-key --directory net --account 1 --output 1.key", 0);
+    let arguments = "transfer --key 1.key --receipt 1 --to 2 --proof p.json --timeout-seconds 55";
+    let child = spawn_write(workspace, arguments);
+    wait_until("the read of the proof", async || receiver.try_recv().ok()).await;
+    let signalled_at = Instant::now();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_eq!(wait_for_report(child, 3)["outcome"], "committed");
+    assert!(signalled_at.elapsed() < Duration::from_secs(30));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn end_slow_download_at_a_stated_timeout() {
+    let cluster = TestCluster::start().await;
+    let send_slowly = async || {
+        Body::from_stream(stream::repeat(()).then(async |()| {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            std::io::Result::Ok(vec![b' '; 10_000])
+        }))
+    };
+    let mut registry = replace_operator(&cluster, Router::new().fallback(send_slowly)).await;
+    registry.operators.truncate(1);
+    write_json(&cluster.workspace.get_path("proxy.json"), &registry).unwrap();
+    let started_at = Instant::now();
+    let command = "prove --registry proxy.json --receipt 1 --output p.json --timeout-seconds 2";
+    cluster
+        .workspace
+        .check_failure(command, 3, "the link is too slow");
+    assert!(started_at.elapsed() < Duration::from_secs(40));
 }

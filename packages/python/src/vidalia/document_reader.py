@@ -173,7 +173,7 @@ class DocumentReader:
             received_count += len(chunk)
             return list(proof.pages)
 
-        return tuple(map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), fetch_chunk))
+        return tuple(map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), fetch_chunk, 1))
 
     def _fetch_batch_page(
         self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True

@@ -18,7 +18,9 @@ def split_into_chunks(items: Sequence[T], size: int) -> list[Sequence[T]]:
     return [items[start : start + size] for start in range(0, len(items), size)]
 
 
-def map_pages(pages: Iterable[T], run_page: Callable[[T], list[U]]) -> list[U]:
+def map_pages(
+    pages: Iterable[T], run_page: Callable[[T], list[U]], window_pages: int = _INITIAL_WINDOW_PAGES
+) -> list[U]:
     """Returns the concatenated results of `run_page`. No further page starts after an error.
 
     It takes a page from `pages` only when that page can start.
@@ -32,7 +34,6 @@ def map_pages(pages: Iterable[T], run_page: Callable[[T], list[U]]) -> list[U]:
 
     futures: list[Future[tuple[list[U], float]]] = []
     running: set[Future[tuple[list[U], float]]] = set()
-    window_pages = _INITIAL_WINDOW_PAGES
     with ThreadPoolExecutor(_MAX_WINDOW_PAGES) as executor:
         for page in pages:
             futures.append(executor.submit(measure_page, page))

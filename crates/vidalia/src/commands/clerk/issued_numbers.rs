@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{build_number_key, parse_terms};
 use vidalia_cli::output::{Progress, print_diagnostic};
-use vidalia_client::{Client, ProofTarget};
+use vidalia_client::{Client, DownloadWindow, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
     Hash, ReceiptId, ReceiptProof, SiteId, SiteProof,
@@ -194,16 +194,14 @@ impl IssuedNumbers {
     ) -> Result<()> {
         let (first, end) = (self.next_serial, site.leaf.next_serial);
         let target = ProofTarget::NotBefore(site.checkpoint.period);
+        let window = DownloadWindow::default();
         let fetch_page = |first_serial: u64| {
             let count = (end - first_serial).min(MAX_PROOF_RECEIPTS as u64) as u32;
-            client.fetch_issued_proofs(
-                site.leaf.id,
-                SerialRange {
-                    first_serial,
-                    count,
-                },
-                target,
-            )
+            let serials = SerialRange {
+                first_serial,
+                count,
+            };
+            window.run_page(client.fetch_issued_proofs(site.leaf.id, serials, target))
         };
         let mut pages = stream::iter((first..end).step_by(MAX_PROOF_RECEIPTS))
             .map(fetch_page)

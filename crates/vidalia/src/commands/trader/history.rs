@@ -260,7 +260,7 @@ fn report_lookup(id: RequestId, lookup: RequestLookup, output: Output) -> ExitSt
             ExitStatus::Rejected,
         ),
         RequestLookup::NotFound => {
-            let text = "unknown: the kept history has no result. With --expires-at-ms, a later call shows whether it expired";
+            let text = "unknown: the kept history has no result. It shows an expiry only with --expires-at-ms, after that time, and if no block of its lifetime is pruned";
             (
                 json!({"outcome": "unknown"}),
                 text.to_owned(),
