@@ -54,11 +54,10 @@ function parseRequestId(text: string): string {
   return text.toLowerCase();
 }
 
-/** A `text` without milliseconds means the end of its second, so that all its changes apply. */
 function parseTimeMs(text: string): number {
-  const startMs = Date.parse(text);
-  if (!(startMs <= getCurrentTimeMs())) throw new RangeError("the time is in the future");
-  return text.includes(".") ? startMs : startMs + 999;
+  const timeMs = Date.parse(text);
+  if (!(timeMs <= getCurrentTimeMs())) throw new RangeError("the time is in the future");
+  return timeMs;
 }
 
 function readTimeMs(): number | undefined {

@@ -168,19 +168,14 @@ test("say that a receipt is a part of its number", async (context) => {
 test("show the record after a change at the time of its row", async (context) => {
   const { page } = await openPage(context);
   // The issue, at 900 ms after this second.
-  const fields = { receipt: "2", time: formatInputTime(1_799_994_001_000) };
+  const fields = { receipt: "2", time: `${formatInputTime(1_799_994_001_000)}.9` };
   const result = await verifyFile(page, getDocument("split_title").text, fields);
   assert.equal(result.Holder, "ACC-3-89");
-  assert.match(result.verdict ?? "", /^Authentic as of .*:01\.999/);
+  assert.match(result.verdict ?? "", /^Authentic as of .*:01\.900/);
   assert.match(await page.locator("#table td").first().innerText(), /:01\.900/);
-  for (const [fraction, expected] of [
-    [".9", "ACC-3-89"],
-    [".899", undefined],
-  ]) {
-    const time = `${fields.time}${fraction}`;
-    const { Holder } = await verifyFile(page, getDocument("split_title").text, { time });
-    assert.equal(Holder, expected);
-  }
+  const time = fields.time.replace(/9$/, "899");
+  const earlier = await verifyFile(page, getDocument("split_title").text, { time });
+  assert.match(earlier.verdict ?? "", /does not show the receipt at that time/);
 });
 
 test("name the cause of a damaged batch and of a time without a record", async (context) => {
