@@ -12,7 +12,8 @@ that an upload takes about 1 s. A request above that size is not hedged during i
 operators, both packages then committed 2,000 transfers at each of 96, 192 and 384 kbit/s, in at most 64, 32 and 17 s.
 
 Concurrent single submissions first kept full pages, and 330 KB of them at 200 kbit/s exceeded the body timeout.
-Their shared pages now start at 2 KB too.
+Their shared pages now start at 2 KB too. In an outage, that sent the backlog as many small pages in its last
+milliseconds, which an existing test caught; after a page has timed out, items with under 1 s left are not sent.
 
 **Cost.** The first bulk call or burst of a client needs two more round trips to reach full pages.
 

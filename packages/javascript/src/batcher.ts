@@ -4,6 +4,8 @@ import { getMonotonicMs } from "./failover/driver.js";
 const MAX_WORKERS = 16;
 /** Time after the deadline of an item in which its page may still report the cause. */
 const GRACE_MS = 250;
+/** After a page has timed out, a waiting item with less time left is not sent. */
+const MIN_REMAINING_MS = 1_000;
 /** `setTimeout` fires at once for a longer delay. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
@@ -49,13 +51,23 @@ export class Batcher<T, U> {
     while (this.#items.length > 0) {
       const page = this.#items.splice(0, this.selectPage(this.#items).length);
       const waiters = this.#waiters.splice(0, page.length);
+      const { deadlineMs } = waiters.at(-1) as Waiter<U>;
       try {
-        const results = await this.runPage(page, (waiters.at(-1) as Waiter<U>).deadlineMs);
+        const results = await this.runPage(page, deadlineMs);
         waiters.forEach(({ resolve }, index) => resolve(results[index] as U));
       } catch (error) {
         for (const { reject } of waiters) reject(error);
       }
+      if (getMonotonicMs() >= deadlineMs) this.#dropExpiringItems();
     }
     this.#workerCount--;
+  }
+
+  /** Their timers report the timeout. */
+  #dropExpiringItems(): void {
+    const limitMs = getMonotonicMs() + MIN_REMAINING_MS;
+    const count = this.#waiters.filter(({ deadlineMs }) => deadlineMs <= limitMs).length;
+    this.#items.splice(0, count);
+    this.#waiters.splice(0, count);
   }
 }

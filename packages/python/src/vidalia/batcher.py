@@ -1,5 +1,6 @@
 """Shared HTTP calls for many threads."""
 
+from bisect import bisect
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from threading import Lock, Thread
@@ -14,6 +15,8 @@ U = TypeVar("U")
 _MAX_WORKERS = 16
 _GRACE_MS = 250
 """Time after the deadline of an item in which its page may still report the cause."""
+_MIN_REMAINING_MS = 1_000
+"""After a page has timed out, a waiting item with less time left is not sent."""
 
 
 class Batcher(Generic[T, U]):
@@ -71,3 +74,11 @@ class Batcher(Generic[T, U]):
             else:
                 for future, result in zip(futures, results, strict=True):
                     future.set_result(result)
+            if get_monotonic_ms() >= deadline_ms:
+                self._drop_expiring_items()
+
+    def _drop_expiring_items(self) -> None:
+        """Their callers report the timeout."""
+        with self._lock:
+            count = bisect(self._deadlines_ms, get_monotonic_ms() + _MIN_REMAINING_MS)
+            del self._items[:count], self._futures[:count], self._deadlines_ms[:count]
