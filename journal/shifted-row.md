@@ -22,3 +22,5 @@ Found by a model that tested the clerk's commands.
   and `read_adjacent_cells_that_have_one_reading`.
 - **Cost:** A correct row with 25 t in pledge to account 401 is refused too if those columns are adjacent and no
   required one follows. The documented order of columns, and that of an export, has the unit after the quantity.
+- **Gap:** A model that tested this fix shifted a row with a price in an ignored column. Such columns are now joined like a
+  quantity: `refuse_row_that_an_ignored_column_shifts`.

@@ -60,6 +60,11 @@ Cost: two more reads for each release. A pledge of the last 6 s can also cost a 
 checkpoint, and one of the last 2 s needs a title. If the leader's clock is ahead, a release within that lead after
 its pledge can get `version_conflict`, and must be repeated.
 
+A model that tested this fix got `version_conflict` for a valid release of a new pledge. The packages needlessly read the
+request before the pledge, which may be pruned; they no longer do. Without a title or the operators' time, the error now
+says that the call must be repeated (`release_pledge_of_the_current_period_without_a_history_index`, expected to fail).
+Signing without the proof there would bring back the loss of a later pledge.
+
 ## Still open
 
 A leader whose clock is behind dates a pledge before a call that began earlier. With delayed reads, the client then

@@ -39,6 +39,9 @@ and `test_ignore_minority_that_confirms_wrong_clock` with its twin in JavaScript
 
 Cost: the first write of a client takes `f + 1` status calls and one more round trip, or 3 s more if it reaches fewer operators.
 
+A model that tested this fix found that a measurement without any answer was repeated for each signature, so that
+requests expired behind a round trip of 3 s. A failure now holds like a result: `measure_clock_once_although_no_operator_answers`.
+
 ## Still open
 
 Without enough answers for a bound, a slow clock and a faulty operator still give an old live proof. A device that

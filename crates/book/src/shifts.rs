@@ -53,10 +53,10 @@ impl CellJoiner {
         &self,
         record: &StringRecord,
         index: usize,
-        is_quantity: bool,
+        may_be_decimal: bool,
     ) -> Vec<JoinedRow> {
         let mut rows = Vec::new();
-        if !is_quantity && !self.has_short_row {
+        if !may_be_decimal && !self.has_short_row {
             return rows;
         }
         let cells = record.iter().skip(index).take(MAX_SEPARATOR_COUNT + 1);
@@ -64,7 +64,7 @@ impl CellJoiner {
         for count in 1..parts.len() {
             let text = parts[..=count].join(&self.delimiter);
             let is_number = read_decimal(&text, Point).is_some()
-                || (is_quantity
+                || (may_be_decimal
                     && self.allows_decimal_comma
                     && read_decimal(&text, Comma).is_some());
             // Otherwise no file could have two adjacent columns of text.

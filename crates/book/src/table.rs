@@ -274,10 +274,16 @@ impl Table {
         parse_row: impl Fn(&mut Cells) -> Option<T>,
     ) -> Option<RowError> {
         self.roles.iter().enumerate().find_map(|(index, role)| {
-            let Role::Known { name, .. } = role else {
-                return None;
+            // An ignored column may hold numbers, and shifts the later ones all the same.
+            let (name, is_ignored) = match role {
+                Role::Known { name, .. } => (name, false),
+                Role::Ignored if index > 0 || !self.names[0].is_empty() => {
+                    (&self.names[index], true)
+                }
+                _ => return None,
             };
-            let rows = joiner.list_joined_rows(&record.value, index, name == "quantity");
+            let rows =
+                joiner.list_joined_rows(&record.value, index, is_ignored || name == "quantity");
             let mut rows = (rows.into_iter()).filter(|row| !self.lacks_required_cell(&row.record));
             let joined = rows.find(|joined| {
                 let other = parse_row(&mut Cells {
@@ -288,7 +294,7 @@ impl Table {
                     },
                     errors: &mut Vec::new(),
                 });
-                other.is_some_and(|other| joined.is_number || other != *value)
+                other.is_some_and(|other| (joined.is_number && !is_ignored) || other != *value)
                     && !has_quoted_cell(&self.body, self.delimiter, &record.value, &joined.indexes)
             })?;
             let message = "this is either one value or several cells; put quotes around the value \

@@ -585,6 +585,18 @@ fn refuse_shifted_text_and_ids_beside_short_rows() {
 }
 
 #[test]
+fn refuse_row_that_an_ignored_column_shifts() {
+    let format = ignore_columns(&["price", "note"]);
+    for other_row in ["8,5.5,42", "8,5.5,42,x"] {
+        let text = format!("receipt_id,price,to,note\n7,5,401,42\n{other_row}");
+        let file = parse_transfers(text.as_bytes(), &format, None).unwrap();
+        assert_eq!((&*file.errors[0].value, file.rows.len()), ("5,401", 1));
+    }
+    let file = parse_transfers(b"receipt_id,to,price,note\n7,42,5,401", &format, None).unwrap();
+    assert_eq!(file.errors, []);
+}
+
+#[test]
 fn read_adjacent_cells_that_have_one_reading() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
     for end in ["\"25\",401", "25, \"401\"", "25.0,401", "25000,401"] {

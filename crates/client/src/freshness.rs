@@ -105,9 +105,12 @@ impl Client {
         if cache.get_confirmed_offset(self.get_device_ms()).is_none() {
             match self.shared.clock_measurement.try_lock() {
                 Ok(_guard) => {
-                    if let Some(offset) = self.measure_clock_offset().await {
-                        cache.set_offset(offset, self.get_device_ms());
-                    }
+                    // A failure also holds, or else each signature would wait for another.
+                    let offset = self.measure_clock_offset().await;
+                    cache.set_offset(
+                        offset.unwrap_or(cache.get_last_offset()),
+                        self.get_device_ms(),
+                    );
                 }
                 // Concurrent calls share one measurement.
                 Err(_) => drop(self.shared.clock_measurement.lock().await),
@@ -131,11 +134,7 @@ impl Client {
                 .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
             },
         );
-        let Ok(Ok(agreed)) = timeout(MEASUREMENT_TIMEOUT, agreed).await else {
-            // A client that reaches few operators must not wait before each signature.
-            let last = self.get_clock_offset();
-            return (samples.values().any(|sample| last.is_confirmed_by(*sample))).then_some(last);
-        };
+        let agreed = timeout(MEASUREMENT_TIMEOUT, agreed).await.ok()?.ok()?;
         Some(match ClockOffset(0).is_confirmed_by(agreed) {
             true => ClockOffset(0),
             false => agreed,

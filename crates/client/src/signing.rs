@@ -1,5 +1,8 @@
 //! Signing of requests, and writes that find the version of their receipt.
 
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
 use tokio::{
     sync::OnceCell,
     time::{Instant, timeout},
@@ -138,7 +141,8 @@ impl Client {
         let sign_operation =
             |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
         let (mut operation, mut max_lead_ms) = (build_version(version), MAX_CLOCK_LEAD_MS);
-        if ends_pledge(&operation) {
+        let needs_proof = ends_pledge(&operation);
+        if needs_proof {
             let earlier = self.fetch_earlier_versions(&[id], started_at).await[0];
             if earlier != version {
                 operation = build_version(earlier);
@@ -152,10 +156,16 @@ impl Client {
             return Ok(acknowledgment);
         }
         let search = self.find_unchanged_version(id, started_at, &acknowledgment, max_lead_ms);
-        let Ok(Some(version)) =
-            timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search).await
-        else {
-            return Ok(acknowledgment);
+        let search = timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search);
+        let version = match search.await {
+            Ok(Ok(Some(version))) => version,
+            // The first request named an earlier version on purpose, so its conflict shows no change.
+            Ok(Err(_)) | Err(_) if needs_proof => {
+                let last_error =
+                    "no proof that the pledge preceded the call; repeat the call".to_owned();
+                return Err(ReadError::Unavailable { last_error }.into());
+            }
+            _ => return Ok(acknowledgment),
         };
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
@@ -176,7 +186,7 @@ impl Client {
             if *version != proof.receipt.version {
                 let fetch_time = || self.fetch_operator_time(started_at, 0);
                 let started_at_ms = *start_time.get_or_try_init(fetch_time).await?;
-                if !self.is_unchanged_since(proof, started_at_ms, 0).await {
+                if !self.is_unchanged_since(proof, started_at_ms, 0).await? {
                     break;
                 }
                 *version = proof.receipt.version;
@@ -214,19 +224,16 @@ impl Client {
         started_at: Instant,
         conflict: &Acknowledgment,
         max_lead_ms: u64,
-    ) -> Option<u32> {
+    ) -> Result<Option<u32>, ReadError> {
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
         let (operator_ms, current) = tokio::try_join!(
             self.fetch_operator_time(started_at, 0),
             self.fetch_proof(id, ProofTarget::from_acknowledgment(conflict)),
-        )
-        .ok()?;
+        )?;
         let started_at_ms =
             compute_start_time(operator_ms, conflict.block.record.timestamp_ms, elapsed_ms);
-        (self
-            .is_unchanged_since(&current, started_at_ms, max_lead_ms)
-            .await)
-            .then_some(current.receipt.version)
+        let is_unchanged = self.is_unchanged_since(&current, started_at_ms, max_lead_ms);
+        Ok(is_unchanged.await?.then_some(current.receipt.version))
     }
 
     /// Returns whether a proof shows that the version of `current` existed at block time `started_at_ms`.
@@ -235,7 +242,7 @@ impl Client {
         current: &ReceiptProof,
         started_at_ms: u64,
         max_lead_ms: u64,
-    ) -> bool {
+    ) -> Result<bool, ReadError> {
         let Receipt { id, version, .. } = current.receipt;
         // This proof needs no history, but misses a change in the period of `started_at_ms`.
         let earlier_period = Period(Period::from_timestamp(started_at_ms).0.saturating_sub(1));
@@ -249,17 +256,20 @@ impl Client {
             let page = self
                 .fetch_title_page(id, TitleQuery::default(), target)
                 .await;
-            page.is_ok_and(|(title, walk)| {
+            page.map(|(title, walk)| {
                 let entries = title.requests.iter().rev();
                 let times_ms =
                     Vec::from_iter(entries.map(|entry| entry.request.block.timestamp_ms));
                 precedes_call(&times_ms, walk.0.is_none(), started_at_ms, max_lead_ms)
             })
         };
-        tokio::select! {
-            true = check_earlier_proof => true,
-            true = check_title => true,
-            else => false,
+        match select(pin!(check_earlier_proof), pin!(check_title)).await {
+            Either::Left((true, _)) | Either::Right((Ok(true), _)) => Ok(true),
+            Either::Left((false, check_title)) => check_title.await,
+            Either::Right((result, check_earlier_proof)) => match check_earlier_proof.await {
+                true => Ok(true),
+                false => result,
+            },
         }
     }
 }

@@ -422,7 +422,12 @@ export class Client {
         startedAtMs,
         error.acknowledgment,
         endsPledge ? 0 : MAX_CLOCK_LEAD_MS,
-      ).catch(ignoreFailedRead);
+      ).catch((cause: unknown) => {
+        ignoreFailedRead(cause);
+        // The first request named an earlier version on purpose, so its conflict shows no change.
+        if (endsPledge)
+          throw new UnavailableError("no proof that the pledge preceded the call; repeat the call");
+      });
       if (version === undefined) throw error;
       return submitOperation(buildOperation({ id, version }));
     }
@@ -523,7 +528,7 @@ export class Client {
       ignoreFailedRead,
     );
     if (earlier?.receipt.version === version) return version;
-    const timesMs = await this.#documents.fetchChangeTimes(receipt, period);
+    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, maxLeadMs > 0);
     return isUnchangedSince(timesMs, unixMs, maxLeadMs) ? version : undefined;
   }
 

@@ -76,13 +76,11 @@ export class DeviceClock {
   }
 
   async #updateOffset(): Promise<void> {
-    const samples = new Map<string, number>();
     try {
-      const offsetMs = await this.#fetchAgreedOffset(samples);
+      const offsetMs = await this.#fetchAgreedOffset();
       this.offsetMs = isConfirmedBy(0, offsetMs) ? 0 : offsetMs;
     } catch {
-      // The last offset stays. A client that reaches few operators must not wait before each signature.
-      if (![...samples.values()].some((sampleMs) => isConfirmedBy(this.offsetMs, sampleMs))) return;
+      // The last offset holds, or else each signature would wait for another measurement.
     }
     this.#confirmedAtMs = this.getTimeMs();
     this.#originMs = this.#confirmedAtMs - getMonotonicMs();
@@ -92,7 +90,8 @@ export class DeviceClock {
     return Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms")) - this.getTimeMs();
   }
 
-  #fetchAgreedOffset(samples: Map<string, number>): Promise<number> {
+  #fetchAgreedOffset(): Promise<number> {
+    const samples = new Map<string, number>();
     const acceptResponse = (response: unknown, apiUrl: string) => {
       const offsets = [...samples.set(apiUrl, this.#takeSample(response)).values()];
       const isAgreed = (largest: number) =>

@@ -104,10 +104,14 @@ export class DocumentReader {
   }
 
   /** Returns the block times of the last requests of the title at `period`, oldest first. */
-  async fetchChangeTimes(receipt: bigint, period: bigint): Promise<bigint[]> {
+  async fetchChangeTimes(
+    receipt: bigint,
+    period: bigint,
+    needsPrevious: boolean,
+  ): Promise<bigint[]> {
     const { page, reached } = await this.#fetchTitlePage(receipt, { period });
     const entries = [...page.requests];
-    if (reached && entries.length === 1) {
+    if (needsPrevious && reached && entries.length === 1) {
       const end = {
         version: reached.version,
         height: (entries[0] as TitleEntry).request.block.height,

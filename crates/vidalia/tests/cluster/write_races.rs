@@ -222,3 +222,31 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
         commit_operation(&create_client(&registry), holder, id, build_transfer).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a release of a new pledge needs a title")]
+async fn release_pledge_of_the_current_period_without_a_history_index() {
+    let cluster = TestCluster::start_with(|cluster| {
+        for operator in (0..4).map(OperatorId) {
+            let layout = cluster.get_layout();
+            let mut config = layout.load_config(operator).unwrap();
+            config.queries.history_index_mib = Some(0);
+            config.save_file(&layout.get_config_file(operator)).unwrap();
+        }
+    })
+    .await;
+    let (client, key) = (cluster.create_client(), derive_test_account_key(BANK));
+    // A period can end between the two calls for one receipt.
+    for index in 10..20 {
+        let id = ReceiptId(index.into());
+        commit_operation(&client, AccountId(index), id, build_pledge).await;
+        match client.write_receipt(&key, BANK, id, build_release).await {
+            Err(error) if error.to_string().ends_with("repeat the call") => {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                commit_operation(&client, BANK, id, build_release).await;
+                panic!("known issue: a release of a new pledge needs a title");
+            }
+            result => assert_eq!(result.unwrap().result.outcome, Outcome::Committed),
+        }
+    }
+}

@@ -466,7 +466,7 @@ class Client:
         """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
         # Unlike the operators' time, this one includes a constant lead of the leader's clock.
         leader_ms = conflict.block.record.timestamp_ms - (get_monotonic_ms() - monotonic_ms)
-        with suppress(RefusedError, UnavailableError):
+        try:
             unix_ms = max(self._clock.fetch_operator_time(monotonic_ms), leader_ms)
             period = get_period(conflict.block.record.timestamp_ms)
             version = self.fetch_proof(receipt, period=period).receipt.version
@@ -474,9 +474,16 @@ class Client:
                 earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
                 if earlier.receipt.version == version:
                     return version
-            times_ms = self._documents.fetch_change_times(receipt, period)
+            times_ms = self._documents.fetch_change_times(
+                receipt, period, needs_previous=max_lead_ms > 0
+            )
             if is_unchanged_since(times_ms, unix_ms, max_lead_ms):
                 return version
+        except (RefusedError, UnavailableError) as error:
+            # A release first names an earlier version on purpose, so its conflict shows no change.
+            if max_lead_ms == 0:
+                message = "no proof that the pledge preceded the call; repeat the call"
+                raise UnavailableError(message) from error
         return None
 
     def _build_results(

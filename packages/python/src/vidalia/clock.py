@@ -5,6 +5,7 @@ It never lowers the period that a live read requires.
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from threading import Lock
 
 from vidalia.codec import U64_CODEC
@@ -75,21 +76,19 @@ class DeviceClock:
         )
 
     def _update_offset(self) -> None:
-        samples: dict[str, int] = {}
-        try:
-            offset_ms = self._fetch_agreed_offset(samples)
+        # After a failure the last offset holds, or else each signature would wait for another.
+        with suppress(RefusedError, UnavailableError):
+            offset_ms = self._fetch_agreed_offset()
             self.offset_ms = 0 if offset_ms in _CONFIRMING_LEAD_MS else offset_ms
-        except (RefusedError, UnavailableError):
-            # A client that reaches few operators must not wait before each signature.
-            if not any(item - self.offset_ms in _CONFIRMING_LEAD_MS for item in samples.values()):
-                return
         self._confirmed_at_ms = self.get_time_ms()
         self._origin_ms = self._confirmed_at_ms - get_monotonic_ms()
 
     def _take_sample(self, status: object) -> int:
         return U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms") - self.get_time_ms()
 
-    def _fetch_agreed_offset(self, samples: dict[str, int]) -> int:
+    def _fetch_agreed_offset(self) -> int:
+        samples: dict[str, int] = {}
+
         def accept_response(status: object, api_url: str) -> int:
             samples[api_url] = self._take_sample(status)
             for largest in samples.values():

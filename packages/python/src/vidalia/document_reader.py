@@ -99,11 +99,11 @@ class DocumentReader:
         requests = tuple(entry for entries in reversed(pages) for entry in entries)
         return check_title(replace(page, current=current, requests=requests))
 
-    def fetch_change_times(self, receipt: int, period: int) -> list[int]:
+    def fetch_change_times(self, receipt: int, period: int, *, needs_previous: bool) -> list[int]:
         """Returns the block times of the last requests of the title at `period`, oldest first."""
         page, reached = self._fetch_title_page(receipt, period)
         requests = page.requests
-        if reached and len(requests) == 1:
+        if needs_previous and reached and len(requests) == 1:
             height = requests[0].request.block.height
             earlier = self._fetch_title_page(reached.id, period, reached.version, height)[0]
             requests = earlier.requests + requests
