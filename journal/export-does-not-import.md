@@ -22,4 +22,5 @@ Found by a model that tested the clients.
 - **Fix:** A row whose `terms` do not state its quantity gets the field `exported_receipt_id`. The second import
   then stops, and one with both parts issues the rest.
 - **Test:** `distinguish_equal_parts_in_separate_files` in `crates/book/tests/files.rs`.
-- **Cost:** Rerunning a file with a part that an earlier release imported stops at that row instead of skipping it.
+- **Upgrade:** A model that tested the fix found that it stopped the rerun of an earlier release's import. A receipt
+  without the field now matches as before (`compare_exported_id_only_if_it_was_issued`).

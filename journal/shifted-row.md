@@ -24,3 +24,5 @@ Found by a model that tested the clerk's commands.
   required one follows. The documented order of columns, and that of an export, has the unit after the quantity.
 - **Gap:** A model that tested this fix shifted a row with a price in an ignored column. Such columns are now joined like a
   quantity: `refuse_row_that_an_ignored_column_shifts`.
+- **False refusal:** The same model saw a time of day absorb the next cell. It now does so only after a comma, which can
+  start a fraction of a second: `read_no_pledgee_as_part_of_a_time_of_day`.

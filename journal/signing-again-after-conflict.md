@@ -65,6 +65,10 @@ request before the pledge, which may be pruned; they no longer do. Without a tit
 says that the call must be repeated (`release_pledge_of_the_current_period_without_a_history_index`, expected to fail).
 Signing without the proof there would bring back the loss of a later pledge.
 
+These reads are not shared between calls. That model measured 44 s instead of 3.5 s for 10,000 concurrent `releaseReceipt`
+calls in JavaScript, and about 140 s for new pledges, of which up to 4,051 failed without effect. `submitOperations` with
+stated versions is unaffected. Sharing the proofs was not tried.
+
 ## Still open
 
 A leader whose clock is behind dates a pledge before a call that began earlier. With delayed reads, the client then

@@ -80,6 +80,10 @@ fn normalize_date(cell: &str) -> String {
     if let Some(time_start) = text
         .find(':')
         .and_then(|colon| text[..colon].rfind([' ', 't']))
+        && !cell
+            .rsplit(':')
+            .next()
+            .is_some_and(|end| end.contains([';', '\t']))
     {
         text.truncate(time_start);
     }

@@ -703,3 +703,12 @@ fn distinguish_equal_parts_in_separate_files() {
     assert_ne!(build_terms(10, 101), build_terms(10, 102));
     assert_eq!(build_terms(20, 100), build_terms(20, 200));
 }
+
+#[test]
+fn read_no_pledgee_as_part_of_a_time_of_day() {
+    let rows = "A,7,corn,2,5,t,2026-10-14 00:00:00,9\nB,7,corn,2,5,t,2026-10-14 00:00:00";
+    for delimiter in [";", "\t"] {
+        let text = format!("{HEADER}{rows}").replace(',', delimiter);
+        assert_eq!(get_entries(parse(&text))[0].pledgee, Some(AccountId(9)));
+    }
+}

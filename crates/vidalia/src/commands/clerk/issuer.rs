@@ -390,9 +390,23 @@ impl Issuer {
 /// Names the first field except `ignored_fields` in which the `issued` terms and the `new` ones
 /// differ. Terms that are no JSON object have no fields.
 fn describe_difference(issued: &[u8], new: &[u8], ignored_fields: &[&str]) -> Option<String> {
-    let [issued, new] = [issued, new].map(|terms| parse_terms(terms).unwrap_or_default());
+    let [issued, mut new] = [issued, new].map(|terms| parse_terms(terms).unwrap_or_default());
+    // Earlier releases issued the parts of an export without this field.
+    new.retain(|key, _| key != "exported_receipt_id" || issued.contains_key(key));
     let key = (new.keys().chain(issued.keys()))
         .find(|key| !ignored_fields.contains(&key.as_str()) && issued.get(*key) != new.get(*key))?;
     let [issued, new] = [&issued, &new].map(|fields| fields.get(key).map_or("", String::as_str));
     Some(format!("{} {issued:?}, here {new:?}", key.escape_debug()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compare_exported_id_only_if_it_was_issued() {
+        let new = br#"{"exported_receipt_id":"1"}"#;
+        assert_eq!(describe_difference(b"{}", new, &[]), None);
+        assert!(describe_difference(br#"{"exported_receipt_id":"2"}"#, new, &[]).is_some());
+    }
 }
