@@ -1,6 +1,6 @@
 //! A consortium that is founded and changed only through the `vidalia` binary.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Instant};
 
 use reqwest::Method;
 use rustix::process::Signal;
@@ -18,7 +18,7 @@ use vidalia_types::{
 
 use crate::{
     founding::initialize_operator,
-    harness::{Process, Workspace, send_request, wait_for_success, wait_until},
+    harness::{Process, TIMEOUT, Workspace, send_request, wait_for_success, wait_until},
 };
 
 /// Short enough that operators prune the history of earlier epochs and reseed their leaders.
@@ -156,8 +156,23 @@ impl Consortium {
         self.nodes.remove(&id).unwrap().stop_process(Signal::KILL);
     }
 
+    /// A proposal names the roster that its operator knows, and is refused if that is outdated.
+    fn wait_for_common_roster(&self, ids: [u16; 3]) {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let rosters = ids.map(|id| {
+                self.run_command(&format!("governance list --config {id}/config.toml"))["roster_id"].take()
+            });
+            if rosters.iter().all(|roster| *roster == rosters[0]) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{rosters:?}");
+        }
+    }
+
     /// Has the first of `approvers` propose `change` and the others approve it.
     pub fn approve_change(&self, approvers: [u16; 3], change: &str) {
+        self.wait_for_common_roster(approvers);
         let mut listed = self.run_command(&format!(
             "governance propose --config {}/config.toml {change}",
             approvers[0]
