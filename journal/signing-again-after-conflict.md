@@ -76,3 +76,10 @@ receives the same bytes at the same times as if that pledge had preceded the cal
 release must succeed. No rule of a call that names only a receipt serves both; refusing every pledge of the
 last seconds would break a release that follows its pledge. A caller that names the version has no such window.
 `keep_later_pledge_whose_block_is_dated_before_the_release` is expected to fail.
+
+The estimate of a call's start is early by the time that a response needs to reach the client's code. If that exceeds
+the age of the pledge, as in a burst, the pledge looks later than the call, and the caller gets a false `version_conflict`.
+`test_release_new_pledge_despite_delayed_responses` shows this in both packages with one call and a proxy that delays
+responses, and is expected to fail. It does not measure the duration of a burst. No fix was built: a later estimate would
+bring back the loss of a later pledge, and sharing the reads changes that rule's code in each client.
+Without the proxy's delay, both releases commit. One later run of the burst of 10,000 had no failure, and took 63 s.

@@ -8,10 +8,12 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+import httpx
 import pytest
 
 from byzantine_proxies import start_proxies
 from devnet import ACCOUNT_COUNT, RECEIPT_COUNT, Devnet, start_devnet
+from operator_proxy import start_proxy
 from programs import (
     PACKAGES_DIRECTORY,
     Application,
@@ -212,3 +214,25 @@ def test_audit_borrowing_base_from_byzantine_operators(
         list(executor.map(lambda run_task: run_task(), tasks))
     for name in [*applications, "command"]:
         audit_report(devnet, key, javascript, sold_at_ms, tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("language", "receipt", "bank"), [("javascript", 879, 68), ("python", 979, 69)]
+)
+def test_report_collateral_whose_title_is_pruned(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int, bank: int
+) -> None:
+    def refuse_titles(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if "/title" in path:
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        return http.post(path, content=body) if body else http.get(path)
+
+    application = applications[language]
+    output_directory = application.directory / "pruned-report"
+    registry_file = output_directory.with_suffix(".json")
+    devnet.run_as_account(79, "pledge", "--receipt", receipt, "--to", bank)
+    with start_proxy(devnet.read_registry(), refuse_titles) as registry:
+        registry_file.write_text(json.dumps(registry))
+        report = application.run_example("borrowing_base", registry_file, bank, output_directory)
+    assert (report["receipts_without_title"], len(report["totals"])) == ([receipt], 1)
+    assert [path.name for path in output_directory.iterdir()] == ["portfolio.json"]

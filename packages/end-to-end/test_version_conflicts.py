@@ -209,3 +209,36 @@ def test_keep_pledge_that_commits_during_first_read(
         assert release_receipt(*arguments) == "version_conflict"
         assert other.fetch_proof(receipt).receipt.pledgee == BANK
         assert release_receipt(*arguments) == "committed"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 878), ("python", 978)])
+def test_release_new_pledge_despite_delayed_responses(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    """The proxy gives one call the expired period and the delays that a burst gives many."""
+    borrower, key_text = read_key(devnet, 78), devnet.write_key_file(BANK).read_text()
+    delay_s, has_submitted = 0.0, False
+
+    def delay_response(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        nonlocal delay_s, has_submitted
+        # The delay exceeds the age of the pledge at the start of the call, at any CPU speed.
+        delay_s = delay_s or (get_unix_ms() - pledged_at_ms) / 1_000 + 0.5
+        has_submitted = has_submitted or bool(body)
+        if "/proof" in path and not has_submitted:
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        response = http.post(path, content=body) if body else http.get(path)
+        if body or (has_submitted and path == "/v1/status"):
+            time.sleep(delay_s)
+        return response
+
+    with (
+        Client(devnet.registry_file.read_bytes()) as client,
+        start_proxy(devnet.read_registry(), delay_response) as registry,
+    ):
+        pledged_at_ms = client.pledge_receipt(borrower, receipt, BANK).block.record.timestamp_ms
+        outcome = release_receipt(applications[language], language, registry, key_text, receipt)
+        if outcome == "version_conflict":
+            assert client.fetch_proof(receipt, pledgee=BANK).receipt.version == 1
+            pytest.fail(f"known issue: version_conflict for the unchanged receipt {receipt}")
+    assert outcome == "committed"

@@ -5,6 +5,7 @@ import { argv } from "node:process";
 
 import {
   Client,
+  RefusedError,
   formatJson,
   getCommodityName,
   listCollateral,
@@ -17,11 +18,24 @@ const client = new Client(await readFile(registryFile));
 const portfolio = await client.fetchPortfolio(parseAccountId(account));
 await writeFile(`${outputDirectory}/portfolio.json`, formatJson(portfolio));
 const totals = {};
+const receiptsWithoutTitle = [];
 for (const { receipt } of listCollateral(portfolio)) {
   const key = `${getCommodityName(receipt.commodity)} ${receipt.unit}`;
   totals[key] = (totals[key] ?? 0n) + receipt.quantity;
   const { period } = await client.fetchCheckpoint();
-  const title = await client.fetchTitle(receipt.id, { period });
-  await writeFile(`${outputDirectory}/title-${receipt.id}.json`, formatJson(title.proof));
+  try {
+    const title = await client.fetchTitle(receipt.id, { period });
+    await writeFile(`${outputDirectory}/title-${receipt.id}.json`, formatJson(title.proof));
+  } catch (error) {
+    // Operators that prune their history have no title of an older receipt.
+    if (!(error instanceof RefusedError && error.code === "period_expired")) throw error;
+    receiptsWithoutTitle.push(receipt.id);
+  }
 }
-console.log(formatJson({ period: portfolio.receipts.checkpoint.period, totals }));
+console.log(
+  formatJson({
+    period: portfolio.receipts.checkpoint.period,
+    totals,
+    receipts_without_title: receiptsWithoutTitle,
+  }),
+);

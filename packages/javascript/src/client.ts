@@ -140,6 +140,11 @@ export class Client {
     this.#registryId = this.registry.registry_id;
   }
 
+  /** Returns the lag of the device's clock behind an honest operator's, or 0 if none is confirmed. */
+  fetchClockLagMs(): Promise<number> {
+    return this.#reader.fetchClockLagMs();
+  }
+
   /** Returns a verified checkpoint: that of `freshness.period`, or else one of the last seconds. */
   async fetchCheckpoint(freshness: Freshness = {}): Promise<Checkpoint> {
     const unchecked: unknown = freshness;

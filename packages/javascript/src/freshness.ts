@@ -42,7 +42,7 @@ export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needs
 
 interface Read<T> extends Pick<
   Exchange<T>,
-  "path" | "traffic" | "buildBody" | "needsOptionalData"
+  "path" | "timeoutMs" | "traffic" | "buildBody" | "needsOptionalData"
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
@@ -87,6 +87,10 @@ export class FreshReader {
     this.#knownPeriod = getMaximum(this.#knownPeriod, period);
   }
 
+  fetchClockLagMs(): Promise<number> {
+    return this.#floor.checkLead();
+  }
+
   async readCheckpoint<T>({ period }: Freshness, verifyResponse: VerifyResponse<T>): Promise<T> {
     const isExact = period !== undefined;
     const minPeriod = isExact
@@ -127,8 +131,12 @@ export class FreshReader {
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
     const path = isCurrent ? buildPath : fixedPath;
+    const { timeoutMs } = this.#pool;
+    const remainingMs = timeoutMs - Math.floor(performance.now() - startedAtMs);
     return this.#runRead({
       ...call,
+      // One reachable operator must suffice, although the measurements then take their full time.
+      timeoutMs: Math.max(remainingMs, Math.min(timeoutMs, MAX_LIVE_READ_MS)),
       traffic: "proof",
       path,
       minPeriod,

@@ -7,11 +7,19 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from vidalia import Client, format_json, get_commodity_name, list_collateral, parse_account_id
+from vidalia import (
+    Client,
+    RefusedError,
+    format_json,
+    get_commodity_name,
+    list_collateral,
+    parse_account_id,
+)
 
 registry_file, account, output_directory = sys.argv[1:]
 Path(output_directory).mkdir(exist_ok=True)
 totals: Counter[str] = Counter()
+receipts_without_title: list[int] = []
 with Client(Path(registry_file).read_bytes()) as client:
     portfolio = client.fetch_portfolio(parse_account_id(account))
     period = portfolio.receipts.checkpoint.period
@@ -19,6 +27,17 @@ with Client(Path(registry_file).read_bytes()) as client:
     for holding in list_collateral(portfolio):
         receipt = holding.receipt
         totals[f"{get_commodity_name(receipt.commodity)} {receipt.unit}"] += receipt.quantity
-        title = client.fetch_title(receipt.id, period=client.fetch_checkpoint().period)
+        try:
+            title = client.fetch_title(receipt.id, period=client.fetch_checkpoint().period)
+        except RefusedError as error:
+            # Operators that prune their history have no title of an older receipt.
+            if error.code != "period_expired":
+                raise
+            receipts_without_title.append(receipt.id)
+            continue
         Path(output_directory, f"title-{receipt.id}.json").write_text(format_json(title.proof))
-print(format_json({"period": period, "totals": totals}))
+print(
+    format_json(
+        {"period": period, "totals": totals, "receipts_without_title": receipts_without_title}
+    )
+)

@@ -13,7 +13,7 @@ import {
 } from "vidalia-client";
 
 import type { ProvedReceipt, ProvedSite } from "./descriptions.js";
-import { getCurrentAgeMs, recordLivePeriod } from "./time.js";
+import { getCurrentAgeMs, recordLivePeriod, updateTimeFloor } from "./time.js";
 import type { Question } from "./verdict.js";
 import {
   type View,
@@ -193,7 +193,7 @@ async function checkReceipt(
   };
 }
 
-export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+async function checkSubject(client: Client, query: Query, file?: ProofFile): Promise<View> {
   if (query.subject === "receipt") return checkReceipt(client, query, file);
   if (query.subject === "request") {
     return buildRequestView(
@@ -211,4 +211,12 @@ export async function checkProof(client: Client, query: Query, file?: ProofFile)
     : await client.fetchPortfolio(query.owner, { period });
   recordIfLive(proof.receipts, period, file);
   return buildPortfolioView(proof, query);
+}
+
+export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  // The verdict of a request does not depend on its age.
+  const measurement = query.subject === "request" ? undefined : updateTimeFloor(client);
+  const view = await checkSubject(client, query, file);
+  await measurement;
+  return view;
 }

@@ -1,6 +1,6 @@
 /** The current time. A slow clock of the device cannot make an old proof look current. */
 
-import { getAgeMs } from "vidalia-client";
+import { type Client, getAgeMs } from "vidalia-client";
 
 import { getPeriodEnd } from "./descriptions.js";
 
@@ -9,6 +9,16 @@ let newestPeriod = -1n;
 let monotonicOffsetMs = -Infinity;
 /** The same minus `Date.now()`, which also advances while the device sleeps. */
 let wallOffsetMs = 0;
+/** The operators' time minus `Date.now()` and minus `performance.now()`, if the clock is slow. */
+let floorOffsets: { wallMs: number; monotonicMs: number } | undefined;
+
+/** Measures the time floor, because one server can hide the newest checkpoints. */
+export async function updateTimeFloor(client: Client): Promise<void> {
+  const originMs = Date.now() - performance.now();
+  floorOffsets = undefined; // The clock may have been corrected since the last measurement.
+  const lagMs = await client.fetchClockLagMs();
+  if (lagMs > 0) floorOffsets = { wallMs: lagMs, monotonicMs: originMs + lagMs };
+}
 
 /** Records that the verified `period` of a live read has ended. */
 export function recordLivePeriod(period: bigint): void {
@@ -19,9 +29,16 @@ export function recordLivePeriod(period: bigint): void {
   wallOffsetMs = Math.max(0, endMs - Date.now());
 }
 
-/** Returns the device's Unix time, or the later one that verified checkpoints imply. */
+/** Returns the device's Unix time, or the later one that checkpoints or the time floor imply. */
 export function getCurrentTimeMs(): number {
-  return Math.floor(Math.max(Date.now() + wallOffsetMs, performance.now() + monotonicOffsetMs));
+  return Math.floor(
+    Math.max(
+      Date.now() + wallOffsetMs,
+      performance.now() + monotonicOffsetMs,
+      Date.now() + (floorOffsets?.wallMs ?? 0),
+      performance.now() + (floorOffsets?.monotonicMs ?? -Infinity),
+    ),
+  );
 }
 
 export function getCurrentAgeMs(period: bigint): number {

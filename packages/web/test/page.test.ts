@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { reportTime } from "../../javascript/test/mock-client.js";
 import { routeByPath } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
 import { PHONE, fillForm, readResult } from "./browser.js";
 import {
   HONEST_ROUTES,
+  NOW_MS,
   PROOF,
   listOperators,
   openPage,
@@ -69,6 +71,15 @@ test("never present a retired receipt or an audit as current", async (context) =
   assert.deepEqual([old.tone, await page.locator("#check-now").isVisible()], ["warning", true]);
   const audit = await verifyFile(page, PROOF, { receipt: "2", period: "900000000" });
   assert.deepEqual([audit.tone, audit.Age], ["warning", "3 days"]);
+});
+
+test("report the age of an old proof although a mirror lags as much as the clock", async (context) => {
+  const { page } = await openPage(context, {
+    behaviors: listOperators(reportTime(NOW_MS + 3.25 * 86_400_000)),
+    mirrors: [routeByPath(HONEST_ROUTES)],
+  });
+  const { tone, Age } = await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" });
+  assert.deepEqual([tone, Age], ["warning", "3 days"]);
 });
 
 test("show the markup in a dropped proof as text, within the screen", async (context) => {

@@ -49,10 +49,14 @@ export async function openPage(
   {
     isPinned = true,
     deviceMs = NOW_MS,
+    mirrors = [] as Behavior[],
     behaviors = [...listOperators(HONEST_ROUTES).slice(0, 3), refuseWith("not_ready")],
   } = {},
 ) {
-  const registry = await startOperators(context, behaviors);
+  const registry = {
+    ...(await startOperators(context, behaviors)),
+    mirrors: (await startOperators(context, mirrors)).operators,
+  };
   const html = await (isPinned
     ? buildPage(JSON.stringify(registry), "Prairie </script> Registry")
     : buildPage());

@@ -121,6 +121,7 @@ class FreshReader:
             min_period,
             after is None,
             lead_ms,
+            time.monotonic() - started_at,
         )
 
     def _get_later_time_ms(self) -> int:
@@ -162,6 +163,7 @@ class FreshReader:
         min_period: int,
         is_current: bool = False,
         lead_ms: int = 0,
+        measurement_s: float = 0,
     ) -> T:
         def accept_response(response: object, _: str) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
@@ -183,14 +185,17 @@ class FreshReader:
             prefers_mirrors=route.allows_mirrors and not is_current,
             ready_in_s=self._get_remaining_s(min_period, lead_ms),
         )
-        value, period = self._run_live_exchange(exchange)
+        value, period = self._run_live_exchange(exchange, measurement_s)
         offset_ms = max(self._clock.check_offset(), lead_ms) if self._is_future(period) else 0
         check_period(period, None, self._clock.get_time_ms() + offset_ms)
         self.record_period(period)
         return value
 
-    def _run_live_exchange(self, exchange: Exchange[T]) -> T:
-        """If the clock is fast, names its offset once the wait is known to exceed the timeout."""
+    def _run_live_exchange(self, exchange: Exchange[T], measurement_s: float) -> T:
+        """If the clock is fast, names its offset once the wait is known to exceed the timeout.
+
+        `measurement_s` is the part of the timeout that clock measurements have used.
+        """
         timeout_s = self._pool.timeout_s
         try:
             try:
@@ -198,10 +203,12 @@ class FreshReader:
                     replace(exchange, timeout_s=min(timeout_s, MAX_LIVE_READ_S))
                 )
             except UnavailableError:
+                started_at = time.monotonic()
                 lead_s = -self._clock.check_offset() / 1_000
-                if timeout_s <= max(lead_s, MAX_LIVE_READ_S):
+                measurement_s += time.monotonic() - started_at
+                remaining_s = timeout_s - MAX_LIVE_READ_S - measurement_s
+                if timeout_s <= lead_s or remaining_s <= 0:
                     raise
-            remaining_s = timeout_s - MAX_LIVE_READ_S
             return self._pool.run_exchange(replace(exchange, ready_in_s=0, timeout_s=remaining_s))
         except UnavailableError as error:
             offset_ms = self._clock.offset_ms
