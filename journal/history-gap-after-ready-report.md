@@ -27,3 +27,7 @@ Their claims stop counting after 60 s without any executed block: a member that 
 so waiting for ever could halt the recipient. A gap thus needs at most `f` holders, or peers that send a whole snapshot and no block.
 
 `keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports` lacked the heights 75 to 403 without this change.
+
+**Open.** `keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute` and
+`keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks` are expected failures. The second replaces the claims of three of four
+members with denials instead of pruning their logs.

@@ -18,3 +18,5 @@ catches up.
 **Test.** `finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived` in crates/sync/tests/sync/rebuild.rs was an
 expected failure before. `serve_one_removed_snapshot_while_it_is_read_and_space_is_free` checks the bounds. Neither runs real
 processes.
+
+**Open.** `finish_slow_rebuild_while_another_client_reads_an_older_snapshot` is an expected failure.

@@ -17,3 +17,6 @@ hour still has the old effect.
 
 **Test.** `report_throttled_object_as_unavailable_and_missing_one_as_corrupt` in
 crates/node/src/archive/store/tests.rs fails without the fix.
+
+**Open.** `keep_claiming_blocks_of_a_bucket_that_throttles_for_over_an_hour` is an expected failure. It backdates the
+failures of one object, and shows the gap in the log of one operator; it runs no switch.

@@ -91,7 +91,8 @@ mod tests {
         let (pool, stall) = (ReadPool::start(1).unwrap(), Arc::new(()));
         let (release, released) = std::sync::mpsc::channel::<()>();
         let read = pool.run_timed_read(move || released.recv(), || stall.clone());
-        assert_eq!(read.await.unwrap_err().0.code, ErrorCode::NotReady);
+        let result = (timeout(2 * READ_TIMEOUT, read).await).expect("the read has no timeout");
+        assert_eq!(result.unwrap_err().0.code, ErrorCode::NotReady);
         assert_eq!(Arc::strong_count(&stall), 2);
         drop(release);
         drop(

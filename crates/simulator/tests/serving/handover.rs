@@ -1,8 +1,12 @@
 //! The replacement of all members while the next committee is unreachable.
 
+use std::ops::Range;
+
 use vidalia_consensus::Body;
 use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Delivery, Envelope};
+use vidalia_sync::{BlockHolders, Message as SyncMessage};
+use vidalia_types::Height;
 
 use crate::*;
 
@@ -89,16 +93,45 @@ fn report_pending_handover_until_next_committee_has_the_final_block() -> Result<
 
 #[test]
 fn keep_history_of_newcomers_that_fall_behind_after_their_reports() -> Result<(), Violation> {
-    check_history_after_partition(0)
+    assert_eq!(list_gaps_after_partition(0, MEMBER_COUNT)?, []);
+    Ok(())
 }
 
 #[test]
 fn keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports() -> Result<(), Violation> {
-    check_history_after_partition(30_000)
+    assert_eq!(list_gaps_after_partition(30_000, MEMBER_COUNT)?, []);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a snapshot skips blocks after a long stall")]
+fn keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute() {
+    let gaps = list_gaps_after_partition(90_000, MEMBER_COUNT).unwrap();
+    assert_eq!(
+        gaps,
+        [],
+        "known issue: a snapshot skips blocks after a long stall"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a snapshot skips blocks that only f members claim")]
+fn keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks() {
+    let gaps = list_gaps_after_partition(30_000, 1).unwrap();
+    assert_eq!(
+        gaps,
+        [],
+        "known issue: a snapshot skips blocks that only f members claim"
+    );
 }
 
 /// Separates the newcomers from the members, and then drops catch-up messages for `stall_ms`.
-fn check_history_after_partition(stall_ms: u64) -> Result<(), Violation> {
+/// Meanwhile only `holder_count` members claim to store the blocks. Returns the heights
+/// that each newcomer lacks after the switch.
+fn list_gaps_after_partition(
+    stall_ms: u64,
+    holder_count: u16,
+) -> Result<Vec<(OperatorId, Range<Height>)>, Violation> {
     let scenario = build_idle_scenario(0, MEMBER_COUNT);
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
         genesis.parameters.switch_deadline_ms = 6_000;
@@ -110,8 +143,17 @@ fn check_history_after_partition(stall_ms: u64) -> Result<(), Violation> {
         false => Delivery::Deliver,
     });
     cluster.run_for(30_000)?;
-    cluster.set_filter(|envelope| match envelope.message {
+    cluster.set_filter(move |envelope| match envelope.message {
         Message::CatchUp(_) => Delivery::Drop,
+        Message::Sync(SyncMessage::Response {
+            item: BlockHolders::ITEM,
+            ..
+        }) if (holder_count..MEMBER_COUNT).contains(&envelope.from.0) => {
+            Delivery::Replace(Box::new(Message::Sync(SyncMessage::Response {
+                item: BlockHolders::ITEM,
+                bytes: None,
+            })))
+        }
         _ => Delivery::Deliver,
     });
     cluster.run_for(stall_ms)?;
@@ -123,11 +165,12 @@ fn check_history_after_partition(stall_ms: u64) -> Result<(), Violation> {
     cluster.run_until(30_000, |cluster| cluster.has_switched(OBSERVER))?;
     cluster.run_until_checkpoint(&newcomers, 30_000)?;
     cluster.run_for(10_000)?;
+    let mut gaps = Vec::new();
     for newcomer in newcomers {
         let log = cluster.get_frontend(newcomer).unwrap().get_log();
-        assert_eq!(log.list_gaps(), [], "operator {newcomer}");
+        gaps.extend(log.list_gaps().into_iter().map(|gap| (newcomer, gap)));
     }
-    Ok(())
+    Ok(gaps)
 }
 
 /// Stops the newcomers after their reports, and runs until the switch is ready.

@@ -1,6 +1,6 @@
 //! Rebuilds of empty, old and corrupt disks.
 
-use vidalia_ledger::{Ledger, discard_snapshots, read_manifests};
+use vidalia_ledger::{Ledger, Section, discard_snapshots, read_manifests};
 use vidalia_storage::{FileSystem, SEGMENT_TERMS, write_terms_segment};
 use vidalia_sync::*;
 use vidalia_types::*;
@@ -287,7 +287,29 @@ fn replace_diverged_terms_without_blaming_peers() {
 
 #[test]
 fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
+    assert!(run_slow_rebuild(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: another client occupies the retained snapshot")]
+fn finish_slow_rebuild_while_another_client_reads_an_older_snapshot() {
+    assert!(
+        run_slow_rebuild(true),
+        "known issue: another client occupies the retained snapshot"
+    );
+}
+
+/// Returns whether a rebuild finishes although each snapshot is replaced before it has arrived. If
+/// `has_second_client`, another operator requests the offers and an older chunk every 2 s.
+fn run_slow_rebuild(has_second_client: bool) -> bool {
     let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
+    let old_ids = read_manifests(&source.disk.context).unwrap()[0].list_chunks();
+    let old_id = (old_ids
+        .into_iter()
+        .find(|id| id.section == Section::Receipts))
+    .unwrap();
+    source.change_every_chunk();
+    source.write_snapshot();
     let mut network = Network::new(&source, &[], 0);
     let mut client = network.start_client(&disk, None, 0);
     network.run_until(&mut client, is_in_phase(SyncPhase::Snapshot));
@@ -295,10 +317,19 @@ fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
     (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Stall);
     (network.servers).insert(OperatorId(1), (create_server(&source, 250_000), Honest));
     for _ in 0..40 {
+        if has_second_client {
+            // These requests bypass the queue, so they take no bandwidth from `client`.
+            let (server, _) = network.servers.get_mut(&OperatorId(1)).unwrap();
+            for request in [Message::ListOffers, Message::Request(Item::Chunk(old_id))] {
+                server
+                    .sync
+                    .build_job(network.now.monotonic_ms, request)
+                    .run();
+            }
+        }
         source.change_every_chunk();
         source.write_snapshot();
         network.run_for(&mut client, 2_000);
     }
-    assert!(network.is_finished);
-    assert!(Ledger::load(&disk.context).unwrap().is_some());
+    network.is_finished && Ledger::load(&disk.context).unwrap().is_some()
 }

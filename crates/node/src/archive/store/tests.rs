@@ -1,8 +1,11 @@
 use std::thread;
 
 use axum::{Router, http::StatusCode, routing::get};
+use vidalia_storage::MemoryArchive;
+use vidalia_types::Height;
 
 use super::*;
+use crate::log_fixtures::Disks;
 
 /// Returns an archive in a mock bucket that answers with `status` for all objects but the marker.
 fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
@@ -46,6 +49,38 @@ fn report_throttled_object_as_unavailable_and_missing_one_as_corrupt() {
         assert_eq!(error.is_corruption(), is_corrupt, "{error}");
         archive.check_marker().unwrap();
     }
+}
+
+/// Newcomers require only the blocks that some member claims, and a member claims none in a gap.
+#[test]
+#[should_panic(expected = "known issue: an hour of throttling turns archived blocks into a gap")]
+fn keep_claiming_blocks_of_a_bucket_that_throttles_for_over_an_hour() {
+    let (disks, store) = (Disks::default(), Arc::<MemoryArchive>::default());
+    let maintenance = disks.write_rounds(40).get_maintenance();
+    maintenance.set_archive_store(store.clone());
+    maintenance.move_below(Height(38)).unwrap();
+    maintenance.archive_oldest_segment().unwrap().unwrap();
+
+    let bucket = Arc::new(open_mock_bucket(StatusCode::SERVICE_UNAVAILABLE));
+    let (log, _) = disks.open_log().unwrap();
+    log.get_maintenance().set_archive_store(bucket.clone());
+    let reader = log.get_reader();
+    reader.read_batches(Height(1)).unwrap_err();
+    assert_eq!(reader.list_gaps(), []);
+
+    // Replaces the recorded failure with one in each of the last 61 minutes.
+    let (key, _) = store.lock_state().objects.pop_first().unwrap();
+    let (mut failures, now) = (ObjectFailures::default(), Instant::now());
+    for age_minutes in (0..=61).rev() {
+        failures.record_failure(now - Duration::from_secs(60 * age_minutes), &key);
+    }
+    *bucket.object_failures.lock() = failures;
+    reader.read_batches(Height(1)).unwrap_err();
+    assert_eq!(
+        reader.list_gaps(),
+        [],
+        "known issue: an hour of throttling turns archived blocks into a gap"
+    );
 }
 
 #[test]
