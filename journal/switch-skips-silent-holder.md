@@ -22,8 +22,8 @@ A model that tested the operator's tools replaced the only holder while its arch
 after the holder timeout, and then `status` succeeded at all members, so the README's advice led to deleting the last copy.
 
 A newcomer can delay a switch by `switch_deadline_ms` in any case, so for that time it now reports only with a complete history.
-That replaces the rule that full pages postponed its deadline. If at most `f` reachable members keep the whole history, replacing
-a dead member now takes that hour. `wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer` fails without the change.
+That replaces the rule that full pages postponed its deadline. If no reachable member has some blocks, replacing
+a dead member now [takes that hour](dead-member-delays-own-replacement.md). `wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer` fails without the change.
 
 ## Why the rest stays open
 

@@ -11,7 +11,7 @@ original was removed, at the only operator that kept the history.
 because every operator has them.
 
 **Cost.** A segment with a bad sector stays where it is, and `doctor` reports its failed upload until it is removed.
-An unreadable manifest file fails the start that would move it.
+The change caused [two](unreadable-segment-crashes-shard-creation.md) [regressions](unreadable-manifest-prevents-start.md).
 
 **Test.** `neither_move_nor_archive_segment_while_a_sector_is_unreadable` in crates/storage/tests/log_archive.rs
 fails without the fix.

@@ -192,3 +192,29 @@ fn maintain_index(index: &HistoryIndex) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::RegistryId;
+
+    use super::*;
+    use crate::log_fixtures::Disks;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a history query has no timeout")]
+    async fn fail_history_query_that_waits_for_a_hung_disk() {
+        let disks = Disks::default();
+        let log = disks.write_rounds(4).get_reader();
+        let frontend = Frontend::new(RegistryId([0; 32]), log, [0; 32]);
+        let service =
+            HistoryService::start(frontend, Arc::new(disks.bulk), &QueriesConfig::default())
+                .unwrap();
+        let is_released = Arc::new(OnceLock::new());
+        let receiver = is_released.clone();
+        let query = service.run_query(move || Ok(*receiver.wait()));
+        let result = tokio::time::timeout(Duration::from_secs(600), query).await;
+        is_released.set(true).unwrap();
+        let response = result.expect("known issue: a history query has no timeout");
+        assert_eq!(response.unwrap_err().0.code, ErrorCode::NotReady);
+    }
+}

@@ -97,7 +97,8 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    pub(crate) fn new(registry_id: RegistryId, log: LogReader, secret_seed: [u8; 32]) -> Self {
+    /// Returns a frontend to which no core has published yet.
+    pub fn new(registry_id: RegistryId, log: LogReader, secret_seed: [u8; 32]) -> Self {
         Self {
             published: Arc::default(),
             has_corruption: Arc::default(),

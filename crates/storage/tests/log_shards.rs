@@ -152,3 +152,23 @@ fn keep_sharded_history_when_bulk_directory_is_set_later() {
         check_whole_history(&open_split_log().unwrap().0);
     }
 }
+
+#[test]
+fn create_shard_without_segment_that_stays_in_the_data_directory() {
+    let disks = Disks {
+        data: write_segments().copy_files(),
+        ..Disks::default()
+    };
+    let (name, _) = list_segments(&disks, ".sealed").remove(0);
+    let file = disks.data.open_writable_file(&name).unwrap().unwrap();
+    let (bytes, (log, _)) = (file.read_all().unwrap(), disks.open_log().unwrap());
+    disks.data.make_sector_unreadable(&name, 600);
+    log.get_maintenance().move_below(END).unwrap();
+    assert!(disks.bulk.open_file(MANIFEST_NAME).unwrap().is_some());
+    assert_eq!(list_segments(&disks, ".sealed").len(), 1);
+
+    file.write_at(0, &bytes).unwrap();
+    log.get_maintenance().move_below(END).unwrap();
+    assert_eq!(list_segments(&disks, ".sealed"), []);
+    check_whole_history(&disks.open_log().unwrap().0);
+}

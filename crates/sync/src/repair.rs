@@ -44,7 +44,11 @@ pub struct RepairClient {
     scrubber: Scrubber,
     /// The time of the first step of the backfill.
     backfill_start_ms: Option<u64>,
-    /// Set at a newcomer for `switch_deadline_ms`, by which it may delay the switch in any case.
+    /// The time of the last step at which the blocks were incomplete.
+    last_incomplete_ms: u64,
+    /// Set at a newcomer for `switch_deadline_ms`, by which it may delay the switch in any case. It
+    /// ends one holder timeout after `last_incomplete_ms`, because a period that was never signed
+    /// can remain a gap while any member is silent.
     needs_complete_history: bool,
     /// `None` until there is a group key.
     sources: Option<Sources>,
@@ -106,6 +110,7 @@ impl RepairClient {
             terms_repair: TermsRepair::Idle,
             sources: None,
             backfill_start_ms: None,
+            last_incomplete_ms: 0,
             needs_complete_history: false,
         }
     }
@@ -256,9 +261,13 @@ impl RepairClient {
             && self.log.get_last_height() >= self.snapshot_height
         {
             let start_ms = *self.backfill_start_ms.get_or_insert(now.monotonic_ms);
-            self.needs_complete_history = sources.committee.find_index(self.operator).is_none()
-                && now.monotonic_ms - start_ms < sources.switch_deadline_ms;
             let context = &mut sources.build_context(now, &mut self.worker);
+            if !self.blocks.is_complete() {
+                self.last_incomplete_ms = now.monotonic_ms;
+            }
+            self.needs_complete_history = sources.committee.find_index(self.operator).is_none()
+                && now.monotonic_ms - start_ms < sources.switch_deadline_ms
+                && now.monotonic_ms - self.last_incomplete_ms < context.get_holder_timeout_ms();
             self.blocks.advance_step(context);
             if !self.is_pruning {
                 self.checkpoints.advance_step(context);

@@ -3,6 +3,8 @@
 //! Each has a manifest file, so its segments are neither listed at the start nor kept in memory.
 //! That file is durable before the first segment moves in, and until the last has moved out.
 
+use std::collections::BTreeSet;
+
 use vidalia_types::Height;
 
 use super::{
@@ -15,8 +17,8 @@ use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
 
 /// The caller of each method holds the `maintenance` lock.
 impl Shared {
-    /// Moves the oldest segments to a new shard if those below `height` fill one. They must be in
-    /// the bulk directory. A shard with a corrupt manifest file is removed first, and so rebuilt.
+    /// Moves the oldest segments to a new shard if those below `height` fill one. Only those in the
+    /// bulk directory count. A shard with a corrupt manifest file is removed first, and so rebuilt.
     pub(super) fn create_shard(&self, height: Height) -> StorageResult<()> {
         let catalog = self.catalog.read();
         let corrupt = (catalog.iterate_shards()).filter(|(_, keys)| keys.last_number.is_none());
@@ -25,8 +27,13 @@ impl Shared {
         drop(catalog);
         (corrupt_numbers.into_iter()).try_for_each(|number| self.remove_shard(number))?;
 
+        // A segment with an unreadable sector stays in the data directory.
+        let file_names = self.bulk.list_files()?;
+        let bulk_names =
+            BTreeSet::from_iter(file_names.iter().filter_map(|name| SealedName::parse(name)));
         let catalog = self.catalog.read();
         let copies = (catalog.iterate_local_below(height))
+            .filter(|name| bulk_names.contains(name))
             .map(SegmentCopy::from_local)
             .filter(|copy| !catalog.corrupt.contains(copy));
         let copies = Vec::from_iter(copies.take(MAX_MANIFEST_ENTRIES));

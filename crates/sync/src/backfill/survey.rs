@@ -21,7 +21,7 @@ pub(crate) struct Context<'a> {
 
 impl Context<'_> {
     /// Returns the time that a single honest holder needs to be found and to send a page.
-    pub(super) fn get_holder_timeout_ms(&self) -> u64 {
+    pub(crate) fn get_holder_timeout_ms(&self) -> u64 {
         HOLDER_TIMEOUT_MS + self.committee.get_fault_limit() as u64 * HOLDER_TIMEOUT_PER_FAULT_MS
     }
 }

@@ -101,20 +101,47 @@ fn wait_for_sole_holder_that_restarts_within_the_holder_timeout() {
     assert_eq!(log.list_gaps(), []);
 }
 
-#[test]
-fn wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer() {
+/// Returns the client and the log of a newcomer that lacks the first 100 heights.
+fn start_newcomer() -> (RepairClient, LogReader) {
     let (disk, log) = copy_source_disk(&SOURCE, |height, _| height > 100);
     let (ledger, _) = start_client(&disk, log.clone());
     let (context, scheme) = (disk.context.clone(), Arc::new(vidalia_crypto::Bls));
     let (newcomer, reader) = (OperatorId(100), ledger.get_reader());
-    let mut client = RepairClient::new(context, scheme, newcomer, &reader, log, false, [0; 32]);
+    let mut client = RepairClient::new(
+        context,
+        scheme,
+        newcomer,
+        &reader,
+        log.clone(),
+        false,
+        [0; 32],
+    );
     client.set_governance(&ledger.get_governance());
+    (client, log)
+}
+
+#[test]
+fn wait_one_holder_timeout_for_offline_member_as_a_newcomer_with_all_blocks() {
+    let (mut client, log) = start_newcomer();
+    let mut behaviors = [Deny; 9];
+    (behaviors[0], behaviors[1]) = (Offline, Honest);
+    let mut network = Network::new(&SOURCE, &behaviors, 0);
+    network.run_until(&mut client, |_, _| log.list_gaps().is_empty());
+    network.run_for(&mut client, 30_000);
+    assert!(!client.has_required_history());
+    network.run_for(&mut client, 30_000);
+    assert!(client.has_required_history());
+}
+
+#[test]
+fn wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer() {
+    let (mut client, _) = start_newcomer();
     let mut behaviors = [Deny; 9];
     behaviors[0] = Offline;
     let mut network = Network::new(&SOURCE, &behaviors, 0);
     network.run_for(&mut client, 120_000);
     assert!(!client.has_required_history());
-    let parameters = ledger.get_governance().get_rules().parameters;
+    let parameters = SOURCE.ledger.get_governance().get_rules().parameters;
     network.now.monotonic_ms = parameters.switch_deadline_ms;
     network.run_for(&mut client, 10_000);
     assert!(client.has_required_history() && !client.is_history_complete());
