@@ -129,6 +129,53 @@ mod tests {
     use super::*;
     use crate::log_fixtures::*;
 
+    /// Prunes `disks` for a snapshot at the height 150, in period 7.
+    fn prune_full_disk(disks: &Disks) {
+        let context = LedgerContext {
+            genesis: Arc::new(vidalia_governance::testing::derive_genesis(4)),
+            data: Arc::new(disks.data.clone()),
+            bulk: Arc::new(disks.bulk.clone()),
+        };
+        let summary = StateSummary {
+            registry_id: REGISTRY_ID,
+            height: Height(150),
+            timestamp_ms: Period(7).get_end_ms() - 1,
+            ..vidalia_ledger::compute_genesis_summary(&context.genesis).unwrap()
+        };
+        disks.data.set_capacity(Some(disks.data.get_used_bytes()));
+        let segments =
+            LogMaintenance::open(context.data.clone(), context.bulk.clone(), summary.height);
+        prune_signed_segments(&context, &segments.unwrap(), &summary).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an unfinished backfill prevents pruning")]
+    fn prune_full_disk_during_a_backfill() {
+        let disks = Disks::default();
+        // An operator that prunes backfills no checkpoints, so the heights from 100 on have none.
+        let mut records = Vec::from_iter((1..=60).flat_map(build_round));
+        records.retain(|record| !matches!(record, Record::Checkpoint(_)));
+        records.extend((0..3).map(build_checkpoint).map(Record::Checkpoint));
+        let (mut log, _) = disks.open_log().unwrap();
+        log.append(&records, true).unwrap();
+        let backfilled = (100..=200).flat_map(|height| {
+            [
+                build_commit(height),
+                Record::Executed(build_execution(height)),
+            ]
+        });
+        (log.get_maintenance()
+            .add_history(&Vec::from_iter(backfilled)))
+        .unwrap();
+        drop(log);
+        let segment_count = list_segments(&disks, ".sealed").len();
+        prune_full_disk(&disks);
+        assert!(
+            list_segments(&disks, ".sealed").len() < segment_count,
+            "known issue: an unfinished backfill prevents pruning"
+        );
+    }
+
     #[test]
     fn keep_blocks_of_an_unsigned_period_when_pruning_a_full_disk() {
         // Period `p` has the heights from `20 * p` to `20 * p + 19`.
@@ -139,21 +186,7 @@ mod tests {
             let periods = (0..10).filter(|period| *period != unsigned_period);
             records.extend(periods.map(build_checkpoint).map(Record::Checkpoint));
             disks.open_log().unwrap().0.append(&records, true).unwrap();
-            let context = LedgerContext {
-                genesis: Arc::new(vidalia_governance::testing::derive_genesis(4)),
-                data: Arc::new(disks.data.clone()),
-                bulk: Arc::new(disks.bulk.clone()),
-            };
-            let summary = StateSummary {
-                registry_id: REGISTRY_ID,
-                height: Height(150),
-                timestamp_ms: Period(7).get_end_ms() - 1,
-                ..vidalia_ledger::compute_genesis_summary(&context.genesis).unwrap()
-            };
-            disks.data.set_capacity(Some(disks.data.get_used_bytes()));
-            let segments =
-                LogMaintenance::open(context.data.clone(), context.bulk.clone(), summary.height);
-            prune_signed_segments(&context, &segments.unwrap(), &summary).unwrap();
+            prune_full_disk(&disks);
             let first_height = disks.open_log().unwrap().0.get_reader().get_first_height();
             assert!(
                 expected_heights.contains(&first_height.0),
