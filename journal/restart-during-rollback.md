@@ -12,8 +12,13 @@ That release replaces `signed-block.public` and leaves `origin.public`.
 
 ## Fix
 
-The origin does not count if the signed block follows a later restart or epoch than the original `last-write.public`.
+The creation time of that file does not count if the signed block follows a later restart or epoch than the original `last-write.public`.
 No backup of this release has such a block.
+
+The first fix ignored the whole origin. A model that attacked it refreshed the shares under the previous release, and restored a quorum
+with `cp -a`: three periods got two roots. The change times of `identity.secret` and of a restored guard file now count again.
+
+The restart model has no file times and no earlier release, so it does not cover this rule.
 
 ## Test
 
@@ -21,4 +26,5 @@ No backup of this release has such a block.
 
 ## Cost
 
-A restore while the previous release runs can go unnoticed, as it does under that release.
+A restore while the previous release runs can go unnoticed, as it does under that release. So can a restore of a backup
+from that time which neither changes `identity.secret` nor sets a modification time.

@@ -39,6 +39,9 @@ pub(crate) struct Origin {
     /// them ends the lost blocks.
     #[borsh(skip)]
     pub changed_period: Period,
+    /// Set if an earlier release may have replaced the guard file, which changes only its creation time.
+    #[borsh(skip)]
+    pub should_ignore_creation_time: bool,
 }
 
 impl Origin {
@@ -75,6 +78,7 @@ impl Origin {
             has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
                 || restored.is_some(),
             guard_created_ns: guard.map(|times| times.created_ns),
+            should_ignore_creation_time: false,
             identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
                 .map(|ms| ms - i128::from(period.get_end_ms())),
@@ -82,7 +86,7 @@ impl Origin {
     }
 
     fn matches_record(self, other: Self) -> bool {
-        self.guard_created_ns == other.guard_created_ns
+        (self.should_ignore_creation_time || self.guard_created_ns == other.guard_created_ns)
             && self.identity_changed_ns == other.identity_changed_ns
             && (self.guard_restored_ns).is_none_or(|ns| other.guard_restored_ns == Some(ns))
     }
@@ -142,6 +146,7 @@ mod tests {
 
     fn build_origin(write_lag_ms: i128) -> Origin {
         Origin {
+            should_ignore_creation_time: false,
             guard_created_ns: Some(1),
             identity_changed_ns: Some(2),
             guard_restored_ns: None,

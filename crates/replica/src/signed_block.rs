@@ -156,9 +156,10 @@ impl SignedBlockFile {
         }
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
-        let is_replaced = Origin::observe_files(&*directory, FILE_NAME, block.period)?
-            .is_copied(&*directory)?
-            && !detect_earlier_release(&*directory, registry_id, block.get_position())?;
+        let mut origin = Origin::observe_files(&*directory, FILE_NAME, block.period)?;
+        origin.should_ignore_creation_time =
+            detect_earlier_release(&*directory, registry_id, block.get_position())?;
+        let is_replaced = origin.is_copied(&*directory)?;
         Ok(Self {
             is_copied: is_replaced || (is_rolled_back && !Origin::is_accepted(&*directory)?),
             directory,
@@ -336,6 +337,8 @@ mod tests {
         block.round.view = View(1 << 48);
         write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
         assert!(!open_file()?.is_copied());
+        directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
+        assert!(open_file()?.is_copied(), "the identity file has changed");
         Ok(())
     }
 
