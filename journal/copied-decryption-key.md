@@ -24,10 +24,15 @@ within about a second, or any during which the operator is offline. A ceremony m
 decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case. A wait before each
 resharing would narrow it for running operators; it needs a new protocol version, delays the repair of lost shares, and was not built.
 
+A model that attacked this fix found three more cases, **all still open**: a copy taken after the operator's own approval, a refresh that restarts
+a running ceremony, and a key ring that 10 starts with an open proposal have filled. No fix was attempted. The documents had reduced the remedy to one
+refresh, and prescribe two again.
+
 ## Test
 
 `revoke_copied_decryption_key_while_a_refresh_is_open` and `revoke_copied_decryption_key_by_a_scheduled_refresh` in
-`crates/ceremony/src/tests/recovery.rs`. `revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is the expected failure.
+`crates/ceremony/src/tests/recovery.rs`. `revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is an expected failure,
+as are the three tests that call `assert_revocation_by_refresh`.
 
 ## Cost
 

@@ -249,6 +249,76 @@ fn revoke_copied_decryption_key_while_a_refresh_is_open() {
     }
 }
 
+/// Has each of `approvers` approve `operation`, with time for a registration after each.
+fn approve_in_turn(cluster: &mut Cluster, operation: &GovernanceOperation, approvers: &[u16]) {
+    for id in approvers {
+        (cluster.chain.apply_operation(OperatorId(*id), operation)).unwrap();
+        cluster.run_steps(20);
+    }
+}
+
+fn build_refresh_operation(cluster: &Cluster) -> GovernanceOperation {
+    GovernanceOperation::Propose(cluster.chain.build_proposal(Change::Refresh))
+}
+
+/// Asserts that a copy of the secrets of operator 0 from before `approve_refresh` yields no share of epoch 2.
+fn assert_revocation_by_refresh(mut cluster: Cluster, approve_refresh: impl FnOnce(&mut Cluster)) {
+    let copy = cluster.operators[&0].directory.copy_files();
+    assert_eq!(cluster.get_epoch(), 1);
+    approve_refresh(&mut cluster);
+    cluster.run_until_epoch(2);
+    cluster.run_steps(10);
+    assert!(cluster.can_sign(&[0, 1, 2, 3]));
+    let next_share = cluster.find_share(0);
+    cluster.start_operator(0, copy);
+    cluster.run_steps(2);
+    assert!(
+        cluster.find_share(0) != next_share,
+        "known issue: a copy of the epoch secrets yields the next share"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
+fn revoke_decryption_key_copied_after_the_own_approval() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let operation = build_refresh_operation(&cluster);
+    approve_in_turn(&mut cluster, &operation, &[0]);
+    assert_revocation_by_refresh(cluster, |cluster| {
+        approve_in_turn(cluster, &operation, &[1, 2])
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
+fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let operation = build_refresh_operation(&cluster);
+    approve_in_turn(&mut cluster, &operation, &[0]);
+    for _ in 0..10 {
+        cluster.restart_operator(0);
+        cluster.run_steps(20);
+    }
+    let operation = build_refresh_operation(&cluster);
+    assert_revocation_by_refresh(cluster, |cluster| {
+        approve_in_turn(cluster, &operation, &[0, 1, 2])
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
+fn revoke_decryption_key_copied_while_a_change_waits_for_its_newcomer() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    cluster.replace_operators(&[4], &[]);
+    cluster.stop_operator(4);
+    cluster.run_steps(20);
+    let operation = build_refresh_operation(&cluster);
+    assert_revocation_by_refresh(cluster, |cluster| {
+        approve_in_turn(cluster, &operation, &[0, 1, 2]);
+        cluster.restart_operator(4);
+    });
+}
+
 #[test]
 fn revoke_copied_decryption_key_by_a_scheduled_refresh() {
     assert!(!check_copy_of_secrets(|cluster| {
