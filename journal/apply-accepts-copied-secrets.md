@@ -19,6 +19,10 @@ An earlier document cannot, except within the 60 s by which an exclusion may lea
 
 `keep_copy_restriction_if_an_old_document_is_applied_again` in `crates/simulator/tests/serving/restarts/copied_secrets.rs`.
 
+## Model check
+
+Not covered. The restart model has no copies of the secrets, and assumes that no signed block rolls back.
+
 ## Cost
 
 A quorum that moves its secrets between `endorse` and `apply` must accept the copy.

@@ -20,6 +20,10 @@ A reply is authoritative only if its sender knows a certificate of its signed bl
 
 `count_no_operator_behind_its_signed_block_as_intact` in `crates/simulator/tests/serving/backups.rs`.
 
+## Model check
+
+Not covered. The restart model has no probe replies, and assumes that no signed block rolls back.
+
 ## Cost
 
 None beyond the halt, which a restart document ends.

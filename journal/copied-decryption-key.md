@@ -32,7 +32,7 @@ refresh, and prescribe two again.
 
 `revoke_copied_decryption_key_while_a_refresh_is_open` and `revoke_copied_decryption_key_by_a_scheduled_refresh` in
 `crates/ceremony/src/tests/recovery.rs`. `revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is an expected failure,
-as are the three tests that call `assert_revocation_by_refresh`.
+as are the tests of those three cases. `revoke_copied_decryption_key_by_a_later_proposal` is their control.
 
 ## Cost
 

@@ -20,6 +20,10 @@ The report claimed every period until the present, but `endorse` checked only th
 
 `exclude_all_periods_until_guard_files_were_overwritten` in `crates/vidalia/tests/cluster/runbook/restart.rs`.
 
+## Model check
+
+Not covered. The restart model has no copies of the secrets, and assumes that no signed block rolls back.
+
 ## Cost
 
 None.

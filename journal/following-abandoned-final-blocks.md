@@ -33,6 +33,14 @@ The checks of [abandoned blocks](../docs/protocol/sync.md#abandoned-blocks) halt
 `start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block` and `follow_no_abandoned_final_block_after_an_absence`
 in `crates/simulator/tests/serving/restarts/abandoned_switches.rs`.
 
+## Model check
+
+[The search with two committees](restart-beside-next-committee.md#model-check) restates the quorum rule of `may_follow_final_block`, with delayed reports. An operator that
+starts after a block has followed the restart block never follows the abandoned final block. Without the rule, it does. An earlier start has no such guarantee.
+
+**The search assumes that nobody reports an epoch after the next.** A false report equals that mutation, which is the open case above. Also not covered: an
+executed state without the ceremony, and the liveness of a member that has missed two switches.
+
 ## Cost
 
 An operator that starts during a switch passes it only once a quorum runs.

@@ -27,6 +27,15 @@ honest endorser of a complete later document, and without such a quorum the rest
 `follow_no_document_after_endorsing_its_successor` in `crates/simulator/tests/serving/restarts/superseded_restarts.rs`.
 That file also has `follow_no_superseded_document_after_an_absence` and `follow_document_together_while_the_faulty_endorsers_are_silent`.
 
+## Model check
+
+`crates/consensus/tests/model/restart/following.rs` restates `may_follow_restart`. In each state of the restart searches, no operator may follow a
+restart block that a complete later document abandons. Three mutations each give a counterexample: ignoring the own endorsement, no quorum
+of views, and an endorser that reports the view of the document that it has applied.
+
+Not covered: reports from before the later endorsement, since the model's are current; the need for the older rule of `f + 1` followers, which has
+no mutation; and that catch-up ever succeeds, since the model resumes by applying the document at each operator.
+
 ## Cost
 
 An absent operator follows a restart only once a quorum runs.

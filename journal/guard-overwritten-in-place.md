@@ -23,6 +23,10 @@ restore in place of both files from an earlier period.
 `halt_quorum_that_overwrites_only_its_signed_blocks_in_place` in the simulator, and
 `exclude_all_periods_until_guard_files_were_overwritten` on real processes.
 
+## Model check
+
+Not covered. The restart model has no file times, and assumes that no signed block rolls back.
+
 ## Cost
 
 One unsynced write before each share, and one new file in each period.

@@ -17,6 +17,7 @@ After a refusal, the command polls the status for the active version before it r
 ## Test
 
 `activate_version_2_under_load_with_one_member_offline` showed it, but only in some runs.
+`accept_refused_approval_if_the_status_shows_the_activation_later` delays the status by a proxy, and gets exit status 3 without the fix.
 
 ## Cost
 

@@ -39,10 +39,26 @@ through that halt with this release and has kept its secrets directory. An opera
 `refuse_snapshot_of_a_pruned_fork`, `refuse_snapshot_of_a_fork` and `ignore_halt_proofs_with_an_altered_period_or_state` in
 `crates/simulator/tests/serving/backups.rs`.
 
+## Model check
+
+`crates/consensus/tests/model/restart/halt_proofs.rs` restates `contradicts_state`. No halt that a quorum has signed, on lost blocks or not, contradicts the state at a
+quorum's common signed block. Ignoring the exclusions gives a counterexample, and so does comparing the states of a replay. Only the searches with one
+document have enough periods for a halt.
+
+**The model does not show that a fork is detected**, because its signed blocks never roll back. It also lacks pruning, snapshots, the 2 s wait, the limit of
+256 halts, and a running operator that has not yet reached a restart. The counterexample for the replay applies to such an operator too, if lost blocks
+fork below the base: a faulty peer could then halt it until its next start. That was not reproduced outside the model.
+
 ## Cost
 
 Peer version 3, which adds one message. A file of up to 93 kB is rewritten after each period without a block.
 The rebuild of a diverged state starts 2 s later.
+
+## A proof during replay
+
+A model that attacked the fix suspected that the proof of a jump could halt an operator at its start, after a reset and a resharing. The exclusions were
+published only after the replay. The operator now also uses those of its executed state, and ignores proofs during the replay.
+`ignore_halt_proof_of_a_reset_jump_during_replay` fails without both changes; either one passes it. Only the model refutes the lack of the second alone.
 
 ## A pruned jump of block time
 

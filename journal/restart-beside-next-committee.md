@@ -28,6 +28,15 @@ administrators remove the file once the newcomers' reports show that they have n
 That file also has `sign_nothing_after_a_loss_if_the_next_committee_has_taken_over` and
 `resume_after_the_loss_of_a_ready_switch_once_its_record_is_removed`.
 
+## Model check
+
+`crates/consensus/tests/model/restart/handover.rs` restates the rules for two disjoint committees of four, one ready switch and one document, which keeps or
+loses the ready block. In its 47,022 states, the two committees never both sign. Four mutations each let them: no confirmation, confirmation by `f + 1`,
+ignoring `successor.public`, and voting before that file is synced. The model does not show that the check of the ready switch is needed beside the file.
+
+Not covered: overlapping committees, a second document or ceremony, a removed, restored or unwritable file, members on an earlier release,
+periods and roots, and liveness, except that some run resumes after an abandoned commit.
+
 ## Cost
 
 In an epoch with a restart, the old committee halts instead of signing on while a ready switch lacks a quorum of the next

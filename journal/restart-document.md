@@ -40,12 +40,15 @@ The last search exempts states in which a followed final block conflicts with an
 
 | Search | Periods, blocks, documents | States | Refuted mutations |
 |---|---|---|---|
-| Loss | 3, 3, 1 | 222,177 | signed block ignored; no exclusion; only declared periods (with 4 blocks); shares after endorsing; applying twice |
+| Loss | 3, 3, 1 | 225,686 | signed block ignored; no exclusion; only declared periods (with 4 blocks); shares after endorsing; applying twice |
 | Competing documents | 2, 2, 2 | 424,738 | one number endorsed twice |
-| Reset | 4, 4, 1 | 465,425 | no exclusion |
+| Reset | 4, 4, 1 | 475,492 | no exclusion |
 | Superseded documents, no exclusions | 2, 2, 2 | 111,429 | applying forgets a later endorsement (two roots); its endorser refuses to apply (halt) |
 | A third document; one block cannot give two roots | 2, 1, 3 | 520,239 | none |
 | Final blocks | 2, 2, 2 | 191,984 | an endorser defers a final block until `f + 1` reports (halt) |
+
+The searches also check [catch-up across a restart](following-superseded-documents.md#model-check) and [halt proofs](pruned-fork.md#model-check).
+[A separate one](restart-beside-next-committee.md#model-check) has a next committee.
 
 ## Other checks
 

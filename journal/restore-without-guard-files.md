@@ -21,6 +21,10 @@ its first share changes nothing.
 
 `halt_quorum_that_restores_no_guard_files` in `crates/simulator/tests/serving/backups.rs`.
 
+## Model check
+
+Not covered. The restart model has no missing files, and assumes that no signed block rolls back.
+
 ## Cost
 
 An operator that has lost its secrets directory needs `f + 1` intact members before it votes.

@@ -19,7 +19,8 @@ hung disk does. `doctor` gives each disk 20 s, and then skips the checks that re
 ## Test
 
 `report_no_signing_while_the_core_is_stalled` in `crates/simulator/tests/serving/halts.rs`, and
-`fail_check_that_outlasts_its_timeout` in `doctor.rs`.
+`fail_check_that_outlasts_its_timeout` in `doctor.rs`. Each fails with its fix disabled. They call `compute_current_status` and
+`run_with_timeout` directly, so neither checks their callers.
 
 ## Cost
 

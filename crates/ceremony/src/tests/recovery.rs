@@ -320,6 +320,17 @@ fn revoke_decryption_key_copied_while_a_change_waits_for_its_newcomer() {
 }
 
 #[test]
+fn revoke_copied_decryption_key_by_a_later_proposal() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let operation = build_refresh_operation(&cluster);
+    approve_in_turn(&mut cluster, &operation, &[0]);
+    let operation = build_refresh_operation(&cluster);
+    assert_revocation_by_refresh(cluster, |cluster| {
+        approve_in_turn(cluster, &operation, &[0, 1, 2])
+    });
+}
+
+#[test]
 fn revoke_copied_decryption_key_by_a_scheduled_refresh() {
     assert!(!check_copy_of_secrets(|cluster| {
         let parameters = cluster.chain.governance.get_rules().parameters;

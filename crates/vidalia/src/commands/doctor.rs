@@ -586,8 +586,11 @@ mod tests {
 
     #[test]
     fn fail_check_that_outlasts_its_timeout() {
-        let (_sender, receiver) = mpsc::channel();
-        let result = run_with_timeout(Duration::from_millis(10), move || Ok(receiver.recv()?));
+        let (_sender, receiver) = mpsc::channel::<()>();
+        let result = run_with_timeout(Duration::from_millis(10), move || {
+            _ = receiver.recv_timeout(DISK_TIMEOUT);
+            Ok((Level::Ok, String::new()))
+        });
         assert!(result.unwrap_err().is::<RecvTimeoutError>());
     }
 }

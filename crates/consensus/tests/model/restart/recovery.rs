@@ -38,6 +38,8 @@ impl Model {
         if let Some(chain) =
             list_known_chains(operators).find(|chain| is_committed_final(state, chain))
         {
+            // If `chain` has all signed blocks, no operator reports a later restart, so the honest
+            // operators are the quorum that `may_follow_final_block` needs.
             return operators.iter().all(|operator| {
                 let is_deferred = self.has_mutation(Mutation::DeferFinalBlock)
                     && operator.signed != chain
@@ -76,9 +78,9 @@ impl Model {
             excluded_periods: (get_last_block(base).period, self.period_count),
             ..get_last_block(base)
         };
-        let is_fetchable = !ends_with_restart(base) || is_chain_confirmed(operators, base);
+        // Catch-up may refuse a restart block, so each operator must have the last restart of `base`.
         operators.iter().all(|operator| {
-            (is_fetchable || operator.signed.starts_with(base))
+            get_last_block(&operator.signed).restart_number == get_last_block(base).restart_number
                 && self.may_endorse(operator, base, block)
         })
     }

@@ -1,7 +1,18 @@
 //! The activation of protocol versions.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
+use axum::{
+    Router,
+    http::{Method, StatusCode, Uri},
+};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use vidalia_ceremony::OperatorSecrets;
@@ -20,7 +31,8 @@ use super::{
     cluster::{MEMBERS, UpgradedCluster},
     release::ReleasedRegistry,
 };
-use crate::harness::{TestCluster, Workspace, wait_until};
+use crate::faulty_operator::start_server;
+use crate::harness::{TestCluster, Workspace, send_request, wait_until};
 use crate::isolation::ExclusiveMachine;
 
 /// Moves receipt `id` between accounts 1 and 2 until `should_stop`.
@@ -211,4 +223,34 @@ async fn wait_for_failure(processes: &mut LocalCluster) -> String {
         .rfind(|line| line.starts_with("error"))
         .expect(&log)
         .to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_refused_approval_if_the_status_shows_the_activation_later() {
+    let cluster = TestCluster::start().await;
+    let api_url = cluster.get_url(OperatorId(0), "");
+    let (approval_status, is_status_current) =
+        (Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(false)));
+    let recorded_status = approval_status.clone();
+    // The status has version 1 up to and including the first call after the approval.
+    let forward_call = async move |method: Method, uri: Uri, body: String| {
+        let mut reply = (send_request(method, &format!("{api_url}{uri}"), body).await).unwrap();
+        if uri.path() == "/v1/governance/activation" {
+            recorded_status.get_or_init(|| reply.status);
+        } else if uri.path() == "/v1/status"
+            && !is_status_current.swap(recorded_status.get().is_some(), Ordering::SeqCst)
+        {
+            reply.json["protocol"]["version"] = json!(1);
+        }
+        (reply.status, reply.json.to_string())
+    };
+    let url = start_server(Router::new().fallback(forward_call)).await;
+    let command = format!(
+        "governance propose --config net/operator-0/config.toml --url {url} protocol-version 2"
+    );
+    assert_eq!(
+        cluster.workspace.check_command(&command, 0)["version"],
+        ProtocolVersion::NEWEST.0
+    );
+    assert_eq!(approval_status.get(), Some(&StatusCode::BAD_REQUEST));
 }
