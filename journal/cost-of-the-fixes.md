@@ -17,3 +17,17 @@ outcome, failed proof, violation or replaced leader.
 The medians of the proof and the acknowledgment are within the range of `d8fc6ec`. The largest lag was higher in
 all three runs, by about 100 ms at the median; the cause was not examined. The machine was close to saturation, so
 the figures do not predict those of separate machines. Each fix's own file names its other costs.
+
+## With the later fixes
+
+The same command and method, on another idle machine of 32 cores. Commit `9a7166d` adds a second sync for each vote,
+a window for the clients' uploads, and a measurement of the clock before a client's first write. Again every run
+committed all transfers, with no unknown outcome, failed proof, violation or replaced leader.
+
+| Commit | Submission to proof, p99 (ms) | Acknowledgment, p99 (ms) | Largest checkpoint lag (ms) | Operators' CPU time (s) |
+|---|---|---|---|---|
+| `d8fc6ec` | 3,187; 3,097; 3,081 | 1,557; 1,470; 1,283 | 607; 473; 395 | 829; 831; 825 |
+| `9a7166d` | 3,207; 3,190; 3,035 | 1,706; 1,589; 1,438 | 521; 546; 398 | 818; 804; 804 |
+
+The median of the proof is 3% higher, and 3 ms above the range of `d8fc6ec`. The acknowledgment was 119 to 155 ms
+slower in each pair.
