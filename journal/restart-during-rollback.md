@@ -12,11 +12,14 @@ That release replaces `signed-block.public` and leaves `origin.public`.
 
 ## Fix
 
-The creation time of that file does not count if the signed block follows a later restart or epoch than the original `last-write.public`.
+The creation time of that file does not count if the signed block follows a later restart than the original `last-write.public`.
 No backup of this release has such a block.
 
 The first fix ignored the whole origin. A model that attacked it refreshed the shares under the previous release, and restored a quorum
 with `cp -a`: three periods got two roots. The change times of `identity.secret` and of a restored guard file now count again.
+
+The second fix still ignored the creation time after a later epoch. Another model forked the registry by restoring only the files that
+differed. A switch replaces no file, so only a later restart number counts now.
 
 The restart model has no file times and no earlier release, so it does not cover this rule.
 
@@ -27,4 +30,4 @@ The restart model has no file times and no earlier release, so it does not cover
 ## Cost
 
 A restore while the previous release runs can go unnoticed, as it does under that release. So can a restore of a backup
-from that time which neither changes `identity.secret` nor sets a modification time.
+from after such a restart document which neither changes `identity.secret` nor sets a modification time.

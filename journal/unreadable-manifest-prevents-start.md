@@ -1,13 +1,13 @@
-# An unreadable manifest file prevented every start
+# An unreadable manifest prevents the start with a new bulk directory
 
-**Finder.** A model that tested the fixes of the storage.
+**Finder.** A model that attacked the storage fixes. It is open.
 
-**Symptom.** After `bulk_directory` was set, every start failed on a manifest file with a bad sector.
+**Symptom.** With an unreadable sector in a manifest file, an operator does not start once `bulk_directory` is set.
 
-**Cause.** [An earlier fix](transient-read-error-zeroes-history.md) refused to copy it with zeros, and returned the error.
+**Cause.** The move [no longer stores zeros](transient-read-error-zeroes-history.md) for what it cannot read, and fails.
 
-**Fix.** The file stays, and each start tries to move it again.
+**Attempt.** Leaving the file in place with a warning let the operator start. Another model then made the error transient:
+the sole holder answered 404 for an acknowledged block until its next start, while `status` succeeded. That is worse, so the
+change was undone. A fix must also report the history as incomplete, and retry the move.
 
-**Cost.** After a transient error, its blocks are a gap until peers have sent them or the operator restarts.
-
-**Test.** `keep_unreadable_manifest_until_a_later_start_can_move_it` in crates/node/src/bulk_directory.rs fails without the fix.
+**Test.** `start_with_a_new_bulk_directory_despite_an_unreadable_manifest` in crates/node/src/bulk_directory.rs is expected to fail.

@@ -44,3 +44,21 @@ impl DownloadWindow {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: slow pages are fetched one at a time")]
+    async fn fetch_pages_concurrently_if_only_their_latency_is_high() {
+        let (window, started_at) = (DownloadWindow::default(), Instant::now());
+        let latency = TARGET_PAGE_DURATION + Duration::from_millis(200);
+        let pages = (0..24).map(|_| window.run_page(async { tokio::time::sleep(latency).await }));
+        futures_util::future::join_all(pages).await;
+        assert!(
+            started_at.elapsed() < Duration::from_secs(64),
+            "known issue: slow pages are fetched one at a time"
+        );
+    }
+}

@@ -159,10 +159,11 @@ impl Client {
         let search = timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search);
         let version = match search.await {
             Ok(Ok(Some(version))) => version,
-            // The first request named an earlier version on purpose, so its conflict shows no change.
+            // The first request may have named an earlier version, so its conflict proves no change.
             Ok(Err(_)) | Err(_) if needs_proof => {
                 let last_error =
-                    "no proof that the pledge preceded the call; repeat the call".to_owned();
+                    "nothing changed: the pledge may be newer than the call; check its holder"
+                        .to_owned();
                 return Err(ReadError::Unavailable { last_error }.into());
             }
             _ => return Ok(acknowledgment),

@@ -46,7 +46,7 @@ pub(crate) fn detect_rollback(
         .is_some_and(|(position, is_original)| position > block || !is_original))
 }
 
-/// Returns whether `block` follows a later restart or epoch than the original record. An earlier
+/// Returns whether `block` follows a later restart than the original record. An earlier
 /// release, which keeps no record, has then written it.
 pub(crate) fn detect_earlier_release(
     directory: &dyn FileSystem,
@@ -55,7 +55,7 @@ pub(crate) fn detect_earlier_release(
 ) -> StorageResult<bool> {
     Ok(
         read_record(directory, registry_id)?.is_some_and(|((epoch, number, _), is_original)| {
-            is_original && (epoch, number) < (block.0, block.1)
+            is_original && epoch <= block.0 && number < block.1
         }),
     )
 }

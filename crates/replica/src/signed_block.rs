@@ -334,6 +334,9 @@ mod tests {
         // This file system has no times, so the origin is made to describe another file.
         Origin::default().store_file(&*directory)?;
         assert!(open_file()?.is_copied());
+        block.epoch = Epoch(1);
+        write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
+        assert!(open_file()?.is_copied(), "a switch replaces no file");
         block.round.view = View(1 << 48);
         write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
         assert!(!open_file()?.is_copied());

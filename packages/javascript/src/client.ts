@@ -429,9 +429,11 @@ export class Client {
         endsPledge ? 0 : MAX_CLOCK_LEAD_MS,
       ).catch((cause: unknown) => {
         ignoreFailedRead(cause);
-        // The first request named an earlier version on purpose, so its conflict shows no change.
+        // The first request may have named an earlier version, so its conflict proves no change.
         if (endsPledge)
-          throw new UnavailableError("no proof that the pledge preceded the call; repeat the call");
+          throw new UnavailableError(
+            "nothing changed: the pledge may be newer than the call; check its holder",
+          );
       });
       if (version === undefined) throw error;
       return submitOperation(buildOperation({ id, version }));

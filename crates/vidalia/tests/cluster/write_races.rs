@@ -241,7 +241,7 @@ async fn release_pledge_of_the_current_period_without_a_history_index() {
         let id = ReceiptId(index.into());
         commit_operation(&client, AccountId(index), id, build_pledge).await;
         match client.write_receipt(&key, BANK, id, build_release).await {
-            Err(error) if error.to_string().ends_with("repeat the call") => {
+            Err(error) if error.to_string().ends_with("check its holder") => {
                 tokio::time::sleep(Duration::from_secs(2)).await;
                 commit_operation(&client, BANK, id, build_release).await;
                 panic!("known issue: a release of a new pledge needs a title");

@@ -482,7 +482,7 @@ class Client:
         except (RefusedError, UnavailableError) as error:
             # A release first names an earlier version on purpose, so its conflict shows no change.
             if max_lead_ms == 0:
-                message = "no proof that the pledge preceded the call; repeat the call"
+                message = "nothing changed: the pledge may be newer than the call; check its holder"
                 raise UnavailableError(message) from error
         return None
 
