@@ -13,8 +13,8 @@ They served the last status that the core had published. The disk checks of `doc
 
 ## Fix
 
-The restrictions are evaluated when the call arrives, as those of `/readyz` are. A blocked log still stops the operator, as any
-hung disk does. `doctor` gives each disk 20 s, and then skips the checks that read it.
+The restrictions are evaluated when the call arrives, as those of `/readyz` are. The blocked log has [its own fix](blocked-log-stops-operator.md).
+`doctor` gives each disk 20 s, and then skips the checks that read it.
 
 ## Test
 

@@ -14,10 +14,11 @@ use tokio::{
 };
 use vidalia_history::{HistoryError, HistoryIndex, HistoryResult, IndexSettings};
 use vidalia_replica::Frontend;
-use vidalia_storage::FileSystem;
+use vidalia_storage::{AccessMonitor, FileSystem};
 use vidalia_types::api::ErrorCode;
 
 use crate::{
+    api::read_pool::READ_TIMEOUT,
     config::QueriesConfig,
     http::{ApiError, ApiResult, FairSemaphore, charge_read},
     jobs::lower_thread_priority,
@@ -30,6 +31,7 @@ const MAX_ADDRESS_QUERIES: usize = 2 * QUERY_THREAD_COUNT;
 /// A typical query costs as much as this many proofs. Low priority limits the rest of a long one.
 const QUERY_COST: usize = 8;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long, and at what interval, a query is repeated while the index is behind or a file is
 /// under repair.
@@ -65,6 +67,7 @@ pub struct HistoryService {
     frontend: Frontend,
     index: Option<Arc<HistoryIndex>>,
     threads: ThreadPool,
+    disk_accesses: AccessMonitor,
     permits: FairSemaphore,
 }
 
@@ -101,7 +104,10 @@ impl HistoryService {
             .then(|| HistoryIndex::open(frontend.get_log(), directory, settings).map(Arc::new));
         let index = index.transpose().map_err(io::Error::other)?;
         let maintained = index.clone();
+        let disk_accesses = AccessMonitor::default();
+        let (index_accesses, query_accesses) = (disk_accesses.clone(), disk_accesses.clone());
         let start_signal = spawn_indexer("index", config, move || {
+            index_accesses.register_thread();
             if let Some(index) = maintained {
                 maintain_index(&index);
             }
@@ -109,7 +115,10 @@ impl HistoryService {
         let threads = ThreadPoolBuilder::new()
             .num_threads(QUERY_THREAD_COUNT)
             .thread_name(|_| "history".to_owned())
-            .start_handler(|_| lower_thread_priority())
+            .start_handler(move |_| {
+                lower_thread_priority();
+                query_accesses.register_thread();
+            })
             .build()
             .map_err(io::Error::other)?;
         Ok(Self {
@@ -117,6 +126,7 @@ impl HistoryService {
             frontend,
             index,
             threads,
+            disk_accesses,
             permits: FairSemaphore::new(MAX_QUERIES, MAX_ADDRESS_QUERIES),
         })
     }
@@ -131,7 +141,30 @@ impl HistoryService {
         })
     }
 
+    /// A query may take long on a slow archive or a busy CPU, so only a hung disk ends it.
     pub async fn run_query<T: Send + 'static>(
+        &self,
+        query: impl FnOnce() -> HistoryResult<T> + Clone + Send + 'static,
+    ) -> ApiResult<T> {
+        tokio::select! {
+            result = self.retry_query(query) => result,
+            error = self.wait_for_disk_stall() => Err(error),
+        }
+    }
+
+    async fn wait_for_disk_stall(&self) -> ApiError {
+        loop {
+            sleep(STALL_CHECK_INTERVAL).await;
+            if (self.disk_accesses)
+                .mark_stalls(READ_TIMEOUT, || self.frontend.record_stalled_read())
+            {
+                let message = format!("a disk access has not returned within {READ_TIMEOUT:?}");
+                return ApiError::new(ErrorCode::NotReady, message);
+            }
+        }
+    }
+
+    async fn retry_query<T: Send + 'static>(
         &self,
         query: impl FnOnce() -> HistoryResult<T> + Clone + Send + 'static,
     ) -> ApiResult<T> {
@@ -194,27 +227,4 @@ fn maintain_index(index: &HistoryIndex) {
 }
 
 #[cfg(test)]
-mod tests {
-    use vidalia_types::RegistryId;
-
-    use super::*;
-    use crate::log_fixtures::Disks;
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a history query has no timeout")]
-    async fn fail_history_query_that_waits_for_a_hung_disk() {
-        let disks = Disks::default();
-        let log = disks.write_rounds(4).get_reader();
-        let frontend = Frontend::new(RegistryId([0; 32]), log, [0; 32]);
-        let service =
-            HistoryService::start(frontend, Arc::new(disks.bulk), &QueriesConfig::default())
-                .unwrap();
-        let is_released = Arc::new(OnceLock::new());
-        let receiver = is_released.clone();
-        let query = service.run_query(move || Ok(*receiver.wait()));
-        let result = tokio::time::timeout(Duration::from_secs(600), query).await;
-        is_released.set(true).unwrap();
-        let response = result.expect("known issue: a history query has no timeout");
-        assert_eq!(response.unwrap_err().0.code, ErrorCode::NotReady);
-    }
-}
+mod tests;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::{
     File, FileSystem, FileTimes, StorageError, StorageResult, TEMPORARY_SUFFIX,
-    build_short_read_error,
+    access_monitor::time_access, build_short_read_error,
 };
 
 /// A [`FileSystem`] on a directory of the operating system.
@@ -71,7 +71,8 @@ impl DiskFileSystem {
         access: impl FnOnce(&Path) -> io::Result<T>,
     ) -> StorageResult<T> {
         let path = self.path.join(name);
-        access(&path).map_err(|cause| StorageError::from_io(operation, path.display(), cause))
+        time_access(|| access(&path))
+            .map_err(|cause| StorageError::from_io(operation, path.display(), cause))
     }
 }
 
@@ -233,7 +234,7 @@ impl File for DiskFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> StorageResult<()> {
-        match self.file.read_exact_at(buffer, offset) {
+        match time_access(|| self.file.read_exact_at(buffer, offset)) {
             // `InvalidInput` reports an offset above `i64::MAX`.
             Err(error)
                 if [ErrorKind::UnexpectedEof, ErrorKind::InvalidInput].contains(&error.kind()) =>

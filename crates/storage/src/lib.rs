@@ -9,6 +9,7 @@
     clippy::unwrap_used
 )]
 
+mod access_monitor;
 mod archive;
 mod atomic_file;
 mod cache;
@@ -21,6 +22,7 @@ mod log;
 mod memory;
 mod terms;
 
+pub use access_monitor::AccessMonitor;
 pub use archive::ArchiveStore;
 pub use atomic_file::*;
 pub use disk::*;

@@ -5,7 +5,7 @@ mod errors;
 mod holdings;
 mod old_acknowledgments;
 mod queries;
-mod read_pool;
+pub(crate) mod read_pool;
 mod reads;
 mod recent_writes;
 mod requests;

@@ -21,7 +21,7 @@ const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const STARTED_READS_PER_CORE: usize = 32;
 /// The read budget keeps this wait short, unless the disk stalls.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ReadPool {
     threads: Handle,

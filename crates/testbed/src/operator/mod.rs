@@ -158,7 +158,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
                 .block_on(supervisor::supervise_operator(arguments, config, injector));
         }
     }
-    initialize_logging(output);
+    let _log_guard = initialize_logging(output);
     if plan.faults.is_empty() {
         return run_without_faults(&config);
     }

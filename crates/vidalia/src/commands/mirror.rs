@@ -281,7 +281,7 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
         requests_per_second_per_address: arguments.requests_per_second_per_address,
         ..ApiConfig::default()
     };
-    initialize_logging(output);
+    let _log_guard = initialize_logging(output);
     vidalia_node::listener::raise_descriptor_limit();
     tokio::runtime::Runtime::new()?.block_on(async {
         let (listener, shutdown) = (

@@ -25,7 +25,7 @@ impl ConfigArguments {
 
 pub fn run_operator(arguments: &ConfigArguments, output: Output) -> CommandResult {
     let config = arguments.load_config()?;
-    initialize_logging(output);
+    let _log_guard = initialize_logging(output);
     run_node(&config, Replica::open, |router| router)?;
     Ok(ExitStatus::Success)
 }

@@ -1,6 +1,11 @@
 //! Long-running commands whose terminal or log collector disappears.
 
-use std::{fs::File, process::Command};
+use std::{
+    fs::File,
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    process::Command,
+};
 
 use rustix::process::Signal;
 use vidalia_types::OperatorId;
@@ -24,6 +29,26 @@ async fn log_sighup_and_continue() {
 
 #[tokio::test]
 async fn serve_although_standard_error_is_full() {
+    check_service(
+        File::options()
+            .write(true)
+            .open("/dev/full")
+            .unwrap()
+            .into(),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn serve_although_standard_error_blocks() {
+    let (mut writer, _reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    check_service(writer.into()).await;
+}
+
+async fn check_service(standard_error: OwnedFd) {
     let mut cluster = TestCluster::start().await;
     cluster.processes.kill_operators(&[OPERATOR]).unwrap();
     let address = format!("127.0.0.1:{}", cluster.workspace.ports.base_port + 20);
@@ -40,7 +65,7 @@ async fn serve_although_standard_error_is_full() {
         let mut command = Command::new(EXECUTABLE);
         (command.args(arguments.split(' ')))
             .current_dir(cluster.workspace.get_path(""))
-            .stderr(File::options().write(true).open("/dev/full").unwrap());
+            .stderr(standard_error.try_clone().unwrap());
         let mut child = tokio::process::Command::from(command)
             .kill_on_drop(true)
             .spawn()
