@@ -10,7 +10,7 @@ backfill asks only current members.
 
 **Fix.** A recipient that has the history, or has reported, catches up by blocks. It therefore has all of them
 when it executes the final block, and `handover_pending` keeps the removed operators running until then.
-Asking former operators was rejected: they are outside the fault limit, so the transport discards their large
+Asking former operators was rejected at first: they are outside the fault limit, so the transport discards their large
 messages.
 
 **Cost.** Such a recipient catches up more slowly.
@@ -28,6 +28,4 @@ so waiting for ever could halt the recipient. A gap thus needs at most `f` holde
 
 `keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports` lacked the heights 75 to 403 without this change.
 
-**Open.** `keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute` and
-`keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks` are expected failures. The second replaces the claims of three of four
-members with denials instead of pruning their logs.
+[The handover](removed-operator-hands-over-history.md) now fills such a gap after the switch.

@@ -11,7 +11,6 @@ holder did not answer, instead of after the holder timeout.
 
 **Cost.** With a member down, such a gap delays a switch by 40 + 2f s. A holder that is away for longer is
 still not awaited: it cannot be told from a faulty member, which must not block its own removal.
-`require_blocks_of_sole_holder_that_is_offline_for_two_minutes` is expected to fail for that reason.
 
 **Test.** `wait_for_sole_holder_that_restarts_within_the_holder_timeout` in
 crates/sync/tests/sync/repair/deadlines.rs fails without the fix.
@@ -25,10 +24,9 @@ A newcomer can delay a switch by `switch_deadline_ms` in any case, so for that t
 That replaces the rule that full pages postponed its deadline. If no reachable member has some blocks, replacing
 a dead member now [takes that hour](dead-member-delays-own-replacement.md). `wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer` fails without the change.
 
-## Why the rest stays open
+## Why no deadline suffices
 
 Take two runs in which a quorum lacks some blocks and one member is silent: in one it is honest and returns after time T, in the
 other it is faulty. Before T the others see the same messages. They must remove it in the second run, at some time, and so they lose
 the blocks in the first whenever T is later. A longer deadline only moves that time. Without a newcomer it stays short, because a
-removal can be urgent. Fetching from former operators afterwards would narrow the case and was not built: the transport discards
-their large messages, and they may stop at any time.
+removal can be urgent. Members therefore [fetch from removed operators](removed-operator-hands-over-history.md) afterwards.

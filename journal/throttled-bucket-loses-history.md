@@ -8,15 +8,13 @@ newcomers switched without the history, and `status` succeeded.
 **Cause.** [An earlier fix](unreadable-archive-object-is-never-repaired.md) called an object corrupt after any two
 errors. Every member then denied its blocks.
 
-**Fix.** An object of a bucket is corrupt only if the store says that it is missing or short, or after an hour of
-consecutive failures. Until then it is unavailable, and the operator keeps claiming its blocks. A directory keeps
-the old rule, because its errors are not common to the operators.
+**Fix.** An object of a bucket is corrupt only if the store says that it is missing or short. Otherwise it is unavailable, and the
+operator keeps claiming its blocks. A directory keeps the old rule, because its errors are not common to the operators.
+A first fix gave up after an hour of errors, which only moved the loss; that timer is removed.
 
-**Cost.** An object that a bucket can never read is repaired an hour later. Throttling of all buckets for over an
-hour still has the old effect.
+**Cost.** An object that a bucket lists and can never read is repaired only after an administrator has removed it. The
+archive check stays at it until then, and `doctor` names it.
 
-**Test.** `report_throttled_object_as_unavailable_and_missing_one_as_corrupt` in
-crates/node/src/archive/store/tests.rs fails without the fix.
-
-**Open.** `keep_claiming_blocks_of_a_bucket_that_throttles_for_over_an_hour` is an expected failure. It backdates the
-failures of one object, and shows the gap in the log of one operator; it runs no switch.
+**Test.** `report_throttled_object_as_unavailable_and_missing_one_as_corrupt` in crates/node/src/archive/store/tests.rs fails
+without the first fix. `keep_claiming_blocks_of_a_bucket_that_keeps_throttling` failed while it could backdate that timer. It no longer
+can, so it would not notice a new one.

@@ -106,6 +106,7 @@ fn run_operator(
     let mut transport = Transport::start(&settings, listener, runtime.handle())?;
     let build_peer = |id: u16| Peer {
         is_former: false,
+        is_history_source: false,
         address: format!("127.0.0.1:{}", base_port + id),
         alternative_address: None,
         identity_key: SigningKey::from_seed(&[id as u8; 32]).get_public_key(),

@@ -43,6 +43,7 @@ impl PeerMessage for Message {
     fn get_peer_versions(&self) -> RangeInclusive<u16> {
         match self {
             Self::Halt(_) => 3..=*PEER_VERSIONS.end(),
+            Self::Sync(message) if message.is_for_handover() => 3..=*PEER_VERSIONS.end(),
             _ => PEER_VERSIONS,
         }
     }
@@ -175,6 +176,7 @@ fn build_peer_table(peers: PeerDirectory) -> PeerTable {
                 alternative_address: peers.find_alternative_address(identity),
                 identity_key,
                 is_former,
+                is_history_source: peers.history_source == Some(identity.id),
             },
         )
     };

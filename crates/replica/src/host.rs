@@ -174,6 +174,7 @@ impl Host {
             current: self.settings.extra_peers.clone(),
             configured: self.settings.extra_peers.clone(),
             former: known.map_or(Vec::new(), |known| known.former_peers.clone()),
+            history_source: None,
         };
         let peers = known.map_or(&self.context.genesis.operators, |known| &known.peers);
         let is_retired = |operator| directory.former.iter().any(|peer| peer.id == operator);
@@ -192,6 +193,15 @@ impl Host {
     pub fn update_peers(&mut self, governance: &Governance) {
         let known = self.committee_file.get_content();
         self.set_peers((self.peers).merge_governance(governance, known));
+    }
+
+    pub fn set_history_source(&mut self, history_source: Option<OperatorId>) {
+        if self.peers.history_source != history_source {
+            self.set_peers(PeerDirectory {
+                history_source,
+                ..self.peers.clone()
+            });
+        }
     }
 
     fn set_peers(&mut self, peers: PeerDirectory) {

@@ -17,6 +17,8 @@ pub struct PeerDirectory {
     pub current: Vec<OperatorIdentity>,
     /// Operators that have left. They may fetch what tells them so, but get no broadcast.
     pub former: Vec<OperatorIdentity>,
+    /// The one of `former` from which the backfill fetches, and whose large responses are read.
+    pub history_source: Option<OperatorId>,
     /// The identities of the configuration, whose addresses may be older or newer than the others.
     pub configured: Vec<OperatorIdentity>,
 }
@@ -63,6 +65,7 @@ impl PeerDirectory {
         Self {
             current,
             former,
+            history_source: self.history_source,
             configured: self.configured.clone(),
         }
     }

@@ -63,6 +63,7 @@ impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
         let (mut host, recovered) = open_host(environment)?;
+        host.server.sync.is_pruning = host.settings.should_prune_history;
         // Without the signed block, the operator cannot tell whether its log was rolled back.
         if let Err(error) = host.signed_block_file.check_integrity() {
             tracing::error!(%error, "abstaining");
@@ -189,6 +190,9 @@ impl Replica {
             }
             (Message::Halt(HaltMessage::Request(height)), ..) => {
                 self.host.serve_halt_proof(now, from, height)
+            }
+            (Message::Sync(message), State::Running(running), _) if is_former => {
+                running.handle_former_sync_message(now, from, message)
             }
             (message, ..) if is_former => {
                 if matches!(message, Message::Consensus(message) if matches!(message.body, Body::Progress(_)))

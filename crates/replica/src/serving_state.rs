@@ -85,6 +85,10 @@ pub enum Restriction {
         "the operator was removed, but may hold the only copy of the last blocks; keep it running until a quorum of the next committee has them"
     )]
     HandoverPending,
+    #[error(
+        "the operator was removed, but may hold the only copy of some history; keep it running until over a third of the members store that history and do not prune"
+    )]
+    HistoryHandoverPending,
     #[error("the operator is not a member of the current committee")]
     NotMember,
     #[error(
@@ -143,7 +147,7 @@ impl Restriction {
                 Vote | Sign | ReadGovernance | ReadLatestCheckpoint
             ),
             // Consensus reports these and abstains by itself, so it votes as soon as they end.
-            Self::NotMember | Self::HandoverPending => {
+            Self::NotMember | Self::HandoverPending | Self::HistoryHandoverPending => {
                 matches!(capability, Sign | AdmitClients | AdmitGovernance)
             }
             Self::SecretsCopied => matches!(

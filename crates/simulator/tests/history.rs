@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use vidalia_replica::Message;
+use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Cluster, Delivery, Envelope, OperatorSet, Scenario, Setup, Violation};
 use vidalia_storage::{FileSystem, LogReader};
 use vidalia_sync::{
@@ -255,6 +255,66 @@ fn remove_member_that_alone_holds_old_history_and_sends_it_slowly() -> Result<()
     cluster.run_for(30_000)?;
     cluster.propose_membership(&OperatorSet::new(), &[faulty].into());
     cluster.run_until(90_000, |cluster| cluster.has_switched(OperatorId(0)))
+}
+
+fn get_signing_error(cluster: &Cluster, operator: OperatorId) -> Option<Restriction> {
+    let status = cluster.get_frontend(operator).unwrap().get_status();
+    status.restrictions.check_signing().err()
+}
+
+#[test]
+fn fetch_history_of_sole_holder_that_was_offline_during_its_removal() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(5));
+    let (mut cluster, holder) = (Cluster::open(&scenario)?, OperatorId(4));
+    cluster.run_for(40_000)?;
+    let history = History::read(&get_log(&cluster, holder));
+    let drop_requests = |cluster: &mut Cluster, is_dropped: fn(&Item) -> bool| {
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Sync(Request(item)) if is_dropped(item) => Delivery::Drop,
+            // Periods are not signed again, so each checkpoint must be copied.
+            Message::Signing(vidalia_checkpoint::Message::Requests(_)) => Delivery::Drop,
+            _ => Delivery::Deliver,
+        })
+    };
+    drop_requests(&mut cluster, |item| {
+        matches!(item, Item::History { .. } | Item::Checkpoints { .. })
+    });
+    for operator in build_set(0..4) {
+        wipe_operator(&mut cluster, operator)?;
+    }
+    cluster.stop_operator(holder);
+    drop_requests(&mut cluster, |_| false);
+    cluster.propose_membership(&OperatorSet::new(), &[holder].into());
+    cluster.run_until(120_000, |cluster| cluster.has_switched(OperatorId(0)))?;
+    cluster.run_for(120_000)?;
+    assert!(get_log(&cluster, OperatorId(0)).get_first_height() > Height(1));
+
+    drop_requests(&mut cluster, |item| {
+        matches!(item, Item::History { .. } | Item::Checkpoints { .. })
+    });
+    cluster.start_operator(holder)?;
+    cluster.run_for(30_000)?;
+    let expected = Some(Restriction::HistoryHandoverPending);
+    assert_eq!(get_signing_error(&cluster, holder), expected);
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Sync(Request(Item::Checkpoints { .. })) | Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(60_000)?;
+    assert_eq!(get_log(&cluster, OperatorId(0)).list_gaps(), []);
+    assert_eq!(get_signing_error(&cluster, holder), expected);
+
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(60_000, |cluster| {
+        get_signing_error(cluster, holder) == Some(Restriction::NotMember)
+    })?;
+    cluster.stop_operator(holder);
+    cluster.run_for(30_000)?;
+    history.check_logs(&cluster, &build_set(0..4));
+    Ok(())
 }
 
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.

@@ -67,6 +67,7 @@ pub(crate) enum Event {
     SnapshotStored,
     Backfill(BackfillEvent),
     Scrubbed(ScrubCursor),
+    HandoverItemSelected(Option<Item>),
 }
 
 /// The result of a job of a `TermsTransfer`.

@@ -16,6 +16,7 @@ mod block_holders;
 pub mod catch_up;
 mod client;
 mod discovery;
+mod handover;
 mod message;
 mod offers;
 mod progress;

@@ -42,6 +42,10 @@ pub enum Item {
     },
     /// The lowest height from which the peer's history has no gap before this height.
     HistoryStart(Height),
+    /// The lowest height from which the peer stores all blocks before this height, and prunes none.
+    RetainedHeights(Height),
+    /// A period from which the peer stores all checkpoints before this period, and prunes none.
+    RetainedPeriods(Period),
 }
 
 /// A state sync message. Servers keep no session, so any message may be lost or repeated.
@@ -59,6 +63,8 @@ pub enum Message {
     /// Asks for the current and incoming operators other than these.
     ListPeers(Vec<OperatorId>),
     Peers(Vec<OperatorIdentity>),
+    /// The sender was removed, and holds history that too few members retain.
+    OfferHistory,
 }
 
 impl Message {
@@ -69,6 +75,16 @@ impl Message {
                 bytes: Some(bytes), ..
             } => bytes.len(),
             _ => 0,
+        }
+    }
+
+    /// Returns whether only a handover of history uses this message, which peer version 2 lacks.
+    pub fn is_for_handover(&self) -> bool {
+        match self {
+            Self::Request(item) | Self::Response { item, .. } => {
+                matches!(item, Item::RetainedHeights(_) | Item::RetainedPeriods(_))
+            }
+            _ => matches!(self, Self::OfferHistory),
         }
     }
 

@@ -11,7 +11,10 @@ use vidalia_types::{Committee, Height, Now, OperatorId, Period, Queue};
 use crate::{
     Action, Completion, Item, Message,
     action::Event,
-    backfill::{BackfillEvent, BlockBackfill, CheckpointBackfill, Context, ExpectedBlock},
+    backfill::{
+        BackfillEvent, BlockBackfill, CheckpointBackfill, Context, ExpectedBlock, FormerSources,
+    },
+    handover::{HistoryHandover, OwnHistory},
     offers::CheckpointVerifier,
     scrub::Scrubber,
     terms::TermsTransfer,
@@ -52,12 +55,15 @@ pub struct RepairClient {
     needs_complete_history: bool,
     /// `None` until there is a group key.
     sources: Option<Sources>,
+    former_sources: FormerSources,
+    handover: HistoryHandover,
 }
 
 /// The members from which `operator` backfills, and the verifier of their checkpoints.
 struct Sources {
     operator: OperatorId,
     committee: Arc<Committee>,
+    former_source: Option<OperatorId>,
     switch_deadline_ms: u64,
     verifier: CheckpointVerifier,
 }
@@ -68,6 +74,7 @@ impl Sources {
             now_ms: now.monotonic_ms,
             operator: self.operator,
             committee: &self.committee,
+            former_source: self.former_source,
             verifier: &self.verifier,
             worker,
         }
@@ -109,6 +116,8 @@ impl RepairClient {
             terms_reader: reader.get_terms_reader(),
             terms_repair: TermsRepair::Idle,
             sources: None,
+            former_sources: FormerSources::default(),
+            handover: HistoryHandover::default(),
             backfill_start_ms: None,
             last_incomplete_ms: 0,
             needs_complete_history: false,
@@ -132,6 +141,7 @@ impl RepairClient {
         self.sources = verifier.map(|verifier| Sources {
             operator: self.operator,
             committee: committee.clone(),
+            former_source: None,
             switch_deadline_ms: governance.get_rules().parameters.switch_deadline_ms,
             verifier,
         });
@@ -178,6 +188,54 @@ impl RepairClient {
         self.blocks.altered_height.take()
     }
 
+    /// Records a `Message::OfferHistory` of the former operator `peer`.
+    pub fn record_history_offer(&mut self, now: Now, peer: OperatorId) {
+        if !self.is_pruning {
+            self.former_sources.record_offer(now.monotonic_ms, peer);
+        }
+    }
+
+    /// Returns the former operator whose responses the caller must pass to `handle_message`.
+    pub fn get_former_source(&self) -> Option<OperatorId> {
+        self.sources.as_ref()?.former_source
+    }
+
+    /// Returns whether this operator prunes, or `poll_handover` has found that `f + 1` members
+    /// retain each of its blocks and checkpoints.
+    pub fn is_handover_finished(&self) -> bool {
+        self.is_pruning || matches!(self.handover, HistoryHandover::Finished)
+    }
+
+    /// Replaces `poll_actions` once this operator has been removed.
+    pub fn poll_handover(&mut self, now: Now) -> Vec<Action> {
+        if let Some(sources) = &self.sources
+            && !self.is_handover_finished()
+        {
+            let history = OwnHistory {
+                log: self.log.clone(),
+                exclusions: self.checkpoints.exclusions.clone(),
+                periods_end: self.checkpoints.max_end,
+            };
+            (self.handover)
+                .advance_step(&mut sources.build_context(now, &mut self.worker), history);
+        }
+        self.worker.poll_actions(now.monotonic_ms, |_, _| false)
+    }
+
+    fn update_former_source(&mut self, now_ms: u64) {
+        let source = self.former_sources.select_source(now_ms);
+        if let Some(sources) = &mut self.sources
+            && std::mem::replace(&mut sources.former_source, source) != source
+        {
+            (self.worker.fetcher).set_committee(&sources.committee, self.operator);
+            if let Some(peer) = source {
+                tracing::info!("the former operator {peer} offers its history");
+                self.worker.fetcher.add_peer(peer);
+                self.blocks.schedule_all_turns(now_ms);
+            }
+        }
+    }
+
     /// Handles a response, and ignores other messages.
     pub fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
         let Message::Response { item, bytes } = message else {
@@ -206,6 +264,9 @@ impl RepairClient {
             Item::HistoryStart(_) => {
                 self.blocks.handle_claim(from, item, &bytes);
                 self.checkpoints.handle_claim(from, item, &bytes)
+            }
+            Item::RetainedHeights(_) | Item::RetainedPeriods(_) => {
+                self.handover.handle_claim(from, item, &bytes)
             }
             Item::Checkpoints { .. } => {
                 (self.checkpoints).handle_response(context, (from, item), &bytes, is_needed)
@@ -237,12 +298,16 @@ impl RepairClient {
             (Event::Backfill(BackfillEvent::Checkpoints(event)), _, Some(sources)) => {
                 (self.checkpoints).handle_event(&mut sources.build_context(now, worker), event)
             }
+            (Event::HandoverItemSelected(item), _, Some(sources)) => {
+                (self.handover).start_survey(&sources.build_context(now, worker), item)
+            }
             _ => unreachable!("each job ends in the step that started it"),
         }
         Ok(())
     }
 
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        self.update_former_source(now.monotonic_ms);
         match &mut self.terms_repair {
             TermsRepair::Idle => match self.terms_reader.take_corrupt_segment() {
                 Some(segment) => self.start_terms_repair(segment),
@@ -273,9 +338,12 @@ impl RepairClient {
                 self.checkpoints.advance_step(context);
             }
         }
-        self.worker.poll_actions(now.monotonic_ms, |peer, item| {
-            !matches!(item, Item::History { .. }) || self.blocks.is_source(peer)
-        })
+        let former_source = self.get_former_source();
+        self.worker
+            .poll_actions(now.monotonic_ms, |peer, item| match item {
+                Item::History { .. } => self.blocks.is_source(peer),
+                _ => Some(peer) != former_source,
+            })
     }
 
     fn start_terms_repair(&mut self, segment: u64) {

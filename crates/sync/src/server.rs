@@ -12,7 +12,10 @@ use vidalia_types::{Job, OperatorIdentity, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
-    backfill::{read_checkpoints, read_execution_hashes, read_history_start, read_page},
+    backfill::{
+        read_checkpoints, read_execution_hashes, read_history_start, read_page,
+        read_retained_heights, read_retained_periods,
+    },
     offers::MAX_OFFERS,
     served_snapshots::ServedSnapshots,
 };
@@ -27,6 +30,8 @@ pub struct SyncServer {
     /// `None` while no ledger is loaded.
     terms: Option<TermsReader>,
     log: Option<LogReader>,
+    /// Whether `prune_history` is set, so that no handover can rely on `log`.
+    pub is_pruning: bool,
     peers: Arc<[OperatorIdentity]>,
     snapshots: Arc<Mutex<ServedSnapshots>>,
     /// The time of the last `build_job`.
@@ -40,6 +45,7 @@ impl SyncServer {
             context,
             terms: None,
             log: None,
+            is_pruning: false,
             peers: Arc::default(),
             snapshots: Arc::default(),
             request_ms: 0,
@@ -150,6 +156,11 @@ impl SyncServer {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
             }
             Item::HistoryStart(end) => self.read_log(|log| Ok(read_history_start(log, end))),
+            Item::RetainedHeights(_) | Item::RetainedPeriods(_) if self.is_pruning => Ok(None),
+            Item::RetainedHeights(end) => self.read_log(|log| Ok(read_retained_heights(log, end))),
+            Item::RetainedPeriods(end) => {
+                self.read_log(|log| read_retained_periods(log, end, hashed_bytes))
+            }
             Item::Checkpoints { start, end } => {
                 self.read_log(|log| read_checkpoints(log, start..end))
             }

@@ -1,38 +1,12 @@
-//! What the archive remembers about calls that have failed or have not returned.
+//! What the archive remembers about calls that have not returned.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::Instant;
 
 use tokio::task::AbortHandle;
 
-/// Time for which an object of a bucket must keep failing to count as corrupt. The operator then
-/// denies its blocks, and throttling can affect the buckets of all operators together.
-const MAX_FAILURE_DURATION: Duration = Duration::from_secs(3_600);
-/// Failures of one object that are further apart are unrelated.
-const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(300);
 /// While calls hang, the pause between two is the time since the first, divided by this. That
 /// allows fewer than 300 calls in a year.
 const PAUSE_DIVISOR: u32 = 16;
-
-/// The times of the first and the last failure of each object whose last read has failed.
-#[derive(Debug, Default)]
-pub(super) struct ObjectFailures(BTreeMap<String, (Instant, Instant)>);
-
-impl ObjectFailures {
-    /// Returns whether `key` has now failed for `MAX_FAILURE_DURATION`.
-    pub(super) fn record_failure(&mut self, now: Instant, key: &str) -> bool {
-        (self.0).retain(|_, (_, last)| now - *last <= MAX_FAILURE_INTERVAL);
-        let (first, last) = self.0.entry(key.to_owned()).or_insert((now, now));
-        *last = now;
-        now - *first >= MAX_FAILURE_DURATION
-    }
-
-    pub(super) fn record_success(&mut self, key: &str) {
-        self.0.remove(key);
-    }
-}
 
 /// Consecutive calls on a directory that have timed out. Each keeps its thread until it returns.
 #[derive(Debug)]
@@ -51,21 +25,9 @@ impl HungCalls {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::time::Duration;
 
-    #[test]
-    fn give_up_object_only_after_an_hour_of_consecutive_failures() {
-        let (mut failures, start) = (ObjectFailures::default(), Instant::now());
-        let find_last_minute = |failures: &mut ObjectFailures, first_minute: u64| {
-            (first_minute..1_000).find(|minute| {
-                failures.record_failure(start + Duration::from_secs(60 * minute), "key")
-            })
-        };
-        assert_eq!(find_last_minute(&mut failures, 0), Some(60));
-        assert_eq!(find_last_minute(&mut failures, 70), Some(130));
-        failures.record_success("key");
-        assert_eq!(find_last_minute(&mut failures, 131), Some(191));
-    }
+    use super::*;
 
     #[tokio::test]
     async fn limit_calls_in_a_year_until_the_last_one_returns() {

@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use url::Url;
 use vidalia_storage::{ArchiveStore, StorageError, StorageResult};
 
-use super::failures::{HungCalls, ObjectFailures};
+use super::failures::HungCalls;
 use crate::jobs::lower_thread_priority;
 
 /// An object that tells a lost segment from an unmounted directory or a wrong URL.
@@ -62,7 +62,6 @@ pub struct ObjectArchive {
     /// Whether the marker must exist already.
     is_in_use: AtomicBool,
     outage: Mutex<Option<String>>,
-    object_failures: Mutex<ObjectFailures>,
     hung_calls: Mutex<Option<HungCalls>>,
 }
 
@@ -168,7 +167,6 @@ impl ObjectArchive {
             runtime: Box::leak(Box::new(runtime)).handle().clone(),
             is_in_use: is_in_use.into(),
             outage: Mutex::default(),
-            object_failures: Mutex::default(),
             hung_calls: Mutex::default(),
         })
     }
@@ -302,9 +300,6 @@ impl ObjectArchive {
         let result = self.run_operation(key, range.end - range.start, async |store, path| {
             Ok(store.get_range(&path, range).await.map(Vec::from))
         });
-        if matches!(result, Ok(Ok(_))) {
-            self.object_failures.lock().record_success(key);
-        }
         result.map_err(|reason| self.start_outage(reason))
     }
 
@@ -328,7 +323,7 @@ impl ArchiveStore for ObjectArchive {
     }
 
     /// An object is corrupt if it fails twice, and the marker is readable after each failure. A
-    /// bucket's errors can be transient, so there it must also be missing, short or failing for long.
+    /// bucket's errors can be transient, so there it must also be missing or short.
     fn read_object(&self, key: &str, range: Range<u64>) -> StorageResult<Vec<u8>> {
         if let Some(reason) = self.get_outage() {
             return Err(StorageError::from_unavailability(reason));
@@ -339,11 +334,10 @@ impl ArchiveStore for ObjectArchive {
         self.check_marker()?;
         self.fetch_range(key, range.clone())?.or_else(|error| {
             self.check_marker()?;
-            if self.directory.is_none()
-                && !self.is_range_missing(key, range.end)
-                && !(self.object_failures.lock()).record_failure(Instant::now(), key)
-            {
-                return Err(StorageError::from_unavailability(error));
+            if self.directory.is_none() && !self.is_range_missing(key, range.end) {
+                return Err(StorageError::from_unavailability(format!(
+                    "cannot read the object {key}: {error}"
+                )));
             }
             let name = format!("archive object {key}");
             Err(StorageError::from_corruption(name, error))

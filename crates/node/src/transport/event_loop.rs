@@ -326,7 +326,7 @@ impl EventLoop {
                 let create_link =
                     || Link::new(*operator, key, peer.clone(), statistics.clone(), now);
                 let link = self.links.entry(key).or_insert_with(create_link);
-                link.peer = peer.clone();
+                link.set_peer(peer, now);
                 link.set_peer_count(peer_count);
             }
         }

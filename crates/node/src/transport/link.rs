@@ -119,6 +119,18 @@ impl Link {
         }
     }
 
+    pub fn set_peer(&mut self, peer: &Peer, now: Instant) {
+        let is_source = peer.is_history_source && self.channel == Channel::Bulk;
+        // The kernel never tunes a receive buffer again once its size has been set.
+        if is_source && self.peer.is_former && self.connection.is_some() {
+            self.close_connection(&ConnectionError::Closed, now);
+        }
+        self.peer = Peer {
+            is_former: peer.is_former && !is_source,
+            ..peer.clone()
+        };
+    }
+
     /// Limits the link to its share of `TOTAL_MESSAGES_PER_SECOND`. Former members have their own limit.
     pub fn set_peer_count(&mut self, peer_count: usize) {
         let is_shared = self.channel != Channel::Bulk && !self.peer.is_former;

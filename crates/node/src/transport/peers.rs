@@ -15,6 +15,8 @@ pub struct Peer {
     pub identity_key: PublicKey,
     /// A former member may connect, but gets no broadcasts and is dialed only for a message to it.
     pub is_former: bool,
+    /// Whether its `Bulk` link has the limits of a current peer, although it is a former member.
+    pub is_history_source: bool,
 }
 
 /// The peers by id.

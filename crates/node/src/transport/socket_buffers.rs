@@ -61,6 +61,7 @@ mod tests {
             alternative_address: None,
             identity_key: PublicKey([0; 32]),
             is_former,
+            is_history_source: false,
         };
         let table = (0..99 + 256).map(|id| (OperatorId(id), build_peer(id >= 99)));
         let actual = compute_receive_buffer(Channel::Lane, &build_peer(false), &table.collect());

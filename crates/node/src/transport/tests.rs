@@ -73,6 +73,7 @@ impl Network {
             alternative_address: None,
             identity_key: SigningKey::from_seed(&seed).get_public_key(),
             is_former: false,
+            is_history_source: false,
         };
         self.table.insert(OperatorId(id), peer);
         let settings = TransportSettings {
@@ -170,6 +171,7 @@ fn start_alone(peer_count: u8) -> (Network, tokio::net::TcpSocket) {
             alternative_address: None,
             identity_key: SigningKey::from_seed(&[id; 32]).get_public_key(),
             is_former: false,
+            is_history_source: false,
         };
         network.table.insert(OperatorId(id.into()), peer);
     }
@@ -556,6 +558,23 @@ fn discard_large_messages_of_former_member() {
         let lengths = (network.endpoints[0].inbox.iter()).map(|(_, message)| message.1.len());
         assert_eq!(lengths.max(), Some(4_096), "{channel:?}");
     }
+}
+
+#[test]
+fn deliver_large_bulk_messages_of_former_member_that_is_the_history_source() {
+    let mut network = Network::start(2);
+    let mut table = network.table.clone();
+    for is_history_source in [false, true] {
+        let peer = table.get_mut(&OperatorId(1)).unwrap();
+        (peer.is_former, peer.is_history_source) = (true, is_history_source);
+        network.endpoints[0].transport.set_peers(table.clone());
+        network.run_for(SETTLING_TIME);
+        network.check_delivery(1, 0);
+    }
+    let message = TestMessage(Channel::Bulk, vec![0; 4 << 20]);
+    (network.endpoints[1].transport).queue_message(Recipient::All, message.clone());
+    let expected = (OperatorId(1), message);
+    network.run_until(|network| network.endpoints[0].inbox.contains(&expected));
 }
 
 #[test]

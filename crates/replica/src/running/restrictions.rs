@@ -77,6 +77,7 @@ impl Running {
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::HandoverPending, self.is_handover_pending(host)),
+            (Restriction::HistoryHandoverPending, self.governance.is_retired(host.local.id) && !self.repair.is_handover_finished()),
             (Restriction::NotMember, !is_member),
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),

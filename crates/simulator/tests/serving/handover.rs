@@ -104,25 +104,15 @@ fn keep_history_of_newcomers_whose_catch_up_stalls_after_their_reports() -> Resu
 }
 
 #[test]
-#[should_panic(expected = "known issue: a snapshot skips blocks after a long stall")]
-fn keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute() {
-    let gaps = list_gaps_after_partition(90_000, MEMBER_COUNT).unwrap();
-    assert_eq!(
-        gaps,
-        [],
-        "known issue: a snapshot skips blocks after a long stall"
-    );
+fn keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute() -> Result<(), Violation> {
+    assert_eq!(list_gaps_after_partition(90_000, MEMBER_COUNT)?, []);
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue: a snapshot skips blocks that only f members claim")]
-fn keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks() {
-    let gaps = list_gaps_after_partition(30_000, 1).unwrap();
-    assert_eq!(
-        gaps,
-        [],
-        "known issue: a snapshot skips blocks that only f members claim"
-    );
+fn keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks() -> Result<(), Violation> {
+    assert_eq!(list_gaps_after_partition(30_000, 1)?, []);
+    Ok(())
 }
 
 /// Separates the newcomers from the members, and then drops catch-up messages for `stall_ms`.

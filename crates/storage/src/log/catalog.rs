@@ -294,8 +294,8 @@ impl Catalog {
         (self.lost).retain(|(table, key)| index.find_span(*table, *key).is_none());
     }
 
-    /// Returns whether a gap has heights that were stored and then found corrupt or missing.
-    pub(super) fn has_damage(&self) -> bool {
+    /// Returns whether a gap has one of `heights` that was stored and then found corrupt or missing.
+    pub(super) fn has_damage(&self, heights: Range<u64>) -> bool {
         let mut damaged = Vec::from_iter(
             self.corrupt
                 .iter()
@@ -313,7 +313,10 @@ impl Catalog {
         }
         !damaged.is_empty() && {
             let gaps = self.list_gaps();
-            damaged.iter().any(|heights| has_overlap(&gaps, heights))
+            (damaged
+                .iter()
+                .map(|range| range.start.max(heights.start)..range.end.min(heights.end)))
+            .any(|part| !part.is_empty() && has_overlap(&gaps, &part))
         }
     }
 

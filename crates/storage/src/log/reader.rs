@@ -271,7 +271,15 @@ impl LogReader {
 
     /// Returns whether corruption, rather than pruning or a state transfer, has caused a gap.
     pub fn has_damage(&self) -> bool {
-        self.shared.catalog.read().has_damage()
+        self.has_damage_in(Height(0)..Height(u64::MAX))
+    }
+
+    /// Returns whether `has_damage` holds for one of `heights`.
+    pub fn has_damage_in(&self, heights: Range<Height>) -> bool {
+        self.shared
+            .catalog
+            .read()
+            .has_damage(heights.start.0..heights.end.0)
     }
 
     /// Returns a number that grows whenever the log turns out to have lost checkpoints.

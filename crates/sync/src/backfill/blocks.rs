@@ -64,11 +64,14 @@ struct Gap {
     next_turn_ms: u64,
     /// The members whose last answer lacks the block before `requirement.stored_end`.
     deniers: BTreeSet<OperatorId>,
+    /// Whether a former operator has sent a page since the last turn without any page.
+    has_former_provider: bool,
 }
 
 impl Gap {
     fn is_denied_by_all(&self, context: &Context) -> bool {
-        (context.committee.members.iter()).all(|member| self.deniers.contains(&member.id))
+        !self.has_former_provider
+            && (context.committee.members.iter()).all(|member| self.deniers.contains(&member.id))
     }
 
     /// Takes the claims in `holders`, which were asked for the block before `end`.
@@ -164,9 +167,16 @@ impl BlockBackfill {
     /// Returns whether `peer` claims to have the next page.
     pub(crate) fn is_source(&self, peer: OperatorId) -> bool {
         self.turn.as_ref().is_some_and(|turn| {
-            (turn.holders.responses.get_value(peer))
-                .is_some_and(|starts| is_claim(starts, turn.anchor.height))
+            (turn.holders.iterate_responses())
+                .any(|(holder, starts)| holder == peer && is_claim(starts, turn.anchor.height))
         })
+    }
+
+    /// Ends the pause of each gap, because another source is available.
+    pub(crate) fn schedule_all_turns(&mut self, now_ms: u64) {
+        for gap in self.gaps.iter_mut().flat_map(BTreeMap::values_mut) {
+            gap.next_turn_ms = gap.next_turn_ms.min(now_ms);
+        }
     }
 
     fn edit_turn(&mut self) -> (&mut Turn, &mut Gap) {
@@ -283,7 +293,10 @@ impl BlockBackfill {
             let (start, end) = (turn.start, turn.anchor.height);
             tracing::warn!("no member provides the history from height {start} to before {end}");
         }
-        let is_due = turn.has_full_page || gap.requirement.is_pending(now_ms);
+        gap.has_former_provider &= turn.byte_count > 0;
+        let is_due = turn.has_full_page
+            || gap.requirement.is_pending(now_ms)
+            || turn.holders.get_former_source() != context.former_source;
         gap.next_turn_ms = match (is_due, gap.is_denied_by_all(context)) {
             (true, _) => now_ms,
             (false, false) => now_ms + RETRY_INTERVAL_MS,
@@ -388,6 +401,7 @@ impl BlockBackfill {
                 requirement: Requirement::new(end),
                 next_turn_ms: 0,
                 deniers: BTreeSet::new(),
+                has_former_provider: false,
             });
             if std::mem::replace(&mut gap.requirement.stored_end, end) != end {
                 gap.deniers.clear();
@@ -419,7 +433,11 @@ impl BlockBackfill {
             byte_count: 0,
             has_full_page: false,
         });
-        if self.edit_turn().1.next_turn_ms == 0 {
+        let (turn, gap) = self.edit_turn();
+        if !gap.requirement.is_pending(context.now_ms) {
+            turn.holders.add_former_source(context);
+        }
+        if gap.next_turn_ms == 0 {
             tracing::info!("backfilling the history from height {start} to before {end}");
         }
         self.step = Step::Paused(context.now_ms);
@@ -507,7 +525,7 @@ impl BlockBackfill {
         };
         self.unconfirmed_leaves.add_records(&page.records);
         let (turn, gap) = self.edit_turn();
-        turn.holders.responses.set_value(provider, Vec::new());
+        turn.holders.clear_response(provider);
         gap.requirement.record_unconfirmed_page(provider);
     }
 
@@ -529,6 +547,7 @@ impl BlockBackfill {
         let (turn, gap) = self.edit_turn();
         (gap.requirement).record_page(context, turn.anchor.height);
         gap.deniers.clear();
+        gap.has_former_provider |= context.former_source == Some(provider);
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;
         turn.has_full_page |= page.is_full;

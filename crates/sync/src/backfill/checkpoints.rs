@@ -47,7 +47,7 @@ enum Step {
         periods: Range<Period>,
         deadline_ms: u64,
     },
-    Surveying(Range<Period>, CheckpointSurvey),
+    Surveying(Range<Period>, Box<CheckpointSurvey>),
     /// `provider` is the one member that was asked, or `None` after a survey.
     Verifying {
         periods: Range<Period>,
@@ -66,7 +66,7 @@ pub(crate) struct CheckpointBackfill {
     /// A period below this one is a gap even if the log has no later checkpoint.
     required_end: Period,
     /// The end of each scan. The log has later checkpoints only if block time was reset.
-    max_end: Period,
+    pub(crate) max_end: Period,
     /// Their periods are not stored, because the checkpoints of lost blocks stay valid.
     pub(crate) exclusions: Exclusions,
     unscanned: Option<Range<Period>>,
@@ -218,7 +218,7 @@ impl CheckpointBackfill {
                 deadline_ms,
             } if context.now_ms >= *deadline_ms => {
                 context.worker.fetcher.remove_item(&build_item(periods));
-                self.step = start_survey(context, periods.clone());
+                self.step = start_survey(context, periods.clone(), self.gap_deadline_ms);
             }
             Step::Surveying(periods, survey) => {
                 survey.send_due_requests(context);
@@ -229,12 +229,11 @@ impl CheckpointBackfill {
                         let deadline_ms = context.now_ms + context.get_holder_timeout_ms();
                         self.gap_deadline_ms = self.gap_deadline_ms.min(deadline_ms);
                     }
-                    let responses =
-                        (survey.responses.iterate_values()).flat_map(|(peer, checkpoints)| {
-                            checkpoints
-                                .iter()
-                                .map(move |checkpoint| (peer, *checkpoint))
-                        });
+                    let responses = (survey.iterate_responses()).flat_map(|(peer, checkpoints)| {
+                        checkpoints
+                            .iter()
+                            .map(move |checkpoint| (peer, *checkpoint))
+                    });
                     self.step =
                         start_verification(context, periods.clone(), None, responses.collect());
                 }
@@ -278,7 +277,7 @@ impl CheckpointBackfill {
                 start_fetch(context, periods)
             } else {
                 self.next_survey_ms = context.now_ms + SURVEY_INTERVAL_MS;
-                start_survey(context, periods)
+                start_survey(context, periods, deadline_ms)
             };
             (self.has_required_history, self.last_new_gap_ms) = (false, context.now_ms);
         } else if let Some(periods) = self.unscanned.take() {
@@ -296,7 +295,7 @@ impl CheckpointBackfill {
             } else if context.now_ms >= self.next_inconclusive_ms
                 && let Some(periods) = self.inconclusive_gaps.pop_front()
             {
-                (self.step, self.gap_deadline_ms) = (start_survey(context, periods), 0);
+                (self.step, self.gap_deadline_ms) = (start_survey(context, periods, 0), 0);
             }
         }
     }
@@ -311,14 +310,14 @@ impl CheckpointBackfill {
             self.inconclusive_gaps.clear();
         }
         self.unscanned = Some(self.scanned_end..self.max_end);
-        if context.now_ms >= self.next_retry_ms
+        if (context.now_ms >= self.next_retry_ms || context.former_source.is_some())
             && let Some(periods) = self.remaining_gaps.pop_front()
         {
             let max_pause_ms = MAX_RETRY_PASS_MS / (self.remaining_gaps.len() as u64 + 1);
             self.next_retry_ms =
                 context.now_ms + ((context.now_ms - self.last_new_gap_ms) / 2).min(max_pause_ms);
             self.is_gap_conclusive = true;
-            (self.step, self.gap_deadline_ms) = (start_survey(context, periods), 0);
+            (self.step, self.gap_deadline_ms) = (start_survey(context, periods, 0), 0);
         }
     }
 
@@ -414,7 +413,7 @@ impl CheckpointBackfill {
                 verdict,
             );
             if verdict == Verdict::Incomplete {
-                self.step = start_survey(context, periods);
+                self.step = start_survey(context, periods, self.gap_deadline_ms);
                 return;
             }
         }
@@ -459,9 +458,12 @@ fn start_fetch(context: &mut Context, periods: Range<Period>) -> Step {
     }
 }
 
-fn start_survey(context: &Context, periods: Range<Period>) -> Step {
-    let survey = CheckpointSurvey::new(context, build_item(&periods));
-    Step::Surveying(periods, survey)
+fn start_survey(context: &Context, periods: Range<Period>, gap_deadline_ms: u64) -> Step {
+    let mut survey = CheckpointSurvey::new(context, build_item(&periods));
+    if context.now_ms >= gap_deadline_ms {
+        survey.checkpoints.add_former_source(context);
+    }
+    Step::Surveying(periods, Box::new(survey))
 }
 
 fn start_verification(

@@ -6,6 +6,7 @@ mod blocks_tree;
 mod checkpoint_survey;
 mod checkpoints;
 mod event;
+mod former_sources;
 mod lost_checkpoints;
 mod page;
 mod requirement;
@@ -17,7 +18,9 @@ pub(crate) use ancestry::ExpectedBlock;
 pub(crate) use blocks::BlockBackfill;
 pub(crate) use checkpoints::CheckpointBackfill;
 pub(crate) use event::BackfillEvent;
+pub(crate) use former_sources::FormerSources;
 pub(crate) use source::{
     decode_list, read_checkpoints, read_execution_hashes, read_history_start, read_page,
+    read_retained_heights, read_retained_periods,
 };
-pub(crate) use survey::Context;
+pub(crate) use survey::{Context, Survey};

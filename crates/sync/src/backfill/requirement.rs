@@ -58,7 +58,7 @@ impl Requirement {
         let deadline_ms =
             (self.deadline_ms).get_or_insert(context.now_ms + context.get_holder_timeout_ms());
         let is_available = !holders.is_finished(context, HOLDER_WAIT_MS)
-            || (holders.responses.iterate_values()).any(|(_, starts)| is_claim(starts, end));
+            || (holders.iterate_responses()).any(|(_, starts)| is_claim(starts, end));
         if !is_available && holders.has_all_responses(context) {
             *deadline_ms = context.now_ms;
         }

@@ -18,6 +18,10 @@ pub(super) const MIN_PAGE_BYTES: usize = 1 << 20;
 /// The size up to which a full page takes further blocks.
 const MAX_PAGE_BYTES: usize = 4 << 20;
 
+/// Most signed periods that one `read_retained_periods` lists, and the bytes charged for each.
+const MAX_LISTED_PERIODS: usize = 8_192;
+const LISTED_PERIOD_BYTES: usize = 16;
+
 /// One height of a page.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct HistoryEntry {
@@ -106,6 +110,25 @@ fn find_history_start(log: &LogReader, end: Height) -> Height {
 /// one count as stored, because catch-up fetches them.
 pub(crate) fn read_history_start(log: &LogReader, end: Height) -> Option<Vec<u8>> {
     (log.get_last_height() > Height(0)).then(|| encode(&vec![find_history_start(log, end)]))
+}
+
+/// Returns the response for `Item::RetainedHeights(end)`.
+pub(crate) fn read_retained_heights(log: &LogReader, end: Height) -> Option<Vec<u8>> {
+    (log.get_executed_height().get_next() >= end).then(|| read_history_start(log, end))?
+}
+
+/// Returns the response for `Item::RetainedPeriods(end)`, and adds its cost to `read_bytes`.
+pub(crate) fn read_retained_periods(
+    log: &LogReader,
+    end: Period,
+    read_bytes: &mut usize,
+) -> StorageResult<Option<Vec<u8>>> {
+    let signed = log.list_signed_periods(Period(0)..end, MAX_LISTED_PERIODS)?;
+    *read_bytes += signed.len() * LISTED_PERIOD_BYTES;
+    let consecutive = (signed.into_iter().zip((0..end.0).rev()))
+        .map_while(|(period, expected)| (period.0 == expected).then_some(period));
+    let start = log.skip_signed_periods(Period(0)..consecutive.last().unwrap_or(end));
+    Ok(Some(encode(&vec![start])))
 }
 
 /// Returns the encoded hashes of the execution records of the highest `heights`, descending to the

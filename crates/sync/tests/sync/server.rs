@@ -116,6 +116,26 @@ fn serve_any_terms_range_without_a_ledger_correctly_or_not_at_all() {
 }
 
 #[test]
+fn claim_to_retain_neither_future_blocks_nor_those_that_will_be_pruned() {
+    let source = Source::create_with_snapshot();
+    let log = source.log.get_reader();
+    let end = log.get_executed_height().get_next();
+    let mut server = vidalia_sync::SyncServer::new(source.disk.context.clone());
+    server.set_log(log);
+    for (is_pruning, end, is_claimed) in [
+        (false, end, true),
+        (false, end.get_next(), false),
+        (true, end, false),
+    ] {
+        server.is_pruning = is_pruning;
+        let item = Item::RetainedHeights(end);
+        let bytes = is_claimed.then(|| encode(&vec![Height(1)]));
+        let (reply, _) = server.build_job(0, Message::Request(item)).run();
+        assert_eq!(reply, Some(Message::Response { item, bytes }));
+    }
+}
+
+#[test]
 fn survive_mutated_messages() {
     let source = Source::create_with_snapshot();
     let manifest = read_manifests(&source.disk.context).unwrap().remove(0);

@@ -53,8 +53,7 @@ fn report_throttled_object_as_unavailable_and_missing_one_as_corrupt() {
 
 /// Newcomers require only the blocks that some member claims, and a member claims none in a gap.
 #[test]
-#[should_panic(expected = "known issue: an hour of throttling turns archived blocks into a gap")]
-fn keep_claiming_blocks_of_a_bucket_that_throttles_for_over_an_hour() {
+fn keep_claiming_blocks_of_a_bucket_that_keeps_throttling() {
     let (disks, store) = (Disks::default(), Arc::<MemoryArchive>::default());
     let maintenance = disks.write_rounds(40).get_maintenance();
     maintenance.set_archive_store(store.clone());
@@ -65,22 +64,12 @@ fn keep_claiming_blocks_of_a_bucket_that_throttles_for_over_an_hour() {
     let (log, _) = disks.open_log().unwrap();
     log.get_maintenance().set_archive_store(bucket.clone());
     let reader = log.get_reader();
-    reader.read_batches(Height(1)).unwrap_err();
-    assert_eq!(reader.list_gaps(), []);
-
-    // Replaces the recorded failure with one in each of the last 61 minutes.
     let (key, _) = store.lock_state().objects.pop_first().unwrap();
-    let (mut failures, now) = (ObjectFailures::default(), Instant::now());
-    for age_minutes in (0..=61).rev() {
-        failures.record_failure(now - Duration::from_secs(60 * age_minutes), &key);
+    for _ in 0..100 {
+        let error = reader.read_batches(Height(1)).unwrap_err();
+        assert!(error.to_string().contains(&key), "{error}");
+        assert_eq!(reader.list_gaps(), []);
     }
-    *bucket.object_failures.lock() = failures;
-    reader.read_batches(Height(1)).unwrap_err();
-    assert_eq!(
-        reader.list_gaps(),
-        [],
-        "known issue: an hour of throttling turns archived blocks into a gap"
-    );
 }
 
 #[test]

@@ -148,18 +148,6 @@ fn wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a switch does not wait for a sole holder")]
-fn require_blocks_of_sole_holder_that_is_offline_for_two_minutes() {
-    let (_, mut client, mut network) = start_with_sole_holder(100);
-    network.servers.get_mut(&OperatorId(1)).unwrap().1 = Offline;
-    network.run_for(&mut client, 120_000);
-    assert!(
-        !client.has_required_history(),
-        "known issue: a switch does not wait for a sole holder"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: the backfill fills a slow link")]
 fn leave_half_of_a_slow_link_to_live_blocks_during_a_backfill() {
     const BYTES_PER_MS: u64 = 500;

@@ -227,6 +227,8 @@ fn encode_recovery_messages() -> Samples {
             end: CHECKPOINT.period.get_next(),
         },
         Item::HistoryStart(end),
+        Item::RetainedHeights(end),
+        Item::RetainedPeriods(CHECKPOINT.period),
     ];
     let sync_messages = [
         sync::Message::ListOffers,
@@ -241,6 +243,7 @@ fn encode_recovery_messages() -> Samples {
         },
         sync::Message::ListPeers(vec![OperatorId(3)]),
         sync::Message::Peers(Vec::new()),
+        sync::Message::OfferHistory,
     ];
     let history_messages = [
         catch_up::Message::Request(catch_up::Request::Blocks {
