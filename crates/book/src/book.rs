@@ -49,8 +49,23 @@ struct BookParser<'a> {
     included_columns: &'a [String],
     /// The line of each receipt number's key.
     number_lines: BTreeMap<String, usize>,
-    /// The ids of the exported rows, by the key of their number, their serial and their terms.
-    part_ids: BTreeMap<(String, u64, Hash), BTreeSet<u64>>,
+    /// The ids of the exported rows.
+    part_ids: BTreeMap<IssueKey, BTreeSet<u64>>,
+    /// The sum of their quantities.
+    part_masses: BTreeMap<IssueKey, Mass>,
+}
+
+/// The key of the number, the serial and the hash of the terms, which all parts of a receipt share.
+type IssueKey = (String, u64, Hash);
+
+fn build_issue_key(cells: &Cells) -> Option<IssueKey> {
+    let number = parse_receipt_number(cells.get_cell("receipt_number")).ok()?;
+    let terms = Some(cells.get_cell("terms")).filter(|terms| !terms.is_empty())?;
+    Some((
+        build_number_key(&number),
+        parse_id(cells.get_cell("serial")).ok()?,
+        hash_parts(&[terms.as_bytes()]),
+    ))
 }
 
 /// Parses a book. Each of `included_columns` must exist, and becomes a field of the terms.
@@ -98,6 +113,7 @@ pub fn parse_book(
         included_columns: &included_columns,
         number_lines: BTreeMap::new(),
         part_ids: BTreeMap::new(),
+        part_masses: BTreeMap::new(),
     };
     let mut parser = initial_parser.clone();
     Ok(table.parse_rows(
@@ -141,6 +157,7 @@ impl BookParser<'_> {
             issue_date: issue_date?,
             further_fields: further_fields?,
         };
+        self.check_part_masses(&entry, cells)?;
         if let Some(id) = find_part_id(&entry, cells) {
             // Otherwise an equal part in another file would count as issued before.
             (entry.further_fields).insert("exported_receipt_id".to_owned(), id.to_string());
@@ -154,13 +171,30 @@ impl BookParser<'_> {
     /// The first part keeps `number` and the others are counted, so an import into a site that has
     /// the original or another division of it finds a number with another quantity, and stops.
     fn build_part_number(&mut self, number: &str, cells: &Cells) -> Option<String> {
-        let [id, serial] = ["receipt_id", "serial"].map(|name| parse_id(cells.get_cell(name)).ok());
-        let (id, serial, key) = (id?, serial?, build_number_key(number));
-        let terms = hash_parts(&[cells.get_cell("terms").as_bytes()]);
-        let ids = (self.part_ids.entry((key.clone(), serial, terms))).or_default();
+        let id = parse_id(cells.get_cell("receipt_id")).ok()?;
+        let ids = self.part_ids.entry(build_issue_key(cells)?).or_default();
+        let key = build_number_key(number);
         // With a suffix, the leading zeros of an integer would become significant.
         let prefix = if is_digits(&key) { &key } else { number };
         (ids.insert(id) && ids.len() > 1).then(|| format!("{prefix}/{}", ids.len()))
+    }
+
+    /// Refuses a further part of a receipt with which the parts exceed the quantity at issue.
+    fn check_part_masses(&mut self, entry: &Entry, cells: &mut Cells) -> Option<()> {
+        let Some((key, issued_mass)) = build_issue_key(cells).zip(parse_issued_mass(entry, cells))
+        else {
+            return Some(());
+        };
+        let sum = *(self.part_masses.entry(key))
+            .and_modify(|sum| *sum += entry.mass)
+            .or_insert(entry.mass);
+        if sum > issued_mass.max(entry.mass) {
+            let message = "the rows with this number exceed the quantity in their terms; keep \
+                           either the original or its parts";
+            cells.report_error("receipt_number", message);
+            return None;
+        }
+        Some(())
     }
 
     fn parse_unique_number(&mut self, cells: &mut Cells) -> Option<String> {
@@ -202,13 +236,16 @@ impl BookParser<'_> {
 
 /// Returns the id of an exported row, unless its terms show that `entry` is the whole receipt.
 fn find_part_id(entry: &Entry, cells: &Cells) -> Option<u64> {
-    let fields = parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
-    let parse_issued_mass = || {
-        let unit = parse_unit(fields.get("unit")?).ok()?;
-        Mass::parse(fields.get("quantity")?, unit, entry.commodity).ok()
-    };
+    parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
     (parse_id(cells.get_cell("receipt_id")).ok())
-        .filter(|_| parse_issued_mass() != Some(entry.mass))
+        .filter(|_| parse_issued_mass(entry, cells) != Some(entry.mass))
+}
+
+/// Returns the quantity in the terms of an exported row.
+fn parse_issued_mass(entry: &Entry, cells: &Cells) -> Option<Mass> {
+    let fields = parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
+    let unit = parse_unit(fields.get("unit")?).ok()?;
+    Mass::parse(fields.get("quantity")?, unit, entry.commodity).ok()
 }
 
 /// Returns the further fields in the `terms` cell of an export.

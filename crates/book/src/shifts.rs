@@ -27,6 +27,7 @@ pub(crate) struct JoinedRow {
 pub(crate) struct CellJoiner {
     delimiter: String,
     has_short_row: bool,
+    keeps_empty_cells: bool,
     allows_decimal_comma: bool,
 }
 
@@ -43,8 +44,22 @@ impl CellJoiner {
         Self {
             delimiter: char::from(delimiter).to_string(),
             has_short_row,
+            keeps_empty_cells,
             allows_decimal_comma: decimal_separator
                 .map_or(!keeps_empty_cells, |separator| separator == Comma),
+        }
+    }
+
+    /// Returns `text` without a sign, currency or unit in its first and last cell. Letters may also be
+    /// a code such as `B12`, so they stay in a file that keeps its empty cells.
+    fn strip_affixes<'a>(&self, text: &'a str) -> &'a str {
+        let digits = text.trim_matches(|character: char| {
+            !(character.is_ascii_digit() || (self.keeps_empty_cells && character.is_alphabetic()))
+        });
+        let count_separators = |text: &str| text.matches(&self.delimiter).count();
+        match count_separators(digits) == count_separators(text) {
+            true => digits,
+            false => text,
         }
     }
 
@@ -63,10 +78,11 @@ impl CellJoiner {
         let parts = Vec::from_iter(cells.take_while(|cell| !cell.is_empty()));
         for count in 1..parts.len() {
             let text = parts[..=count].join(&self.delimiter);
-            let is_number = read_decimal(&text, Point).is_some()
+            let digits = self.strip_affixes(&text);
+            let is_number = read_decimal(digits, Point).is_some()
                 || (may_be_decimal
                     && self.allows_decimal_comma
-                    && read_decimal(&text, Comma).is_some());
+                    && read_decimal(digits, Comma).is_some());
             // Otherwise no file could have two adjacent columns of text.
             if is_number || self.has_short_row {
                 let cells = (record.iter().take(index))

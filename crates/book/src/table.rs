@@ -150,9 +150,10 @@ impl Table {
 
     /// Fails if `text`, which precedes the header, has a data row.
     fn check_title_lines(&self, text: &str, columns: &[Column]) -> Result<(), TableError> {
-        // Each line is read separately, because a title may have an unclosed quote.
-        let data_row = (text.lines().zip(1..))
-            .flat_map(|(line_text, line)| read_records(line_text, self.delimiter, line))
+        // A row may start at any line, because a title may have an unclosed quote.
+        let offsets = text.match_indices('\n').map(|(index, _)| index + 1);
+        let data_row = ([0].into_iter().chain(offsets).zip(1..))
+            .filter_map(|(offset, line)| read_records(&text[offset..], self.delimiter, line).next())
             .find(|record| self.is_data_row(&record.value, columns));
         data_row.map_or(Ok(()), |record| {
             Err(TableError::RowAboveHeader {

@@ -415,11 +415,14 @@ fn import_exported_parts_and_pledge_to_account_zero() {
         pledgee: Some(AccountId(0)),
         ..get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1)
     };
-    let expected = ["0017", "17/2", "17/3"].map(|number| Entry {
+    let expected = [("0017", "4"), ("17/2", "5"), ("17/3", "8")].map(|(number, id)| Entry {
+        further_fields: [("exported_receipt_id".to_owned(), id.to_owned())].into(),
         receipt_number: number.to_owned(),
         ..entry.clone()
     });
-    let export = export_entries([4, 5, 8].map(|id| (id, &entry)));
+    // The terms of a part state the quantity of the original.
+    let export_parts = |parts| export_entries(parts).replace(r#"""1200.5"""#, r#"""3601.5"""#);
+    let export = export_parts([4, 5, 8].map(|id| (id, &entry)));
     assert_eq!(get_entries(parse(&export)), expected);
     // A repeated row is no further part, and neither is a receipt with other terms.
     let other = Entry {
@@ -427,7 +430,7 @@ fn import_exported_parts_and_pledge_to_account_zero() {
         ..entry.clone()
     };
     for last_row in [(4, &entry), (5, &entry), (8, &other)] {
-        let book = parse(&export_entries([(4, &entry), (5, &entry), last_row]));
+        let book = parse(&export_parts([(4, &entry), (5, &entry), last_row]));
         assert_eq!(
             Vec::from_iter(book.errors.iter().map(|error| error.line)),
             [4]

@@ -76,10 +76,14 @@ export function parseBulkJson(input: Uint8Array): unknown {
   return JSON.parse(decodeText(input, MAX_RESPONSE_BYTES));
 }
 
-/** Returns the JSON text of a checkpoint, proof or acknowledgment, with each `bigint` exact. */
+/**
+ * Returns the JSON text of a checkpoint, proof, acknowledgment or tracker, with each `bigint` exact.
+ * A `Map` or `Set` becomes the array of its values.
+ */
 export function formatJson(value: unknown): string {
   if (typeof value === "bigint") return value.toString();
   if (Array.isArray(value)) return `[${value.map(formatJson).join(",")}]`;
+  if (value instanceof Map || value instanceof Set) return formatJson([...value.values()]);
   if (!isObject(value)) return JSON.stringify(value);
   const formatField = ([name, field]: [string, unknown]) =>
     `${JSON.stringify(name)}:${formatJson(field)}`;

@@ -1,7 +1,7 @@
 /** A portfolio that follows the change feed, and its reconciliation with a later proof. */
 
 import { type Change, getFirstCursor, listChangedReceipts } from "./changes.js";
-import { U32, U64 } from "./codec.js";
+import { U32, U64, throwMalformed } from "./codec.js";
 import type { Integer } from "./expectation.js";
 import { RECEIPT, type Receipt } from "./formats.js";
 import type { PortfolioProof } from "./history-formats.js";
@@ -53,6 +53,9 @@ export class AccountTracker {
   constructor(account: number, cursor: Integer, receipts: Iterable<Receipt>) {
     this.account = U32.parseValue(account, "account");
     this.cursor = U64.parseValue(cursor, "cursor");
+    // `Array.from` takes any other object for an empty list.
+    if (typeof receipts !== "object" || !(Symbol.iterator in Object(receipts)))
+      throwMalformed("receipts", "an array or another iterable");
     const records = Array.from(receipts, (receipt) => RECEIPT.parseValue(receipt, "receipt"));
     this.receipts = new Map(records.map((receipt) => [receipt.id, receipt]));
   }

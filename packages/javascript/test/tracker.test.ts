@@ -102,3 +102,12 @@ test("shorten a range that operators refuse to scan", async (context) => {
   await (await createClient(context, [operator])).pollAccountChanges(tracker);
   assert.equal(tracker.cursor, END_CURSOR);
 });
+
+test("restore the receipts of a tracker that formatJson has written", () => {
+  const { receipt } = JSON.parse(PROOF) as { receipt: Receipt };
+  const tracker = new AccountTracker(1, 5n, [receipt]);
+  const stored = JSON.parse(formatJson(tracker)) as { cursor: number; receipts: Receipt[] };
+  assert.deepEqual(new AccountTracker(1, stored.cursor, stored.receipts), tracker);
+  for (const receipts of [{}, { 2: receipt }, ""])
+    assert.throws(() => new AccountTracker(1, 5n, receipts as Receipt[]), { code: "malformed" });
+});

@@ -1,0 +1,60 @@
+//! Rows that have a second reading, or that repeat a receipt number.
+
+use vidalia_book::*;
+
+const HEADER: &str = "receipt_number,holder,commodity,grade,quantity,unit,issue_date";
+
+fn build_format() -> FileFormat {
+    FileFormat {
+        ignored_columns: vec!["price".to_owned(), "note".to_owned()],
+        ..FileFormat::default()
+    }
+}
+
+fn list_error_lines(text: &str) -> Vec<usize> {
+    let book = parse_book(text.as_bytes(), &build_format(), &[]).unwrap();
+    book.errors.iter().map(|error| error.line).collect()
+}
+
+#[test]
+fn refuse_row_that_a_value_with_a_currency_shifts() {
+    for price in ["$5,401", "-5,401", "USD 5,401", "€5,40"] {
+        let text = format!("receipt_id,price,to,note\n7,{price},42");
+        let file = parse_transfers(text.as_bytes(), &build_format(), None).unwrap();
+        assert_eq!((file.rows.len(), &*file.errors[0].value), (0, price));
+    }
+    let rows = "A,7,corn,2,5,t,2026-10-14,B12,401\nB,7,corn,2,5,t,2026-10-14,B13,";
+    assert!(list_error_lines(&format!("{HEADER},note,pledgee\n{rows}")).is_empty());
+}
+
+#[test]
+fn refuse_row_with_a_line_break_above_header() {
+    let text = b"\"Title\n7,\"Acme Farms\nRoute 9\",42\nreceipt_id,note,to\n8,,43";
+    let error = parse_transfers(text, &build_format(), None).unwrap_err();
+    assert!(error.to_string().starts_with("line 2: a data row precedes"));
+}
+
+#[test]
+fn refuse_repeated_number_of_rows_that_cannot_be_parts() {
+    let check_rows = |terms: &str, tonnes: &[u32]| {
+        let rows = (tonnes.iter().zip(100..))
+            .map(|(tonnes, id)| format!("\nA-17,42,corn,2,{tonnes},t,2026-10-14,{id},5,{terms}"));
+        let rows = String::from_iter(rows);
+        list_error_lines(&format!("{HEADER},receipt_id,serial,terms{rows}"))
+    };
+    let terms = r#""{""quantity"":""20"",""unit"":""t""}""#;
+    assert!(check_rows(terms, &[8, 12]).is_empty());
+    assert_eq!(check_rows(terms, &[20, 8, 12]), [3, 4]);
+    assert_eq!(check_rows(terms, &[8, 12, 6]), [4]);
+    assert_eq!(check_rows("", &[25, 25]), [3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a valid row is refused")]
+fn read_quantity_before_a_pledgee_of_three_digits() {
+    let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
+    assert!(
+        list_error_lines(&format!("{header}\nA,2026-10-14,42,corn,2,t,25,401")).is_empty(),
+        "known issue: a valid row is refused"
+    );
+}
