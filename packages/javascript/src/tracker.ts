@@ -54,7 +54,7 @@ export class AccountTracker {
     this.account = U32.parseValue(account, "account");
     this.cursor = U64.parseValue(cursor, "cursor");
     // `Array.from` takes any other object for an empty list.
-    if (typeof receipts !== "object" || !(Symbol.iterator in Object(receipts)))
+    if (typeof receipts !== "object" || !(Symbol.iterator in (Object(receipts) as object)))
       throwMalformed("receipts", "an array or another iterable");
     const records = Array.from(receipts, (receipt) => RECEIPT.parseValue(receipt, "receipt"));
     this.receipts = new Map(records.map((receipt) => [receipt.id, receipt]));
