@@ -22,7 +22,7 @@ A reply is authoritative only if its sender knows a certificate of its signed bl
 
 ## Model check
 
-Not covered. The restart model has no probe replies, and assumes that no signed block rolls back.
+The former rule is the refuted mutation `ReplyBelowSignedBlock`. That search found [two more cases](restore-rules-model-check.md).
 
 ## Cost
 

@@ -25,7 +25,7 @@ restore in place of both files from an earlier period.
 
 ## Model check
 
-Not covered. The restart model has no file times, and assumes that no signed block rolls back.
+The model has no file times. It refutes an unnoticed copy as the mutation [`UndetectedCopy`](model-check.md#restored-operators).
 
 ## Cost
 

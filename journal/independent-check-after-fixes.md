@@ -26,7 +26,7 @@ Only deadlines were exempt: during the two outages, and for 10 s after each.
 
 The recorders' other requests were deliberate races and invalid writes. None of their 933 invalid answers came from an
 honest operator. Outside the exemptions, submission to proof took 2,574 ms at p99 and at most 3,867 ms. Two honest leaders
-were replaced.
+[were replaced](traces-of-record-checks.md#two-replaced-honest-leaders).
 
 Six exempt periods were late, by up to 11.5 s after their end, and all were signed. Signing resumed 0.2 s after the
 partition, and 4.7 s after the start of all.

@@ -9,8 +9,8 @@ entered the new epoch with an incomplete vote log. A faulty member then stopped,
 commit, and no timer runs after the final block, so catch-up could pass the fence unnoticed.
 
 **Fix.** The fence of an operator outside the committee outlasts a rebuild. Each commit, and the block of a loaded snapshot,
-is compared with it. The condition is unchanged, except that such an operator needs no certificate to lock on. The rules in
-`safety.rs` are the same, and the model check has no operator outside the committee that loses its disk.
+is compared with it. The condition is unchanged, except that such an operator needs no certificate to lock on. The search
+[`check_newcomer_fence`](model-check.md) found no fault in that rule.
 
 **Test.** `vote_as_newcomer_that_passes_its_fence_with_the_final_block` and `vote_as_newcomer_that_passes_its_fence_by_a_snapshot`
 each fail without one half of the fix. `confirm_vote_log_of_newcomer_only_by_a_commit_above_its_fence` has the boundary.

@@ -31,9 +31,29 @@ two blocks have a vote and no certificate. States are compared by a 64-bit hash.
 | Restart | 2 views, indices 4 to 5, 2 power losses | 41,496 | send before write (2) |
 | Fence | 2 views, indices 4 to 8, 1 lost disk | 372,273 | no fence (3), no abstention (9), no margin (12), no `NewView` quorum (13) |
 | Handover | 2 epochs, indices 4 to 7, 1 lost disk | 686,312 | descendants executed (12), switch ends amnesia (9) |
+| Newcomer | As before, but a newcomer replaces a member and alone loses its disk; one block without a certificate | 143,685 | the final block passes any fence (13), a fence from `f + 1` replies (17), a fence that outlasts its process (16) |
 
 Three openings per view (indices 2 to 4, 2,771,851 states) also passed; it takes 20 s and is not in
 the test suite.
+
+## Restored operators
+
+`restore.rs` searches one outage of four honest operators, in which each keeps its disks, restores its data, or restores its
+secrets too, from any earlier times. Leaders propose anything in 2 views at indices 4 to 6, and the votes of a certificate are one step.
+No block may commit that conflicts with one which the group had signed.
+
+| Certificates before the outage; in all | States | In the test suite |
+|---|---|---|
+| 2; 5 | 129,604 | yes |
+| 3; 3 more | 9,463,099 | no: it takes 85 s with its mutations |
+
+Both refute six mutations: a vote below the signed block (10 steps), an unnoticed copy (10), one reply confirms a copy (12),
+an authoritative reply from below the signed block (13), one without that block's certificate (13), and no lock on the
+replies (12). The last two [were the production rules](restore-rules-model-check.md).
+
+It calls `check_vote` and `covers_signed_block`; the counting of replies is written out. It leaves out how files show a copy, an
+epoch switch, a second outage and Byzantine members. One of those can be the only signer among the `f + 1` repliers, so
+the rule does not hold if they and the restored operators are over `f` together.
 
 ## Findings
 

@@ -23,7 +23,7 @@ its first share changes nothing.
 
 ## Model check
 
-Not covered. The restart model has no missing files, and assumes that no signed block rolls back.
+The model has no files. It refutes an unnoticed copy as the mutation [`UndetectedCopy`](model-check.md#restored-operators).
 
 ## Cost
 

@@ -175,6 +175,12 @@ impl Probe {
         let other_count = context.get_member_count() - 1;
         if !safety.is_vote_log_incomplete {
             if self.has_enough_replies(context, now_ms) {
+                // The lock replaces the record of the signed block, which may have been rolled back.
+                if self.risk == RollbackRisk::SecretsCopy
+                    && safety::try_raise_lock(safety, chain.highest)
+                {
+                    context.persist_state(safety, None, None);
+                }
                 return true;
             }
         } else if let Some(fence) = self.fence {

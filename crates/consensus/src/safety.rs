@@ -136,3 +136,21 @@ pub fn try_pass_fence(
     state.is_vote_log_incomplete = false;
     true
 }
+
+/// Like `try_pass_fence`, for an operator outside the committee. It needs no lock, because it never
+/// votes in this epoch.
+pub fn try_pass_newcomer_fence(
+    state: &mut SafetyState,
+    fence: Round,
+    committed_round: Round,
+) -> bool {
+    let has_passed = committed_round > fence;
+    state.is_vote_log_incomplete &= !has_passed;
+    has_passed
+}
+
+/// Returns whether a certificate of `certified_round` is that of the committed block of
+/// `signed_round`, or of a descendant.
+pub fn covers_signed_block(certified_round: Round, signed_round: Round) -> bool {
+    certified_round >= signed_round
+}

@@ -185,7 +185,7 @@ impl Voter {
             block.parent.data.round,
             candidate.has_opening,
         )?;
-        if block.parent.data.round < inputs.min_parent_round {
+        if !safety::covers_signed_block(block.parent.data.round, inputs.min_parent_round) {
             return Err(ProposalError::ParentBeforeSignedBlock {
                 parent_round: block.parent.data.round,
                 min_round: inputs.min_parent_round,

@@ -4,6 +4,7 @@
 use vidalia_types::{Epoch, Round};
 
 use super::Consensus;
+use crate::safety;
 
 impl Consensus {
     /// Returns the fence that this operator has yet to pass, unless it is a member.
@@ -22,11 +23,12 @@ impl Consensus {
         }
     }
 
-    /// Unlike a member, a newcomer needs no lock, because it never votes in this epoch.
     pub(super) fn try_pass_newcomer_fence(&mut self, committed_round: Round) {
-        if (self.get_newcomer_fence()).is_some_and(|(_, fence)| committed_round > fence) {
+        if let Some((_, fence)) = self.get_newcomer_fence()
+            && safety::try_pass_newcomer_fence(&mut self.safety, fence, committed_round)
+        {
             tracing::info!(epoch = %self.safety.epoch, "the vote log is complete");
-            (self.probe, self.safety.is_vote_log_incomplete) = (None, false);
+            self.probe = None;
             self.context.persist_state(&self.safety, None, None);
         }
     }

@@ -5,6 +5,7 @@
 //! enter a later view at any time. `docs/simulator.md` lists the bounds and the invariants.
 
 mod restart;
+mod restore;
 mod safety;
 mod search;
 mod state;
@@ -27,6 +28,8 @@ pub struct Model {
     pub restart_count: u8,
     /// Most lost disks. One operator at a time has an incomplete vote log.
     pub wipe_count: u8,
+    /// Whether an operator with an empty disk replaces operator 0 in epoch 1. Only it loses its disk.
+    pub has_newcomer: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -53,4 +56,10 @@ pub enum Mutation {
     DescendantsExecuted,
     /// An epoch switch ends abstention.
     SwitchEndsAbstention,
+    /// A newcomer passes its fence with the final block, whatever its round.
+    FinalBlockPassesFence,
+    /// A newcomer takes its fence from `f + 1` replies.
+    FenceFromMinority,
+    /// The fence of a newcomer outlasts its process, and not only a rebuild of its state.
+    FenceOutlastsProcess,
 }

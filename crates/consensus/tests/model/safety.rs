@@ -10,6 +10,7 @@ const AGREEMENT: Model = Model {
     max_uncertified_blocks: 2,
     restart_count: 0,
     wipe_count: 0,
+    has_newcomer: false,
     mutation: None,
 };
 const REOPENING: Model = Model {
@@ -34,6 +35,11 @@ const HANDOVER: Model = Model {
     view_count: 1,
     last_index: 7,
     ..FENCE
+};
+const NEWCOMER: Model = Model {
+    has_newcomer: true,
+    max_uncertified_blocks: 1,
+    ..HANDOVER
 };
 
 fn check_model(model: &Model, mutations: &[(Mutation, Violation)]) {
@@ -106,6 +112,19 @@ fn check_epoch_handover() {
             (Mutation::DescendantsExecuted, Violation::ConflictingCommits),
             (Mutation::SwitchEndsAbstention, Violation::ContradictoryVote),
         ],
+    );
+}
+
+#[test]
+fn check_newcomer_fence() {
+    let mutations = [
+        Mutation::FinalBlockPassesFence,
+        Mutation::FenceFromMinority,
+        Mutation::FenceOutlastsProcess,
+    ];
+    check_model(
+        &NEWCOMER,
+        &mutations.map(|mutation| (mutation, Violation::ContradictoryVote)),
     );
 }
 

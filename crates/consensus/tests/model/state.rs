@@ -4,7 +4,9 @@ use vidalia_types::{SafetyState, View};
 
 use crate::{Model, Mutation};
 
+/// The honest members of one epoch.
 pub const HONEST_COUNT: usize = 3;
+pub const NEWCOMER_INDEX: usize = HONEST_COUNT;
 
 /// A round and its epoch. Index 0 stands for the block from which the epoch starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,21 +93,31 @@ pub enum Violation {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub operators: [Operator; HONEST_COUNT],
+    pub operators: [Operator; HONEST_COUNT + 1],
     /// Round and parent round of the last vote that each operator really sent.
-    pub sent_votes: [(Round, Round); HONEST_COUNT],
+    pub sent_votes: [(Round, Round); HONEST_COUNT + 1],
     /// Sorted.
     pub certified: Vec<Block>,
     /// Blocks with one honest vote, and the voter; sorted.
     pub uncertified: Vec<(Block, u8)>,
     /// Views and, as a bitmap, the operators that sent `NewView` for them; sorted.
     pub new_views: Vec<(Round, u8)>,
+    /// The last fence of the newcomer, under `Mutation::FenceOutlastsProcess`.
+    pub stored_fence: Option<Round>,
     pub restart_count: u8,
     pub wipe_count: u8,
     pub violation: Option<Violation>,
 }
 
 impl State {
+    pub fn new(model: &Model) -> Self {
+        let mut state = Self::default();
+        if model.has_newcomer {
+            state.operators[NEWCOMER_INDEX].memory = Memory::Lost;
+        }
+        state
+    }
+
     /// Returns the certified blocks of one epoch from its start to `tip`.
     fn get_chain(&self, tip: Round) -> Vec<Block> {
         let find_block = |round| self.certified.iter().find(|block| block.round == round);
@@ -161,6 +173,11 @@ impl State {
 }
 
 impl Model {
+    pub(crate) fn is_member(&self, index: usize, epoch: u8) -> bool {
+        let has_joined = self.has_newcomer && epoch > 0;
+        index != if has_joined { 0 } else { NEWCOMER_INDEX }
+    }
+
     pub(crate) fn has_mutation(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }

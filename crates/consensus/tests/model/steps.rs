@@ -1,11 +1,13 @@
 //! The transitions of the model. The production rules in `vidalia_consensus::safety` decide them.
 
-use vidalia_consensus::safety::{VoteRefusal, check_vote, compute_fence, try_pass_fence};
+use vidalia_consensus::safety::{
+    VoteRefusal, check_vote, compute_fence, try_pass_fence, try_pass_newcomer_fence,
+};
 use vidalia_types::View;
 
 use crate::{
     Model, Mutation, Violation,
-    state::{Block, HONEST_COUNT, Memory, Operator, Round, State},
+    state::{Block, Memory, NEWCOMER_INDEX, Operator, Round, State},
 };
 
 /// One transition of an honest operator.
@@ -37,8 +39,25 @@ impl Model {
         if chains.iter().any(|block| block.is_final) {
             steps.push(Step::SwitchEpoch);
         }
+        let is_member = self.is_member(index, operator.view.epoch);
         match operator.memory {
-            Memory::Lost => steps.extend(self.collect_fence(state, index)),
+            Memory::Lost => {
+                let sets = self.list_replier_sets(index, operator.view.epoch);
+                steps.extend(
+                    sets.iter()
+                        .filter_map(|set| self.collect_fence(state, index, set)),
+                );
+            }
+            // A commit, a page of catch-up and a snapshot can each show any executed block.
+            Memory::Fenced if !is_member => {
+                if chains
+                    .iter()
+                    .any(|block| self.can_pass_newcomer_fence(operator, block))
+                {
+                    steps.push(Step::Resume(operator.lock));
+                }
+            }
+            Memory::Intact if !is_member => {}
             Memory::Fenced if self.has_mutation(Mutation::NoAbstention) => {
                 steps.push(Step::Resume(operator.lock));
             }
@@ -67,7 +86,12 @@ impl Model {
             .iter()
             .all(|other| other.memory == Memory::Intact);
         // Operators are symmetric, so the first wipe is that of operator 0.
-        if state.wipe_count < self.wipe_count && is_all_intact && index <= state.wipe_count.into() {
+        let may_wipe = if self.has_newcomer {
+            index == NEWCOMER_INDEX
+        } else {
+            index <= state.wipe_count.into()
+        };
+        if state.wipe_count < self.wipe_count && is_all_intact && may_wipe {
             steps.push(Step::Wipe);
         }
         let choice_count = if state.restart_count < self.restart_count {
@@ -146,12 +170,27 @@ impl Model {
         }
     }
 
+    fn can_pass_newcomer_fence(&self, operator: &Operator, committed: &Block) -> bool {
+        let (mut safety, fence) = (operator.to_safety_state(), operator.last_vote);
+        try_pass_newcomer_fence(&mut safety, fence.into(), committed.round.into())
+            || (committed.is_final && self.has_mutation(Mutation::FinalBlockPassesFence))
+    }
+
+    /// Returns the pairs of honest members that are a quorum with the Byzantine one and without `index`.
+    fn list_replier_sets(&self, index: usize, epoch: u8) -> Vec<[usize; 2]> {
+        let peers =
+            (0..=NEWCOMER_INDEX).filter(|peer| *peer != index && self.is_member(*peer, epoch));
+        let min_distance = usize::from(!self.has_mutation(Mutation::FenceFromMinority));
+        (peers.clone())
+            .flat_map(|first| peers.clone().map(move |second| [first, second]))
+            .filter(|[first, second]| first + min_distance <= *second)
+            .collect()
+    }
+
     /// The Byzantine reply is empty, and each honest one holds the least that its sender must know.
-    fn collect_fence(&self, state: &State, index: usize) -> Option<Step> {
+    fn collect_fence(&self, state: &State, index: usize, repliers: &[usize]) -> Option<Step> {
         let start = Round::get_epoch_start(state.operators[index].view.epoch);
-        let replies = (0..HONEST_COUNT)
-            .filter(|peer| *peer != index)
-            .map(|peer| &state.operators[peer]);
+        let replies = repliers.iter().map(|peer| &state.operators[*peer]);
         let (view, lock) = replies.fold((start, start), |(view, lock), reply| {
             (view.max(reply.view), lock.max(reply.lock))
         });
@@ -207,6 +246,9 @@ impl Model {
                 if !self.has_mutation(Mutation::NoFence) {
                     operator.memory = Memory::Lost;
                 }
+                if let Some(fence) = state.stored_fence {
+                    (operator.last_vote, operator.memory) = (fence, Memory::Fenced);
+                }
                 next.wipe_count += 1;
             }
             Step::SetFence(fence, lock) => {
@@ -217,6 +259,9 @@ impl Model {
                     lock,
                     memory: Memory::Fenced,
                 };
+                if fence.epoch == 0 && self.has_mutation(Mutation::FenceOutlastsProcess) {
+                    next.stored_fence = Some(fence);
+                }
             }
             Step::Resume(lock) => (operator.lock, operator.memory) = (lock, Memory::Intact),
             Step::SwitchEpoch => {

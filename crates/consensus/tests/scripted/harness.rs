@@ -136,7 +136,9 @@ impl Harness {
         voted: Vec<VotedBlock>,
         is_continuation: bool,
     ) -> Self {
-        Self::start_with_parameters(id, 4, safety, voted, is_continuation, Parameters::default())
+        Self::start_with_parameters(id, 4, Parameters::default(), |start| {
+            (start.safety, start.voted, start.is_continuation) = (safety, voted, is_continuation);
+        })
     }
 
     /// Like `start_fresh`, with the ordering rate `max_requests_per_second`.
@@ -159,17 +161,14 @@ impl Harness {
             max_requests_per_second,
             ..Parameters::default()
         };
-        let safety = SafetyState::default();
-        Self::start_with_parameters(id, member_count, safety, Vec::new(), true, parameters)
+        Self::start_with_parameters(id, member_count, parameters, |_| {})
     }
 
-    fn start_with_parameters(
+    pub fn start_with_parameters(
         id: u16,
         member_count: u16,
-        safety: SafetyState,
-        voted: Vec<VotedBlock>,
-        is_continuation: bool,
         parameters: Parameters,
+        edit_start: impl FnOnce(&mut EpochStart),
     ) -> Self {
         let (genesis, operator) = (derive_genesis(member_count), OperatorId(id));
         let local = LocalOperator {
@@ -181,22 +180,24 @@ impl Harness {
             identity_key: derive_identity_key(operator),
             vote_key: derive_vote_key(operator),
         };
-        let start = EpochStart {
+        let mut start = EpochStart {
             committee: Arc::new(Committee {
                 epoch: Epoch(0),
                 members: genesis.operators,
             }),
             schedule: Self::build_schedule(),
             position: ChainPosition::default(),
-            safety,
-            voted: voted.clone(),
+            safety: SafetyState::default(),
+            voted: Vec::new(),
             own_batches: Vec::new(),
-            is_continuation,
+            is_continuation: true,
             is_secrets_copy: false,
             min_parent_round: Round::default(),
             newcomer_fence: None,
             secret_seed: [1; 32],
         };
+        edit_start(&mut start);
+        let (safety, voted) = (start.safety, start.voted.clone());
         let now = Now {
             monotonic_ms: 0,
             unix_ms: START_UNIX_MS,

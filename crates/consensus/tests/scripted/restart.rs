@@ -66,6 +66,48 @@ fn detect_rollback_only_from_own_signature() {
     }
 }
 
+/// The certificate lacks the vote of operator 3, so it shows no rollback.
+#[test]
+fn lock_on_the_replies_that_confirm_copied_secrets() {
+    let mut harness = Harness::start_with_parameters(3, 4, Parameters::default(), |start| {
+        (start.is_continuation, start.is_secrets_copy) = (false, true);
+    });
+    let signed = harness.build_block(None, 0, 1);
+    let highest = harness.build_block(Some(&signed), 0, 2).parent;
+    let reply = ProbeReply {
+        highest,
+        ..build_reply(&mut harness)
+    };
+    deliver_replies(&mut harness, &[0, 1, 2], &reply);
+    assert!(harness.consensus.is_voting());
+    harness.deliver_block(&harness.build_block(None, 0, 1), None);
+    assert_eq!(harness.take_votes(), []);
+    assert_eq!(harness.safety.lock, highest);
+}
+
+/// An operator that followed commits without voting has no certificate after a restart.
+#[test]
+fn reply_as_authoritative_only_with_a_certificate_of_the_signed_block() {
+    let builder = Harness::start_fresh(3);
+    let signed = builder.build_block(None, 0, 1);
+    let certificate = builder.build_block(Some(&signed), 0, 2).parent;
+    let mut harness = Harness::start_with_parameters(3, 4, Parameters::default(), |start| {
+        start
+            .position
+            .advance_to(&signed, certificate.data.block_hash);
+        start.min_parent_round = signed.round;
+    });
+    for expected in [false, true] {
+        harness.deliver_message(0, Body::ProbeRequest { nonce: 1 });
+        let replies = harness.take_sent(|body| match body {
+            Body::ProbeReply(reply) => Some(reply.is_authoritative),
+            _ => None,
+        });
+        assert_eq!(replies, [expected]);
+        harness.deliver_message(1, Body::Certificate(certificate));
+    }
+}
+
 #[test]
 fn abstain_until_commit_above_fence() {
     let mut harness = Harness::start_operator(
