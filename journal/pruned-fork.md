@@ -47,7 +47,7 @@ document have enough periods for a halt.
 
 **The model does not show that a fork is detected**, because its signed blocks never roll back. It also lacks pruning, snapshots, the 2 s wait, the limit of
 256 halts, and a running operator that has not yet reached a restart. The counterexample for the replay applies to such an operator too, if lost blocks
-fork below the base: a faulty peer could then halt it until its next start. That was not reproduced outside the model.
+fork below the base: [a faulty peer could then halt it](halt-proof-of-lost-blocks.md).
 
 ## Cost
 

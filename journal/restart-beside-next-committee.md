@@ -42,5 +42,4 @@ periods and roots, and liveness, except that some run resumes after an abandoned
 In an epoch with a restart, the old committee halts instead of signing on while a ready switch lacks a quorum of the next
 one. Each change of the members waits for one more synced file.
 
-A member that cannot write it counts as faulty for that vote, which
-`replace_stopped_member_while_the_secrets_volume_of_another_is_full` shows as an expected failure.
+A member that cannot [overwrite it](full-secrets-volume-blocks-switch.md) counts as faulty for that vote.

@@ -46,20 +46,6 @@ pub(crate) fn detect_rollback(
         .is_some_and(|(position, is_original)| position > block || !is_original))
 }
 
-/// Returns whether `block` follows a later restart than the original record. An earlier
-/// release, which keeps no record, has then written it.
-pub(crate) fn detect_earlier_release(
-    directory: &dyn FileSystem,
-    registry_id: RegistryId,
-    block: Position,
-) -> StorageResult<bool> {
-    Ok(
-        read_record(directory, registry_id)?.is_some_and(|((epoch, number, _), is_original)| {
-            is_original && epoch <= block.0 && number < block.1
-        }),
-    )
-}
-
 /// Returns the position in an intact record, and whether that was written to this very file.
 fn read_record(
     directory: &dyn FileSystem,

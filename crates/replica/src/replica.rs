@@ -27,6 +27,7 @@ use crate::{
     running::{Rebuild, Running},
     serving_state::ServingConditions,
     signed_block::SignedBlockFile,
+    successor::Successor,
     value_file::ValueFile,
 };
 
@@ -417,7 +418,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         ceremony,
         committee_file,
         halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
-        successor_file: ValueFile::open_file(secrets, registry_id)?,
+        successor_file: Successor::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         signed_block_file,
         newcomer_fence: None,

@@ -10,7 +10,10 @@ use vidalia_storage::{
     FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, replace_file,
     write_atomic_file,
 };
-use vidalia_types::{Period, limits::MAX_CHECKPOINT_LAG_MS};
+use vidalia_types::{
+    Period, Round,
+    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
+};
 
 const FILE_NAME: &str = "origin.public";
 const FORMAT_VERSION: u32 = 1;
@@ -31,42 +34,45 @@ pub(crate) struct Origin {
     /// is not recorded, because neither that time nor the record is synced with the block.
     #[borsh(skip)]
     write_lag_ms: Option<i128>,
-    /// Whether `IDENTITY_FILE` has changed since that period, or the guard file has kept an earlier
-    /// modification time. A restore does one of the two, and a late write of a node does neither.
+    /// Whether `IDENTITY_FILE` has changed or the guard file was created since that period, or that
+    /// file has kept an earlier modification time. A late write of a node does none of these.
     #[borsh(skip)]
     has_restore_evidence: bool,
     /// The period of the last change of those two files or of their records. A restore of any of
     /// them ends the lost blocks.
     #[borsh(skip)]
     pub changed_period: Period,
-    /// Set if an earlier release may have replaced the guard file, which changes only its creation time.
+    /// Whether the guard file was created after the last write of this release, and before the period
+    /// of its block. An earlier release has then written that block; a restore follows its block.
     #[borsh(skip)]
-    pub should_ignore_creation_time: bool,
+    should_ignore_creation_time: bool,
 }
 
 impl Origin {
-    /// Reads the times in `directory`, whose file `guard_name` has a block of `period`.
+    /// Reads the times in `directory`, whose file `guard_name` has a block of `period` and `round`.
     pub fn observe_files(
         directory: &dyn FileSystem,
         guard_name: &str,
         period: Period,
+        round: Round,
     ) -> StorageResult<Self> {
         let read_times = |name| -> StorageResult<Option<FileTimes>> {
             let file = directory.open_file(name)?;
             file.map(|file| file.get_times()).transpose()
         };
         let guard = read_times(guard_name)?;
+        let last_write = read_times(crate::last_write::FILE_NAME)?;
         let changed_ms = guard.map(|times| (times.changed_ns / 1_000_000) as i128);
         let identity_changed_ns = read_times(IDENTITY_FILE)?.map(|times| times.changed_ns);
         let is_later = |left_ns: u128, right_ns| left_ns > right_ns + LAG_TOLERANCE_MS * 1_000_000;
         let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
         let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
-        let changes_ns = [
-            guard,
-            read_times(FILE_NAME)?,
-            read_times(crate::last_write::FILE_NAME)?,
-        ]
-        .map(|times| times.map(|times| times.changed_ns));
+        let period_start_ns = period_end_ns - u128::from(PERIOD_MS) * 1_000_000;
+        // Applying a restart document creates the file with an old block.
+        let is_created_late = !round.is_restart()
+            && guard.is_some_and(|times| is_later(times.created_ns, period_end_ns));
+        let changes_ns = [guard, read_times(FILE_NAME)?, last_write]
+            .map(|times| times.map(|times| times.changed_ns));
         let last_change_ns = changes_ns
             .into_iter()
             .fold(identity_changed_ns, Option::max);
@@ -76,9 +82,12 @@ impl Origin {
             ),
             guard_restored_ns: restored.map(|times| times.changed_ns),
             has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
+                || is_created_late
                 || restored.is_some(),
             guard_created_ns: guard.map(|times| times.created_ns),
-            should_ignore_creation_time: false,
+            should_ignore_creation_time: guard.zip(last_write).is_some_and(|(guard, record)| {
+                record.changed_ns < guard.created_ns && guard.created_ns < period_start_ns
+            }),
             identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
                 .map(|ms| ms - i128::from(period.get_end_ms())),

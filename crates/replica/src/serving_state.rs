@@ -92,6 +92,10 @@ pub enum Restriction {
     #[error("the operator is not a member of the current committee")]
     NotMember,
     #[error(
+        "the operator was removed and holds blocks after the last switch, which a restart document may have declared lost; ask a member"
+    )]
+    BlocksUnconfirmed,
+    #[error(
         "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and truncate origin.public there to 0 bytes"
     )]
     SecretsCopied,
@@ -130,6 +134,7 @@ impl Restriction {
     fn is_blocking(self, capability: Capability) -> bool {
         use Capability::*;
         match self {
+            Self::BlocksUnconfirmed => matches!(capability, ReadHistory | ReadLatestCheckpoint),
             _ if capability == ReadHistory => self == Self::ConflictingChain,
             Self::ConflictingChain
             | Self::Syncing

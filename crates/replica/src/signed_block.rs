@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    last_write::{Position, detect_earlier_release, detect_rollback, record_write},
+    last_write::{Position, detect_rollback, record_write},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -133,7 +133,8 @@ fn record_origin(
         block.get_position(),
         should_recreate,
     );
-    Origin::observe_files(directory, FILE_NAME, block.period)?.store_file(directory)?;
+    Origin::observe_files(directory, FILE_NAME, block.period, block.round)?
+        .store_file(directory)?;
     result
 }
 
@@ -156,9 +157,7 @@ impl SignedBlockFile {
         }
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
-        let mut origin = Origin::observe_files(&*directory, FILE_NAME, block.period)?;
-        origin.should_ignore_creation_time =
-            detect_earlier_release(&*directory, registry_id, block.get_position())?;
+        let origin = Origin::observe_files(&*directory, FILE_NAME, block.period, block.round)?;
         let is_replaced = origin.is_copied(&*directory)?;
         Ok(Self {
             is_copied: is_replaced || (is_rolled_back && !Origin::is_accepted(&*directory)?),
@@ -191,7 +190,12 @@ impl SignedBlockFile {
     }
 
     fn observe_origin(&self) -> StorageResult<Origin> {
-        Origin::observe_files(&*self.directory, FILE_NAME, self.block.period)
+        Origin::observe_files(
+            &*self.directory,
+            FILE_NAME,
+            self.block.period,
+            self.block.round,
+        )
     }
 
     /// Classifies a directory that has neither this file nor its origin. If `are_files_expected`, it is
@@ -294,7 +298,7 @@ impl SignedBlockFile {
 
 #[cfg(test)]
 mod tests {
-    use vidalia_storage::MemoryFileSystem;
+    use vidalia_storage::{DiskFileSystem, MemoryFileSystem};
 
     use super::*;
 
@@ -322,26 +326,69 @@ mod tests {
         Ok(())
     }
 
-    #[test]
-    fn accept_file_that_an_earlier_release_has_replaced_at_a_restart() -> StorageResult<()> {
-        let (directory, registry_id) = (Arc::new(MemoryFileSystem::new()), RegistryId::default());
-        let open_file = || SignedBlockFile::open(directory.clone(), registry_id);
+    /// Stores a block, and then replaces the file without its records, as an earlier release or a
+    /// restore does. The new block follows a restart, and is `offset_ms` later than the replacement.
+    fn replace_guard_after_restart(
+        directory: &Arc<DiskFileSystem>,
+        offset_ms: i64,
+    ) -> StorageResult<SignedBlockFile> {
+        let open_file = || SignedBlockFile::open(directory.clone(), RegistryId::default());
         let mut block = SignedBlock {
             height: Height(1),
             ..SignedBlock::default()
         };
         open_file()?.start_write(block).run()?;
-        // This file system has no times, so the origin is made to describe another file.
-        Origin::default().store_file(&*directory)?;
-        assert!(open_file()?.is_copied());
-        block.epoch = Epoch(1);
-        write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
-        assert!(open_file()?.is_copied(), "a switch replaces no file");
+        let file = directory.open_file(FILE_NAME)?.expect("the file exists");
+        let now_ms = (file.get_times()?.changed_ns / 1_000_000) as u64;
+        block.period = Period::from_timestamp(now_ms.saturating_add_signed(offset_ms));
         block.round.view = View(1 << 48);
-        write_slot(&*directory, 0, &encode_slot(registry_id, block), true)?;
-        assert!(!open_file()?.is_copied());
+        // File times have the resolution of a timer tick.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let bytes = encode_slot(RegistryId::default(), block);
+        write_slot(&**directory, 0, &bytes, true)?;
+        open_file()
+    }
+
+    #[test]
+    fn accept_file_that_an_earlier_release_has_replaced_at_a_restart() -> StorageResult<()> {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DiskFileSystem::open(root.path())?);
+        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
+        let file = replace_guard_after_restart(&directory, 600_000)?;
+        assert_eq!(file.is_copied(), !has_creation_times);
         directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
-        assert!(open_file()?.is_copied(), "the identity file has changed");
+        let file = SignedBlockFile::open(directory, RegistryId::default())?;
+        assert!(file.is_copied(), "the identity file has changed");
+        Ok(())
+    }
+
+    #[test]
+    fn detect_restore_after_a_restart_under_an_earlier_release() -> StorageResult<()> {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DiskFileSystem::open(root.path())?);
+        assert!(replace_guard_after_restart(&directory, -1)?.is_copied());
+        Ok(())
+    }
+
+    #[test]
+    fn detect_replaced_guard_without_records() -> StorageResult<()> {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DiskFileSystem::open(root.path())?);
+        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
+        // `restart apply` creates the file with the restart block, whose index is 0.
+        for (index, expected) in [(0, false), (1, has_creation_times)] {
+            let view = View(1 << 48);
+            let block = SignedBlock {
+                height: Height(1),
+                round: Round { view, index },
+                ..SignedBlock::default()
+            };
+            let bytes = encode_slot(RegistryId::default(), block);
+            write_slot(&*directory, 0, &bytes, true)?;
+            write_slot(&*directory, SLOT_OFFSETS[1], &bytes, false)?;
+            let file = SignedBlockFile::open(directory.clone(), RegistryId::default())?;
+            assert_eq!(file.is_copied(), expected, "index {index}");
+        }
         Ok(())
     }
 

@@ -106,7 +106,6 @@ impl Running {
         if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch) {
             host.store_committee(now, governance, epoch);
         }
-        self.poll_download(host, now);
     }
 
     pub(super) fn handle_catch_up(

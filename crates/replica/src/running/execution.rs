@@ -2,7 +2,7 @@
 
 use vidalia_consensus::CommittedBlock;
 use vidalia_storage::Record;
-use vidalia_types::{Height, Now, SealedPeriods};
+use vidalia_types::{Height, Now, Round, SealedPeriods};
 
 use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{
@@ -77,6 +77,7 @@ impl Running {
         let is_new_governance =
             self.consensus.is_some() && governance.get_revision() != self.governance.get_revision();
         let has_new_exclusion = governance.get_exclusions() != self.governance.get_exclusions();
+        self.is_at_epoch_start = ledger.get_position().round == Round::default();
         (self.summary, self.governance) = (*ledger.get_summary(), governance);
         if has_new_exclusion {
             self.handle_new_exclusion(host, now);

@@ -3,7 +3,7 @@
 use vidalia_types::{Committee, Height, Now, OperatorId};
 
 use super::Running;
-use crate::host::Host;
+use crate::{host::Host, successor::Successor};
 
 impl Running {
     /// Returns the next committee, if it has other members and the switch to it is ready.
@@ -15,13 +15,13 @@ impl Running {
 
     /// Stores the ready successor, if any. Returns false until it is durable.
     pub(super) fn try_record_successor(&self, host: &mut Host) -> bool {
-        let Some(committee) = self.find_ready_successor() else {
+        let Some(successor) = self.find_ready_successor().map(Successor::from) else {
             return true;
         };
         // A replay must not replace the record of a later epoch.
-        let stored = host.successor_file.get_value().0.as_ref();
-        if stored.is_none_or(|stored| stored.epoch <= committee.epoch && stored != committee) {
-            host.successor_file.edit_value().0 = Some(committee.clone());
+        let stored = host.successor_file.get_value();
+        if stored.epoch <= successor.epoch && *stored != successor {
+            *host.successor_file.edit_value() = successor;
         }
         host.successor_file.is_durable()
     }

@@ -31,7 +31,8 @@ use vidalia_peers::RateLimiter;
 use vidalia_storage::{Record, Recovered};
 use vidalia_sync::{RepairClient, SnapshotSurvey, catch_up::CatchUpClient};
 use vidalia_types::{
-    Checkpoint, Height, Job, Now, OperatorId, Recipient, SealedPeriods, StateSummary, split_payload,
+    Checkpoint, Height, Job, Now, OperatorId, Recipient, Round, SealedPeriods, StateSummary,
+    split_payload,
 };
 
 use self::completion::RunningCompletion;
@@ -75,6 +76,8 @@ pub(crate) struct Running {
     pub reader: LedgerReader,
     /// The state after the last executed block.
     summary: StateSummary,
+    /// Whether that block is final, or there is none.
+    is_at_epoch_start: bool,
     governance: Arc<Governance>,
     /// The latest governance state whose block is durable; absent during the replay.
     durable_governance: Option<Arc<Governance>>,
@@ -128,6 +131,7 @@ impl Running {
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
+            is_at_epoch_start: ledger.get_position().round == Round::default(),
             catch_up: components::create_client(host, governance.get_committee()),
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
@@ -186,7 +190,7 @@ impl Running {
 
     /// After a conflict the state stays: a new one could be that of the other chain.
     fn start_rebuild(&mut self, host: &Host, reason: Rebuild) {
-        if self.signed_chain.has_conflict {
+        if self.signed_chain.is_halted() {
             return;
         }
         tracing::warn!(?reason, height = %self.summary.height, "stopped signing; rebuilding the state from peers");
@@ -211,8 +215,9 @@ impl Running {
             }
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
-            Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
+            _ if self.signed_chain.has_fork_proof => {}
+            Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::Time(_) | Message::Halt(HaltMessage::Request(_)) => {}
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
@@ -336,6 +341,13 @@ impl Running {
         if self.rebuild.is_some() || self.signed_chain.has_conflict {
             return None;
         }
+        if self.signed_chain.has_fork_proof {
+            self.consensus.as_mut()?.set_abstaining(true);
+            self.poll_consensus(host, now);
+            self.poll_execution(host);
+            self.poll_catch_up(host, now);
+            return None;
+        }
         if self.find_ready_successor().is_some() {
             self.report_executed_state(host, now);
         }
@@ -352,6 +364,9 @@ impl Running {
         }
         self.poll_execution(host);
         self.poll_catch_up(host, now);
+        if self.consensus.is_some() {
+            self.poll_download(host, now);
+        }
         self.poll_signer(host, now);
         self.publish_checkpoints(host);
         self.poll_backlog(host, now);
@@ -457,8 +472,10 @@ impl Running {
 
     pub fn fill_status(&self, now: Now, status: &mut Status) {
         if self.rebuild.is_none() {
-            (status.height, status.state_root) =
-                (self.summary.height, Some(self.summary.compute_root()));
+            if !self.has_unconfirmed_blocks(status.operator) {
+                (status.height, status.state_root) =
+                    (self.summary.height, Some(self.summary.compute_root()));
+            }
             status.block_timestamp_ms = self.summary.timestamp_ms;
             status.is_history_complete = self.repair.is_history_complete();
         }

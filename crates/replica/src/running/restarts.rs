@@ -1,10 +1,10 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
 use vidalia_consensus::Body;
-use vidalia_types::{Block, Committee, Height, Now, RestartId};
+use vidalia_types::{Block, Committee, Height, Now, OperatorId, RestartId};
 
 use super::{Running, components::create_signer};
-use crate::{host::Host, old_statements::BacklogScan};
+use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
 
 /// Returns whether consensus would take the commit certificate of a final block from `body`.
 pub(super) fn has_final_commit(body: &Body) -> bool {
@@ -37,14 +37,22 @@ impl Running {
             &self.signed_chain.restart_claims,
         );
         // Lost blocks may have made a switch ready. A later block shows that a quorum has ruled it out.
-        let recorded = (host.successor_file.get_value().0.as_ref()).filter(|committee| {
-            committee.epoch > id.epoch && self.signed_chain.latest.round.is_restart()
+        let recorded = Some(host.successor_file.get_value()).filter(|successor| {
+            successor.epoch > id.epoch && self.signed_chain.latest.round.is_restart()
         });
+        let lacks_quorum = |successor: &Successor| {
+            let followers = claims.iterate_followers(id, Height(0));
+            !successor.has_quorum(&followers.chain([host.local.id]).collect())
+        };
         id.number > 0
-            && (self.find_ready_successor().into_iter().chain(recorded)).any(|committee| {
-                let followers = claims.iterate_followers(id, Height(0));
-                !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
-            })
+            && (recorded.is_some_and(lacks_quorum)
+                || (self.find_ready_successor()).is_some_and(|ready| lacks_quorum(&ready.into())))
+    }
+
+    /// Returns whether `operator` has left with a state that a restart can declare lost. It follows
+    /// no more blocks, so it would not notice. No loss reaches back beyond a switch.
+    pub(super) fn has_unconfirmed_blocks(&self, operator: OperatorId) -> bool {
+        !self.is_at_epoch_start && self.governance.is_retired(operator)
     }
 
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
@@ -108,6 +116,7 @@ impl Running {
     /// The signer reads those that it still needs from the log.
     pub(super) fn handle_new_exclusion(&mut self, host: &mut Host, now: Now) {
         tracing::warn!(exclusion = ?self.governance.get_exclusions().0.last(), "a restart document excludes periods");
+        self.signed_chain.has_fork_proof = false;
         host.frontend
             .remove_excluded(self.governance.get_exclusions());
         (host.halt_file.edit_value()).remove_excluded_proofs(self.governance.get_exclusions());

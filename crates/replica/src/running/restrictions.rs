@@ -28,7 +28,7 @@ impl Running {
     }
 
     fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {
-        if self.signed_chain.has_conflict {
+        if self.signed_chain.is_halted() {
             return ServingConditions::Unavailable(Restriction::ConflictingChain);
         }
         if self.rebuild.is_some() || host.sync_client.is_some() {
@@ -79,6 +79,7 @@ impl Running {
             (Restriction::HandoverPending, self.is_handover_pending(host)),
             (Restriction::HistoryHandoverPending, self.governance.is_retired(host.local.id) && !self.repair.is_handover_finished()),
             (Restriction::NotMember, !is_member),
+            (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host.local.id)),
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),

@@ -25,6 +25,9 @@ pub(super) struct SignedChain {
     pub is_durable_lost: bool,
     /// The chain has another block at that height, or a quorum has committed a conflicting one.
     pub has_conflict: bool,
+    /// A halt proof contradicts the chain. The operator is halted as after a conflict, but still fetches
+    /// committed descendants of its blocks, because a restart among them may declare that halt lost.
+    pub has_fork_proof: bool,
     /// The height of the last replayed block, if the log has no certificate for it.
     pub uncertified_height: Option<Height>,
 }
@@ -43,10 +46,15 @@ impl SignedChain {
             has_reached_signed_block,
             is_durable_lost: false,
             has_conflict: has_reached_signed_block && id < durable.get_restart_id(),
+            has_fork_proof: false,
             uncertified_height: None,
         };
         chain.check_exclusions(id, exclusions);
         chain
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.has_conflict || self.has_fork_proof
     }
 
     /// Records a replayed or committed block, and returns false if it is not the signed one.

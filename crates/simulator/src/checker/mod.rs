@@ -19,7 +19,6 @@ use vidalia_storage::BlockLog;
 use vidalia_types::{
     Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId,
     Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId, RestartDocument,
-    StateRoot,
 };
 use vidalia_verify::{
     Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
@@ -57,8 +56,6 @@ pub(crate) struct Checker {
     chain: Chain,
     statements: Statements,
     pub checkpoints: BTreeMap<Period, Checkpoint>,
-    /// The roots of the blocks that restart documents have declared lost.
-    lost_roots: Vec<StateRoot>,
     /// The period of the first checkpoint that was signed in this run.
     first_period: Option<Period>,
     acknowledgments: BTreeMap<RequestId, Acknowledgment>,
@@ -102,7 +99,6 @@ impl Checker {
             chain: Chain::new(&genesis.test_state.unwrap_or(TEST_STATE)),
             statements: Statements::default(),
             checkpoints: BTreeMap::new(),
-            lost_roots: Vec::new(),
             first_period: None,
             acknowledgments: BTreeMap::new(),
             acknowledged_heights: AcknowledgedHeights::default(),
@@ -166,8 +162,7 @@ impl Checker {
                 .first_shares
                 .retain(|subject, _| !matches!(subject, Subject::Height(height) if *height > base));
             self.acknowledged_heights = AcknowledgedHeights::default();
-            let lost_digests = self.chain.digests.split_off(&base.get_next());
-            (self.lost_roots).extend(lost_digests.values().map(|digest| digest.state_root));
+            self.chain.digests.split_off(&base.get_next());
             self.chain.model.remove_blocks_above(base);
             self.chain.model_height = self.chain.model_height.min(base);
         }
@@ -251,12 +246,6 @@ impl Checker {
             return Ok(());
         }
         let status = frontend.get_status();
-        // A removed operator ignores the heights that peers report, so it never learns of a later restart.
-        if (status.state_root).is_some_and(|root| self.lost_roots.contains(&root))
-            && (frontend.get_governance()).is_some_and(|governance| governance.is_retired(operator))
-        {
-            return Ok(());
-        }
         if let Some(committed) = self
             .commits
             .lock()

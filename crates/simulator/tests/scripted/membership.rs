@@ -1,6 +1,6 @@
 //! Committees that grow and shrink.
 
-use vidalia_replica::{Message, Restriction};
+use vidalia_replica::{Capability, Message};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
 use vidalia_sync::catch_up;
 use vidalia_types::OperatorId;
@@ -100,7 +100,6 @@ fn erase_share_after_a_removal_together_with_all_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a removed operator reports a lost root")]
 fn report_no_lost_root_at_a_removed_operator() {
     let mut scenario = Scenario::new(0, Setup::new(5));
     scenario.load_ms = 0;
@@ -133,17 +132,32 @@ fn report_no_lost_root_at_a_removed_operator() {
     members.iter().for_each(|id| cluster.stop_operator(*id));
     let (file, _) = cluster.restart_registry(&members).unwrap();
     let frontend = cluster.get_frontend(removed).unwrap();
-    let lost_status = frontend.get_status();
-    assert!(lost_status.height > file.document.base_height);
     (members.iter()).for_each(|id| cluster.start_operator(*id).unwrap());
     cluster.run_until_checkpoint(&members, 100_000).unwrap();
     cluster.run_for(60_000).unwrap();
     let status = frontend.get_status();
-    assert!(
-        status.state_root != lost_status.state_root
-            || (status.restrictions.get_restrictions()).contains(&Restriction::ConflictingChain),
-        "known issue: a removed operator reports a lost root"
-    );
+    assert!(status.consensus.as_ref().unwrap().committed_height > file.document.base_height);
+    assert_eq!(status.state_root, None);
+    for capability in [Capability::ReadHistory, Capability::ReadLatestCheckpoint] {
+        assert!(!status.restrictions.has_capability(capability));
+    }
+}
+
+#[test]
+fn serve_history_at_an_operator_that_stops_at_its_removal() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(5));
+    let (mut cluster, removed) = (Cluster::open(&scenario)?, OperatorId(4));
+    cluster.propose_membership(&OperatorSet::new(), &[removed].into());
+    cluster.run_until(60_000, |cluster| cluster.has_switched(removed))?;
+    for _ in 0..2 {
+        cluster.run_for(10_000)?;
+        let status = cluster.get_frontend(removed).unwrap().get_status();
+        assert!(status.state_root.is_some());
+        assert!(status.restrictions.has_capability(Capability::ReadHistory));
+        cluster.stop_operator(removed);
+        cluster.start_operator(removed)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -169,7 +183,6 @@ fn pass_old_final_block_after_both_of_its_committees_have_lost_their_quorum()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full secrets volume blocks a switch")]
 fn replace_stopped_member_while_the_secrets_volume_of_another_is_full() {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -180,11 +193,5 @@ fn replace_stopped_member_while_the_secrets_volume_of_another_is_full() {
     secrets.set_capacity(Some(0));
     let newcomer = cluster.create_newcomer();
     cluster.propose_membership(&[newcomer].into(), &[OperatorId(3)].into());
-    let result = cluster.run_until(80_000, has_switched);
-    secrets.set_capacity(None);
-    cluster.run_until(30_000, has_switched).unwrap();
-    assert!(
-        result.is_ok(),
-        "known issue: a full secrets volume blocks a switch"
-    );
+    cluster.run_until(80_000, has_switched).unwrap();
 }

@@ -17,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tempfile::TempDir;
 use vidalia_ceremony::{KEY_FILES, list_foreign_files, list_key_file_faults};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, format_error},
@@ -108,18 +109,26 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     };
     let data_disk = check_directory(&config.data_directory, "data");
     let bulk_disk = check_directory(config.get_bulk_directory(), "bulk");
-    let has_timeout = [&data_disk, &bulk_disk].into_iter().any(|result| {
-        result
-            .as_ref()
-            .is_err_and(|error| error.is::<RecvTimeoutError>())
+    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
+    let repair_error = key_files.and_then(|files| files.repair_error.clone());
+    let secrets = run_with_timeout(DISK_TIMEOUT, {
+        let (config, genesis) = (config.clone(), genesis.clone());
+        move || check_secrets(&config, &genesis, repair_error)
     });
+    let has_timeout = [&data_disk, &bulk_disk, &secrets]
+        .into_iter()
+        .any(|result| {
+            result
+                .as_ref()
+                .is_err_and(|error| error.is::<RecvTimeoutError>())
+        });
     let require_disks = || {
         ensure!(!has_timeout, "not checked, because a disk does not answer");
         Ok(())
     };
     let results = [
         ("genesis", check_genesis(&genesis)),
-        ("secrets", check_secrets(&config, &genesis, diagnostics)),
+        ("secrets", secrets),
         ("data disk", data_disk),
         ("bulk disk", bulk_disk),
         (
@@ -145,10 +154,10 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
 }
 
 /// Runs `check` on another thread, which a hung disk can block for ever.
-fn run_with_timeout(
+fn run_with_timeout<T: Send + 'static>(
     timeout: Duration,
-    check: impl FnOnce() -> Result<Finding> + Send + 'static,
-) -> Result<Finding> {
+    check: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || sender.send(check()));
     (receiver.recv_timeout(timeout))
@@ -200,8 +209,9 @@ async fn list_operators(
     if let Ok(summary) = summary {
         return Ok(summary.members);
     }
-    let secrets = open_existing_directory(&config.secrets_directory).ok();
-    let known = secrets.and_then(|secrets| read_known_peers(&*secrets).ok()?);
+    let directory = config.secrets_directory.clone();
+    let read_peers = move || Ok(read_known_peers(&*open_existing_directory(&directory)?)?);
+    let known = run_with_timeout(DISK_TIMEOUT, read_peers).unwrap_or_default();
     let configured = config.peers.read_identities()?;
     let mut operators = match known {
         Some((_, peers)) => [peers, configured].concat(),
@@ -217,17 +227,30 @@ fn open_existing_directory(path: &Path) -> Result<Arc<DiskFileSystem>> {
     Ok(Arc::new(DiskFileSystem::open(path)?))
 }
 
-fn open_context(config: &Config, genesis: &Genesis) -> Result<LedgerContext> {
-    Ok(LedgerContext {
+/// Returns the directory in which the first start creates a missing `path`, or else `path`.
+fn find_existing_ancestor(path: &Path) -> &Path {
+    let is_present = |path: &&Path| path.symlink_metadata().is_ok();
+    (path.ancestors().find(is_present)).unwrap_or(Path::new("."))
+}
+
+/// The second value is the empty directory that stands for a missing `bulk_directory`.
+fn open_context(config: &Config, genesis: &Genesis) -> Result<(LedgerContext, Option<TempDir>)> {
+    let data = open_existing_directory(&config.data_directory)?;
+    let bulk_path = config.get_bulk_directory();
+    let ancestor = find_existing_ancestor(bulk_path);
+    let substitute =
+        ((ancestor != bulk_path).then(|| tempfile::tempdir_in(ancestor))).transpose()?;
+    let context = LedgerContext {
         genesis: Arc::new(genesis.clone()),
-        data: open_existing_directory(&config.data_directory)?,
-        bulk: open_existing_directory(config.get_bulk_directory())?,
-    })
+        data,
+        bulk: open_existing_directory(substitute.as_ref().map_or(bulk_path, TempDir::path))?,
+    };
+    Ok((context, substitute))
 }
 
 fn check_data(config: &Config, genesis: &Genesis, is_running: bool) -> Result<Finding> {
     let secrets = open_existing_directory(&config.secrets_directory)?;
-    let context = open_context(config, genesis)?;
+    let (context, _substitute) = open_context(config, genesis)?;
     let log = check_stored_data(config, &context, &*secrets)?;
     if is_initial_log_missing(config, &*context.data, &*secrets)? {
         let description = "the vote log that `init` wrote is not in data_directory; the operator \
@@ -255,7 +278,7 @@ fn check_archive(
     // Only the running operator may have the credentials.
     let error = match diagnostics {
         Some(running) => running.archive.as_ref().map(|status| status.error.clone()),
-        None => open_archive(config, &open_context(config, genesis)?)?
+        None => open_archive(config, &open_context(config, genesis)?.0)?
             .map(|store| store.check_marker().err().map(|error| error.to_string())),
     };
     match error {
@@ -364,10 +387,9 @@ fn check_genesis(genesis: &Genesis) -> Result<Finding> {
 fn check_secrets(
     config: &Config,
     genesis: &Genesis,
-    diagnostics: Option<&Diagnostics>,
+    repair_error: Option<String>,
 ) -> Result<Finding> {
-    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
-    if let Some(error) = key_files.and_then(|files| files.repair_error.as_ref()) {
+    if let Some(error) = repair_error {
         anyhow::bail!("not stored, so do not stop the operator: {error}");
     }
     let directory = &config.secrets_directory;
@@ -436,6 +458,7 @@ fn measure_sync_duration(directory: &Path) -> Result<Duration> {
 }
 
 fn check_disk(directory: &Path, usage: Option<DiskUsage>) -> Result<Finding> {
+    let directory = find_existing_ancestor(directory);
     let median = measure_sync_duration(directory)?;
     let free_bytes = DiskFileSystem::open(directory)?.get_free_bytes()?;
     let days_until_full = usage.and_then(|usage| usage.days_until_full);

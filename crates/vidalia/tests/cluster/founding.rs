@@ -126,6 +126,50 @@ async fn generate_one_group_key_from_public_identity_files() {
 }
 
 #[test]
+fn pass_doctor_before_the_first_start_creates_the_bulk_directory() {
+    let workspace = Workspace::create();
+    initialize_operator(&workspace, 0);
+    workspace.check_command(
+        "genesis --name grain --output 0/genesis.json 0/identity.json",
+        0,
+    );
+    let path = workspace.get_path("0/config.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("bulk_directory = \"volume/bulk\"\n{text}")).unwrap();
+    let list_failures = || {
+        let mut doctor = workspace.build_command("doctor --config 0/config.toml");
+        let report = String::from_utf8(doctor.output().unwrap().stdout).unwrap();
+        ["bulk disk", "data  ", "archive"].map(|name| report.contains(&format!("Failure  {name}")))
+    };
+    assert_eq!(list_failures(), [false; 3]);
+    assert!(!workspace.get_path("0/volume").exists());
+    fs::write(workspace.get_path("0/volume"), "").unwrap();
+    assert_eq!(list_failures(), [true; 3]);
+}
+
+#[test]
+fn end_doctor_while_a_read_of_the_secrets_hangs() {
+    let workspace = Workspace::create();
+    initialize_operator(&workspace, 0);
+    workspace.check_command(
+        "genesis --name grain --output 0/genesis.json 0/identity.json",
+        0,
+    );
+    // Opening a FIFO without a writer blocks.
+    let script = "mkfifo -m 600 0/secrets/restart.public && exec timeout 60 \"$@\"";
+    let output = std::process::Command::new("sh")
+        .args(["-c", script, "sh", env!("CARGO_BIN_EXE_vidalia")])
+        .args(["doctor", "--config", "0/config.toml"])
+        .current_dir(workspace.get_path(""))
+        .output();
+    let report = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(
+        report.contains("secrets    the disk has not answered"),
+        "{report}"
+    );
+}
+
+#[test]
 fn refuse_genesis_with_site_that_ledger_refuses() {
     let workspace = Workspace::create();
     initialize_operator(&workspace, 0);

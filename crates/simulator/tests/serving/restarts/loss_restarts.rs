@@ -413,3 +413,51 @@ fn declare_loss_if_the_signed_block_files_were_deleted() -> Result<(), Violation
     start_operators(&mut cluster, &all)?;
     run_until_signing(&mut cluster, &all)
 }
+
+/// Declares a fork from below the base lost, and sends the proof of its halt to an absent operator
+/// before that has fetched the restart block.
+fn check_halt_proof_of_lost_fork(should_apply_document: bool) -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let (quorum, absent) = (list_operators(0..3), OperatorId(3));
+    // The checker cannot follow two chains of unsigned blocks from one backup.
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    let now_ms = cluster.get_unix_ms();
+    cluster.run_for(Period::from_timestamp(now_ms).get_end_ms() + 400 - now_ms)?;
+    let earlier_backups = copy_disks(&mut cluster, &quorum);
+    cluster.run_for(1_200)?;
+    let later_backups = copy_disks(&mut cluster, &quorum);
+    cluster.stop_operator(absent);
+    restore_disks(&mut cluster, &quorum, earlier_backups);
+    cluster.run_for(6_000)?;
+    start_operators(&mut cluster, &quorum)?;
+    cluster.run_for(12_000)?;
+    let proof = super::time_reset_restarts::fetch_halt_proof(&mut cluster, OperatorId(1))?;
+    stop_operators(&mut cluster, &quorum);
+    halt_after_restore(&mut cluster, &quorum, later_backups)?;
+    let (file, endorsements) = cluster.restart_registry(&quorum)?;
+    if should_apply_document {
+        (cluster.open_stopped_operator(absent)?).apply_document(&file, &endorsements)?;
+    }
+    cluster.start_operator(absent)?;
+    cluster.run_for(1_000)?;
+    let (from, message) = (OperatorId(1), proof);
+    cluster.deliver_input(3, vidalia_replica::Input::Message { from, message })?;
+    cluster.run_for(500)?;
+    assert_eq!(
+        has_restriction(&cluster, absent, Restriction::ConflictingChain),
+        !should_apply_document
+    );
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &all)
+}
+
+#[test]
+fn ignore_halt_proof_of_a_lost_fork_after_applying_the_document() -> Result<(), Violation> {
+    check_halt_proof_of_lost_fork(true)
+}
+
+#[test]
+fn resume_after_halt_proof_of_a_lost_fork_without_the_document() -> Result<(), Violation> {
+    check_halt_proof_of_lost_fork(false)
+}

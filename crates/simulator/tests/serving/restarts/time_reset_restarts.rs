@@ -195,7 +195,10 @@ fn refuse_to_draft_document_that_cannot_end_a_halt_by_future_periods() -> Result
 }
 
 /// Returns the answer of the observer to a request of `requester` for its last halt.
-fn fetch_halt_proof(cluster: &mut Cluster, requester: OperatorId) -> Result<Message, Violation> {
+pub(super) fn fetch_halt_proof(
+    cluster: &mut Cluster,
+    requester: OperatorId,
+) -> Result<Message, Violation> {
     let proof = Arc::new(OnceLock::new());
     let recorded_proof = proof.clone();
     cluster.set_filter(move |envelope| {
@@ -254,4 +257,28 @@ fn ignore_halt_proof_of_a_reset_jump_during_replay() -> Result<(), Violation> {
         ));
     }
     run_until_signing(&mut cluster, &all)
+}
+
+#[test]
+fn ignore_halt_proof_of_a_reset_jump_under_each_protocol_version() -> Result<(), Violation> {
+    for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let mut scenario = build_idle_scenario(0, 4);
+        scenario.setup.protocol_version = protocol_version;
+        let mut cluster = Cluster::open(&scenario)?;
+        let (all, from) = (list_operators(0..4), OperatorId(3));
+        cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
+        cluster.run_for(10_000)?;
+        let proof = fetch_halt_proof(&mut cluster, from)?;
+        halt_by_correcting_clocks(&mut cluster, &all)?;
+        stop_operators(&mut cluster, &all);
+        // The observer follows the restart without its document.
+        cluster.restart_registry(&list_operators(1..4))?;
+        start_operators(&mut cluster, &all)?;
+        for _ in 0..2_000 {
+            cluster.inject_message(from, Recipient::All, &proof)?;
+            cluster.run_for(50)?;
+        }
+        run_until_signing(&mut cluster, &all)?;
+    }
+    Ok(())
 }
