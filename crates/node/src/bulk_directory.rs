@@ -81,12 +81,24 @@ fn renumber_manifest(context: &LedgerContext, name: &str) -> StorageResult<Strin
     Ok(new_name)
 }
 
+/// An unreadable file stays. The log then reports its history as damaged, and repeats the move.
+fn move_manifest(context: &LedgerContext, name: &str) -> StorageResult<()> {
+    let result = move_intact_file(&*context.data, &*context.bulk, name);
+    ignore_corruption(
+        result.inspect_err(|error| tracing::warn!(%error, "cannot move a manifest file")),
+    )
+    .map(drop)
+}
+
 /// Moves the files that were written before `bulk_directory` was set. Either directory may have
 /// the older of two copies, so the longer terms file and both manifest files are kept.
 /// `find_ambiguous_terms` must have found nothing.
 pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<()> {
     let (data, bulk) = (&*context.data, &*context.bulk);
     for prefix in [TERMS_PREFIX, MANIFEST_PREFIX, INDEX_PREFIX] {
+        (data.list_files_with_prefix(prefix)?.iter())
+            .filter(|name| is_bulk_separate(context) && name.ends_with(TEMPORARY_SUFFIX))
+            .try_for_each(|name| data.remove_file(name))?;
         for name in list_misplaced_files(context, prefix)? {
             tracing::info!(name, "moving a file to bulk_directory");
             let order = match bulk.open_file(&name)? {
@@ -96,13 +108,13 @@ pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<(
             };
             match order {
                 Some(Ordering::Greater) if prefix == MANIFEST_PREFIX => {
-                    move_intact_file(data, bulk, &name)?
+                    move_manifest(context, &name)?
                 }
                 Some(Ordering::Greater) => move_file(data, bulk, &name)?,
                 Some(_) => bulk
                     .sync_directory()
                     .and_then(|()| data.remove_file(&name))?,
-                None => move_intact_file(data, bulk, &renumber_manifest(context, &name)?)?,
+                None => move_manifest(context, &renumber_manifest(context, &name)?)?,
             }
         }
     }
@@ -132,15 +144,35 @@ mod tests {
     use super::*;
     use crate::log_fixtures::Disks;
 
-    #[test]
-    #[should_panic(expected = "known issue: an unreadable manifest prevents the start")]
-    fn start_with_a_new_bulk_directory_despite_an_unreadable_manifest() {
-        let (disks, name) = (Disks::default(), format_manifest_name(0));
-        let context = LedgerContext {
+    fn build_context(disks: &Disks) -> LedgerContext {
+        LedgerContext {
             genesis: Arc::new(vidalia_governance::testing::derive_genesis(4)),
             data: Arc::new(disks.data.clone()),
             bulk: Arc::new(disks.bulk.clone()),
-        };
+        }
+    }
+
+    #[test]
+    fn remove_unfinished_files_that_predate_the_bulk_directory() {
+        let disks = Disks::default();
+        for prefix in [INDEX_PREFIX, TERMS_PREFIX] {
+            disks
+                .data
+                .create_file(&format!("{prefix}0{TEMPORARY_SUFFIX}"))
+                .unwrap();
+        }
+        let mut context = build_context(&disks);
+        context.bulk = context.data.clone();
+        for (context, expected_count) in [(context, 2), (build_context(&disks), 0)] {
+            move_to_bulk_directory(&context).unwrap();
+            assert_eq!(disks.data.list_files().unwrap().len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn start_with_a_new_bulk_directory_despite_an_unreadable_manifest() {
+        let (disks, name) = (Disks::default(), format_manifest_name(0));
+        let context = build_context(&disks);
         let file = disks.data.create_file(&name).unwrap();
         file.append(&[1; 1_024]).unwrap();
         disks.data.make_sector_unreadable(&name, 0);
@@ -149,6 +181,6 @@ mod tests {
         move_to_bulk_directory(&context).unwrap();
         let moved = disks.bulk.open_file(&name).unwrap().unwrap();
         assert_eq!(moved.read_all().unwrap(), [1; 1_024]);
-        result.expect("known issue: an unreadable manifest prevents the start");
+        result.unwrap();
     }
 }

@@ -149,7 +149,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: an unfinished backfill prevents pruning")]
     fn prune_full_disk_during_a_backfill() {
         let disks = Disks::default();
         // An operator that prunes backfills no checkpoints, so the heights from 100 on have none.
@@ -170,9 +169,10 @@ mod tests {
         drop(log);
         let segment_count = list_segments(&disks, ".sealed").len();
         prune_full_disk(&disks);
-        assert!(
-            list_segments(&disks, ".sealed").len() < segment_count,
-            "known issue: an unfinished backfill prevents pruning"
+        assert!(list_segments(&disks, ".sealed").len() < segment_count);
+        assert_eq!(
+            disks.open_log().unwrap().0.get_reader().get_first_height(),
+            Height(100)
         );
     }
 

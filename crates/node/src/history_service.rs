@@ -198,13 +198,11 @@ fn run_on_log<T>(
     frontend: &Frontend,
     query: impl FnOnce() -> HistoryResult<T>,
 ) -> HistoryResult<T> {
-    let is_repairing =
-        || frontend.get_log().has_damage() || !frontend.get_status().is_history_complete;
     // The query can find damage, and a repair can end while it runs.
-    let was_repairing = is_repairing();
+    let was_repairing = frontend.is_repairing_history();
     query().map_err(|error| match error {
         HistoryError::Pruned(height) | HistoryError::Ambiguous(height)
-            if was_repairing || is_repairing() =>
+            if was_repairing || frontend.is_repairing_history() =>
         {
             HistoryError::Repairing(height)
         }

@@ -64,6 +64,10 @@ impl ReadError {
                 | LedgerError::UnknownSite(_),
             ) => ErrorCode::NotFound,
             Self::Ledger(LedgerError::CountsNotActive(_)) => ErrorCode::Disabled,
+            Self::Ledger(LedgerError::Storage(error)) if error.is_recoverable() => {
+                ErrorCode::NotReady
+            }
+            Self::Ledger(error) if error.is_corruption() => ErrorCode::NotReady,
             Self::Ledger(_) => ErrorCode::Internal,
         }
     }
@@ -191,6 +195,11 @@ impl Frontend {
             || Ok(self.log.read_execution(height)?.map(|record| record.digest)),
             |digest| Ok(Some(digest)),
         )
+    }
+
+    /// Returns whether a block or checkpoint that the log lacks may still be fetched or repaired.
+    pub fn is_repairing_history(&self) -> bool {
+        self.log.has_damage() || !self.get_status().is_history_complete
     }
 
     /// Proves receipt `id` against the checkpoint of `period`, or else the latest one.

@@ -348,3 +348,30 @@ fn use_manifest_again_after_a_transient_read_error() {
         check_history(&log, 1..=LAST_HEIGHT);
     }
 }
+
+#[test]
+fn report_damage_until_a_manifest_in_the_data_directory_can_be_moved() {
+    let (disks, store) = write_archived_log();
+    let name = format_manifest_name(0);
+    move_file(&disks.bulk, &disks.data, &name).unwrap();
+    let file = disks.data.open_writable_file(&name).unwrap().unwrap();
+    let bytes = file.read_all().unwrap();
+    disks.data.make_sector_unreadable(&name, 0);
+    let mut log = open_log(&disks, &store);
+    log.get_maintenance().reload_manifests();
+    assert!(log.get_reader().has_damage());
+    // Further entries must go to a file with another name.
+    let next_round = log.get_reader().get_last_height().0 + 3;
+    append_rounds(&mut log, next_round..next_round + 40);
+    log.get_maintenance()
+        .move_below(Height(next_round + 30))
+        .unwrap();
+    log.get_maintenance()
+        .archive_oldest_segment()
+        .unwrap()
+        .unwrap();
+    file.write_at(0, &bytes).unwrap();
+    log.get_maintenance().reload_manifests();
+    assert_eq!(log.get_reader().list_gaps(), []);
+    check_history(&open_log(&disks, &store), 1..=next_round + 30);
+}

@@ -50,6 +50,7 @@ fn find_periods_end(
     exclusions: &Exclusions,
     mut end: Period,
 ) -> StorageResult<Option<Period>> {
+    log.recheck_periods(Period(0)..end)?;
     while let Some(period) = log.list_signed_periods(Period(0)..end, 1)?.pop() {
         match (exclusions.0.iter()).find(|exclusion| exclusion.periods.contains(&period)) {
             Some(exclusion) => end = exclusion.periods.start,

@@ -49,21 +49,32 @@ impl From<ReadError> for ApiError {
 }
 
 /// Runs `read` on the threads of proofs, or on those of history if it has to wait for the archive.
+/// A record that `may_exist` is not reported as absent while a repair or a backfill may store it.
 async fn read_log<T: Send + 'static>(
     api: &Api,
     cost: usize,
     is_archived: bool,
-    read: impl FnOnce(&Frontend) -> StorageResult<T> + Clone + Send + 'static,
-) -> ApiResult<T> {
+    may_exist: bool,
+    read: impl FnOnce(&Frontend) -> StorageResult<Option<T>> + Clone + Send + 'static,
+) -> ApiResult<Option<T>> {
     api.check_capability(Capability::ReadHistory)?;
-    if is_archived {
-        let frontend = api.core.frontend.clone();
-        return api.history.run_query(move || Ok(read(&frontend)?)).await;
+    let frontend = api.core.frontend.clone();
+    let read = move || {
+        // A repair can end between the two calls.
+        let was_repairing = may_exist && frontend.is_repairing_history();
+        Ok((read(&frontend)?, was_repairing))
+    };
+    let result = match is_archived {
+        true => api.history.run_query(read).await?,
+        false => api.run_read(cost, |_| Ok(read()?)).await?,
+    };
+    match result {
+        (None, true) => Err(ApiError::new(
+            ErrorCode::NotReady,
+            "this operator is still fetching or repairing its history",
+        )),
+        (record, _) => Ok(record),
     }
-    api.run_read(cost, |api| {
-        Ok(read(&api.core.frontend).map_err(vidalia_history::HistoryError::from)?)
-    })
-    .await
 }
 
 impl ProofSource for Api {
@@ -92,7 +103,7 @@ impl ProofSource for Api {
             return Ok(checkpoint);
         }
         let is_archived = self.core.frontend.get_log().is_period_archived(period);
-        let read = read_log(self, 1, is_archived, move |frontend| {
+        let read = read_log(self, 1, is_archived, true, move |frontend| {
             frontend.get_checkpoint(period)
         });
         read.await?.ok_or_else(|| build_unsigned_error(period))
@@ -282,7 +293,12 @@ pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> Ap
     let recent = api.core.frontend.get_recent_block_digest(height);
     let is_archived = recent.is_none() && api.core.frontend.get_log().is_height_archived(height);
     let cost = recent.map_or(OLD_BLOCK_COST, |_| 0);
-    let read = read_log(&api, cost, is_archived, move |frontend| {
+    let is_behind = api
+        .check_capability(Capability::ReadLatestCheckpoint)
+        .is_err();
+    let may_exist =
+        is_behind || (Height(1)..=api.core.frontend.get_status().height).contains(&height);
+    let read = read_log(&api, cost, is_archived, may_exist, move |frontend| {
         frontend.get_block_digest(height)
     });
     let build_error = || {

@@ -137,15 +137,29 @@ fn get_checked_feed(source: &impl ProofSource) -> ApiResult<&CheckpointFeed> {
     Ok(source.get_feed())
 }
 
+/// Returns the newest checkpoint once it has reached `period`. A `source` that is behind cannot
+/// tell that `period` is unsigned.
+async fn wait_for_named_period(
+    source: &impl ProofSource,
+    period: Period,
+    timeout: Duration,
+) -> ApiResult<Checkpoint> {
+    match source.get_feed().wait_for_period(period, timeout).await {
+        Err(_) => {
+            get_checked_feed(source)?
+                .wait_for_period(period, Duration::ZERO)
+                .await
+        }
+        latest => latest,
+    }
+}
+
 async fn get_checkpoint<S: ProofSource>(
     State(source): State<S>,
     Path(period): Path<Period>,
     Query(query): Query<WaitQuery>,
 ) -> ApiResult<Response> {
-    let mut checkpoint = source
-        .get_feed()
-        .wait_for_period(period, limit_wait(query.wait_ms))
-        .await?;
+    let mut checkpoint = wait_for_named_period(&source, period, limit_wait(query.wait_ms)).await?;
     if checkpoint.period != period {
         checkpoint = source.read_checkpoint(period).await?;
     }
@@ -237,7 +251,7 @@ pub async fn select_period(source: &impl ProofSource, query: ProofQuery) -> ApiR
         let min_period = query.min_period.max(current).unwrap_or_default();
         return wait_for_current_period(source, min_period, Instant::now() + timeout).await;
     };
-    let latest = source.get_feed().wait_for_period(period, timeout).await?;
+    let latest = wait_for_named_period(source, period, timeout).await?;
     if latest.period.0 - period.0 >= PROOF_PERIOD_COUNT {
         let message = format!(
             "period {period} is not one of the last {PROOF_PERIOD_COUNT}, which end at {}",

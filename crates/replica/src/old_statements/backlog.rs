@@ -74,6 +74,8 @@ fn read_page(
 /// Returns the lowest height that an unsigned period needs, among the periods of the
 /// `MAX_SKIPPED_RETENTION_MS` before the block time `end_ms`.
 pub fn find_unsigned_height(log: &LogReader, end_ms: u64) -> StorageResult<Option<Height>> {
+    // Only the blocks above the last gap can be signed.
+    let first_height = log.get_first_height();
     let start = Period::from_timestamp(end_ms.saturating_sub(MAX_SKIPPED_RETENTION_MS));
     // No state is loaded, so a period that a restart has excluded counts as unsigned.
     let (mut end, mut oldest, exclusions) =
@@ -89,7 +91,7 @@ pub fn find_unsigned_height(log: &LogReader, end_ms: u64) -> StorageResult<Optio
     Ok(Some(
         previous
             .flatten()
-            .map_or(Height(1), |(height, _)| height.get_next()),
+            .map_or(first_height, |(height, _)| height.get_next()),
     ))
 }
 

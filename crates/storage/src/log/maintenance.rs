@@ -44,6 +44,7 @@ impl LogMaintenance {
     }
 
     /// Reads the manifest files again that were found corrupt, because a read error can be transient.
+    /// Such an error may also have kept one in the data directory.
     pub fn reload_manifests(&self) {
         let shared = &self.shared;
         let cache = shared.manifests.lock();
@@ -52,6 +53,9 @@ impl LogMaintenance {
                 .filter_map(|(id, group)| group.listed.last_number.is_none().then_some(*id)),
         );
         for id in ids {
+            if matches!(shared.bulk.open_file(&id.to_string()), Ok(None)) {
+                move_intact_file(&*shared.data, &*shared.bulk, &id.to_string()).ok();
+            }
             let result = ManifestFile::open(&*shared.bulk, id).and_then(|file| file.read_entries());
             if let Ok(entries) = result {
                 cache.remove(id);

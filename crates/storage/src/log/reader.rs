@@ -12,6 +12,7 @@ use vidalia_types::{
 use super::{
     LogMaintenance,
     catalog::{Catalog, SegmentCopy},
+    coverage::has_overlap,
     frame::{BlockEntry, CommitEntry, Entry, read_entry, read_indexed_entry},
     index::{Index, SealedName, Table},
     manifest::ManifestId,
@@ -22,6 +23,8 @@ use crate::{File, StorageError, StorageResult, ignore_corruption};
 
 /// Bounds the reads of one `LogReader::widen_gap`.
 const MAX_WIDENING_STEPS: usize = 1_024;
+/// `LogReader::recheck_periods` ends after this many failed reads, each of which can be slow.
+const MAX_FAILED_RECHECKS: usize = 4;
 /// `LogReader::check_archived_heights` ends at either of these limits.
 const MAX_CHECKED_HEIGHTS: u64 = 640;
 const MAX_CHECKED_BYTES: usize = 1 << 20;
@@ -171,6 +174,28 @@ impl LogReader {
             }
         }
         Ok(())
+    }
+
+    /// Reads those checkpoints of `periods` again that once failed, so that the intact ones are listed.
+    pub fn recheck_periods(&self, periods: Range<Period>) -> StorageResult<()> {
+        let (table, keys) = (Table::Checkpoints, periods.start.0..periods.end.0);
+        let catalog = self.shared.catalog.read();
+        let has_period = |copy: &SegmentCopy| has_overlap(&[copy.name.get_range(table)], &keys);
+        let copies = Vec::from_iter(catalog.corrupt.iter().copied().filter(has_period));
+        let lost = catalog.lost.range((table, keys.start)..).copied();
+        let lost = Vec::from_iter(lost.take_while(|key| *key < (table, keys.end)));
+        drop(catalog);
+        let segment_results =
+            (copies.into_iter()).map(|copy| self.shared.open_segment(copy).map(drop));
+        let record_results = lost.into_iter().map(|key| {
+            if self.read_checkpoint(Period(key.1))?.is_some() {
+                self.shared.catalog.write().lost.remove(&key);
+            }
+            Ok(())
+        });
+        (segment_results.chain(record_results).filter(Result::is_err))
+            .take(MAX_FAILED_RECHECKS)
+            .try_for_each(|result| ignore_corruption(result).map(drop))
     }
 
     /// Reads the heights above and below the gap with `height`, as far as that finds more damage.

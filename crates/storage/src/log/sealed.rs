@@ -135,7 +135,9 @@ impl Shared {
             for name in directory.list_files_with_prefix(PREFIX)? {
                 sealed_names.extend(SealedName::parse(&name));
                 active_numbers.extend(parse_active_name(&name).filter(|_| is_data));
-                manifest_ids.extend(ManifestId::parse(&name).filter(|_| is_bulk));
+                // An archive manifest that is still in `data` counts as corrupt until it has moved.
+                let is_listed = |id: &_| is_bulk || matches!(id, ManifestId::Archive(_));
+                manifest_ids.extend(ManifestId::parse(&name).filter(is_listed));
             }
         }
         let mut catalog = Catalog::from_local(sealed_names);

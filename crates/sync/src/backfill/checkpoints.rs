@@ -234,8 +234,13 @@ impl CheckpointBackfill {
                             .iter()
                             .map(move |checkpoint| (peer, *checkpoint))
                     });
-                    self.step =
-                        start_verification(context, periods.clone(), None, responses.collect());
+                    self.step = start_verification(
+                        context,
+                        &self.log,
+                        periods.clone(),
+                        None,
+                        responses.collect(),
+                    );
                 }
             }
             Step::Working | Step::Fetching { .. } | Step::Verifying { .. } => {}
@@ -335,8 +340,13 @@ impl CheckpointBackfill {
             Step::Fetching { periods, .. } if is_fetched => {
                 context.worker.fetcher.remove_item(&item);
                 let responses = checkpoints.into_iter().map(|checkpoint| (peer, checkpoint));
-                self.step =
-                    start_verification(context, periods.clone(), Some(peer), responses.collect());
+                self.step = start_verification(
+                    context,
+                    &self.log,
+                    periods.clone(),
+                    Some(peer),
+                    responses.collect(),
+                );
             }
             Step::Surveying(_, survey) => {
                 (survey.checkpoints).record_response(peer, item, checkpoints)
@@ -468,12 +478,18 @@ fn start_survey(context: &Context, periods: Range<Period>, gap_deadline_ms: u64)
 
 fn start_verification(
     context: &mut Context,
+    log: &LogReader,
     periods: Range<Period>,
     provider: Option<OperatorId>,
     responses: Vec<(OperatorId, Checkpoint)>,
 ) -> Step {
     let (verifier, expected_periods) = (context.verifier.clone(), periods.clone());
+    let log = log.clone();
     run_job(context, "verify_checkpoints", move || {
+        // No member may hold what a transient fault has made a gap.
+        if provider.is_none() {
+            log.recheck_periods(expected_periods.clone())?;
+        }
         Ok(verify_responses(&verifier, &expected_periods, responses))
     });
     Step::Verifying { periods, provider }

@@ -302,6 +302,43 @@ async fn resume_rebuild_after_kill_and_backfill_history() {
 }
 
 #[tokio::test]
+async fn report_no_signed_data_as_absent_during_rebuild_and_backfill() {
+    let mut cluster = start_cluster(false, |_| {}).await;
+    let checkpoint = cluster.get_path(PEER, "/v1/checkpoints/latest").await.json;
+    wait_for_height(&cluster, PEER, get_height(&cluster).await + 60).await;
+    wipe_target(&mut cluster);
+    let list_statuses = async |path: &str| {
+        let (url, mut statuses) = (cluster.get_url(TARGET, path), Vec::new());
+        wait_until("the backfill has stored the record", async || {
+            statuses.push(
+                send_request(reqwest::Method::GET, &url, "")
+                    .await?
+                    .status
+                    .as_u16(),
+            );
+            statuses.contains(&200).then_some(())
+        })
+        .await;
+        statuses
+    };
+    let path = format!("/v1/checkpoints/{}", checkpoint["period"]);
+    let statuses = tokio::join!(list_statuses("/v1/blocks/1"), list_statuses(&path));
+    assert!(
+        !statuses.0.contains(&404) && !statuses.1.contains(&404),
+        "{statuses:?}"
+    );
+    cluster.wait_until_signing().await;
+    wait_for_status(&cluster, TARGET, |status| {
+        status["is_history_complete"] == true
+    })
+    .await;
+    for path in ["/v1/checkpoints/5", "/v1/blocks/99999999"] {
+        let is_absent = async || (cluster.get_path(TARGET, path).await.status == 404).then_some(());
+        wait_until("an absent record is reported as such", is_absent).await;
+    }
+}
+
+#[tokio::test]
 async fn rebuild_old_disk_from_pruning_peers_without_fetching_terms() {
     let mut cluster = start_cluster(true, |_| {}).await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
@@ -375,13 +412,8 @@ async fn repair_terms_found_corrupt_while_serving() {
         let path = format!("/v1/receipts/{receipt}/proof");
         let expected = wait_for_success(&cluster.get_url(TARGET, &path)).await.json;
         flip_bit(get_data_directory(&cluster, TARGET).join(name), 40);
-        assert!(
-            cluster
-                .get_path(TARGET, &path)
-                .await
-                .status
-                .is_server_error()
-        );
+        let reply = cluster.get_path(TARGET, &path).await;
+        assert_eq!(reply.status, 503, "{reply:?}");
         let actual = wait_for_success(&cluster.get_url(TARGET, &path)).await.json;
         assert_eq!(actual["terms"], expected["terms"]);
         let status = wait_for_status(&cluster, TARGET, |status| status["signing"] == true).await;

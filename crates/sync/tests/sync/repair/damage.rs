@@ -1,10 +1,10 @@
 //! Repair of many damaged records, also from a holder that has damage of its own.
 
 use vidalia_storage::{FileSystem, Record};
-use vidalia_types::Height;
+use vidalia_types::{Height, Period};
 
 use super::{
-    history::{SOURCE, check_history, copy_disk, serve_log},
+    history::{SOURCE, check_history, copy_disk, is_checkpoint, read_records, serve_log},
     start_client,
 };
 use crate::network::{Behavior::*, Network};
@@ -44,4 +44,27 @@ fn repair_contiguous_damage_in_one_turn() {
         log.check_height(height).unwrap();
     }
     assert_eq!(log.list_gaps(), []);
+}
+
+#[test]
+fn list_checkpoints_that_no_peer_has_again_after_a_transient_read_error() {
+    for is_segment_open in [false, true] {
+        let (disk, log) = copy_disk(|height, record| height > 100 || !is_checkpoint(record));
+        let records = (1..=100).flat_map(|height| read_records(&SOURCE.log.get_reader(), height));
+        let checkpoints = Vec::from_iter(records.filter(is_checkpoint));
+        log.get_maintenance().add_history(&checkpoints).unwrap();
+        let (_, mut client) = start_client(&disk, log.clone());
+        let Record::Checkpoint(checkpoint) = checkpoints[50] else {
+            unreachable!("the records are checkpoints");
+        };
+        if is_segment_open {
+            log.read_checkpoint(checkpoint.period).unwrap();
+        }
+        disk.files.set_read_failure(true);
+        log.read_checkpoint(checkpoint.period).unwrap_err();
+        disk.files.set_read_failure(false);
+        Network::new(&SOURCE, &[Deny; 9], 0).run_for(&mut client, 30_000);
+        let signed = log.list_signed_periods(Period(0)..checkpoint.period.get_next(), 1);
+        assert_eq!(signed.unwrap(), [checkpoint.period]);
+    }
 }
