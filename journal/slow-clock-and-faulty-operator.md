@@ -14,9 +14,7 @@ a correct one.
 ## Fix
 
 Before a live proof, the client takes a lower bound of the time from enough operators to include an
-honest one ([rule](../docs/protocol/clients.md#freshness)). The bound only ever raises the period. If the
-client cannot reach enough operators within 3 s, it proceeds as before, so a client with one reachable
-operator still gets proofs.
+honest one ([rule](../docs/protocol/clients.md#freshness)). The bound only ever raises the period.
 
 ## Test
 
@@ -42,10 +40,16 @@ Cost: the first write of a client takes `f + 1` status calls and one more round 
 A model that tested this fix found that a measurement without any answer was repeated for each signature, so that
 requests expired behind a round trip of 3 s. A failure now holds like a result: `measure_clock_once_although_no_operator_answers`.
 
-## Still open
+## Too few answers
 
-Without enough answers for a bound, a slow clock and a faulty operator still give an old live proof. A device that
-is 60 s slow and reaches only a faulty operator, which replays the registry 60 s late, sees exactly what a correct
-device saw 60 s earlier from one honest operator. Refusing the first therefore refuses the second, and one reachable
-honest operator must suffice for a proof. No checkpoint signs a client's nonce, so nothing else tells them apart.
-`accept_no_old_proof_with_a_slow_clock_if_only_faulty_operators_answer` in `crates/client/tests/failover` is expected to fail.
+The first fix read on after 3 s without a bound, so a faulty operator that alone was reachable still passed an old proof.
+A device that is 60 s slow and sees the registry replayed 60 s late receives what a correct device received 60 s earlier, so
+no rule refuses only the first. The documents promise a current proof, and none promises one from a single reachable operator.
+All three clients now wait for the bound until their timeout, and then fail.
+
+Tests: `accept_no_old_proof_with_a_slow_clock_if_only_faulty_operators_answer` in `crates/client/tests/failover`, and
+`test_accept_no_live_proof_if_only_one_operator_answers` with its twin in JavaScript.
+
+Cost: a client that reaches at most `f` operators gets no live proof, nor does one that reaches no quorum and whose clock is
+over 200 ms slow. Proofs of a named period or after an acknowledgment still need one server. The web page's check of a file
+must work offline, so without a bound it rests on the device's clock, like `vidalia verify`.

@@ -1,12 +1,15 @@
 # Pages with a high latency make a portfolio download fail
 
-**Finder.** A model that attacked the client fixes. It is open.
+**Finder.** A model that attacked the client fixes.
 
 **Symptom.** With 4.2 s for each page, `holdings --output` of 6,144 receipts failed after 66 s. It had taken 16 s.
 
 **Cause.** The download window widens only after a page of under 4 s, and takes latency for a lack of bandwidth.
 
-**State.** No fix was built; one could keep a wider window if the throughput rises. The window stays, because without it
-downloads failed on slow links, which are more common.
+**Fix.** In all three clients, a page that is about as fast as the fastest also widens the window. If bandwidth is the limit,
+two pages take twice as long, which narrows it again.
 
-**Test.** `fetch_pages_concurrently_if_only_their_latency_is_high` in crates/client/src/download_window.rs is expected to fail.
+**Cost.** A slow link now alternates between one page and two. Pages that take over a third of the timeout stay sequential,
+because two of them and a hedge could all time out; a longer timeout raises that limit.
+
+**Tests.** crates/client/tests/failover/downloads.rs, `test_download_one_page_at_a_time_on_slow_link` and its twins in JavaScript.

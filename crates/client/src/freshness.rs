@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap, future::pending, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vidalia_types::{
     Acknowledgment, Period,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
@@ -12,7 +12,7 @@ use vidalia_types::{
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
 
 use crate::{
-    Client, ClockOffset, ReadError,
+    Client, ClientOptions, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::{Traffic, driver::Verdict},
     operator_time::{TimeFloor, TimeSamples},
@@ -165,25 +165,33 @@ impl Client {
 
     /// Measures the time floor unless it is known. One faulty operator could otherwise confirm a slow
     /// clock, and pass an old proof as current.
-    async fn check_time_floor(&self) {
-        let (cache, device_ms) = (&self.shared.time_floor, self.get_device_ms());
+    async fn check_time_floor(&self) -> Result<(), ReadError> {
+        let cache = &self.shared.time_floor;
+        let is_known = || cache.get_floor_ms(self.get_device_ms()).is_some();
         // A list of under 4 operators tolerates no fault.
-        if self.get_agreement_count() == 1 || cache.get_floor_ms(device_ms).is_some() {
-            return;
+        if self.get_agreement_count() == 1 || is_known() {
+            return Ok(());
         }
-        let Ok(_guard) = cache.measurement.try_lock() else {
-            // Concurrent calls share one measurement.
-            return drop(cache.measurement.lock().await);
-        };
-        let instant = Instant::now();
-        let measurement = self.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
-        if let Ok(Ok(operator_ms)) = timeout(MEASUREMENT_TIMEOUT, measurement).await {
+        // Concurrent calls share one measurement.
+        let _guard = cache.measurement.lock().await;
+        if !is_known() {
+            let (instant, device_ms) = (Instant::now(), self.get_device_ms());
+            let time = self.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
             cache.set_floor(TimeFloor {
-                operator_ms,
+                operator_ms: time.await?,
                 device_ms,
                 instant,
             });
         }
+        Ok(())
+    }
+
+    /// Returns a clone whose reads end after `read_timeout`.
+    pub(crate) fn with_read_timeout(&self, read_timeout: Duration) -> Self {
+        self.with_options(ClientOptions {
+            read_timeout,
+            ..self.options
+        })
     }
 
     /// Returns the operators' time by the offset, or the time floor if that is later.
@@ -223,14 +231,22 @@ impl Client {
             self.check_clock().await;
         }
         if target == ProofTarget::Current {
-            self.check_time_floor().await;
+            let deadline = started_at + self.options.read_timeout;
+            if timeout_at(deadline, self.check_time_floor()).await != Ok(Ok(())) {
+                let last_error = "too few operators answer to confirm the time".to_owned();
+                return Err(ReadError::Unavailable { last_error });
+            }
         }
         let selector = self.resolve_target(target, started_at);
         let mut read = build_read(selector).with_period(selector.period);
         read.needs_past_state =
             matches!(target, ProofTarget::Period(_)) && read.traffic == Traffic::Proof;
         read.current_at = (target == ProofTarget::Current).then_some(started_at);
-        let read = self.run_read(read, |_, body| verify_body(selector, body));
+        // The timeout starts with the call or at the end of the period, whichever is later.
+        let age_ms = (self.get_corrected_ms()).saturating_sub(selector.period.get_end_ms());
+        let elapsed = started_at.elapsed().min(Duration::from_millis(age_ms));
+        let client = self.with_read_timeout(self.options.read_timeout.saturating_sub(elapsed));
+        let read = client.run_read(read, |_, body| verify_body(selector, body));
         let (value, period) = match is_live {
             true => self.diagnose_clock(read).await?,
             false => read.await?,
@@ -263,7 +279,7 @@ impl Client {
         read: impl Future<Output = Result<T, ReadError>>,
     ) -> Result<T, ReadError> {
         let detect_excessive_wait = async {
-            sleep(MAX_LIVE_READ_DURATION).await;
+            sleep(MAX_LIVE_READ_DURATION.min(self.options.read_timeout / 2)).await;
             let lead_ms = self.check_clock().await.0.saturating_neg();
             if lead_ms <= self.options.read_timeout.as_millis() as i64 {
                 pending::<()>().await;
@@ -277,9 +293,6 @@ impl Client {
             },
             description = detect_excessive_wait => description,
         };
-        if self.options.read_timeout <= MAX_LIVE_READ_DURATION {
-            self.check_clock().await;
-        }
         Err(match self.get_clock_offset() {
             offset if offset.0 < 0 => ReadError::WrongClock { offset, last_error },
             _ => ReadError::Unavailable { last_error },

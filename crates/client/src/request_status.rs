@@ -12,8 +12,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    Client, ClientOptions, ReadError, failover::driver::Verdict, read_exchange::Read,
-    transport::parse_json,
+    Client, ReadError, failover::driver::Verdict, read_exchange::Read, transport::parse_json,
 };
 
 /// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
@@ -37,13 +36,8 @@ impl Client {
         expires_at_ms: Option<u64>,
     ) -> Result<RequestLookup, ReadError> {
         let (started_at, timeout) = (Instant::now(), self.options.read_timeout);
-        let limit_reads = |total: Duration| {
-            let read_timeout = total.saturating_sub(started_at.elapsed());
-            self.with_options(ClientOptions {
-                read_timeout,
-                ..self.options
-            })
-        };
+        let limit_reads =
+            |total: Duration| self.with_read_timeout(total.saturating_sub(started_at.elapsed()));
         if let Ok(acknowledgment) = limit_reads(timeout / 4 * 3).fetch_acknowledgment(id).await {
             return Ok(RequestLookup::Acknowledged(acknowledgment));
         }

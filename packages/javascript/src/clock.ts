@@ -15,7 +15,8 @@ const MAX_CONFIRMING_LEAD_MS = 500;
 const MAX_SPREAD_MS = 1_000;
 /** Time after which an offset must be confirmed again. */
 const OFFSET_LIFETIME_MS = 10_000;
-const STATUS_READ = { path: "/v1/status", timeoutMs: 3_000 };
+export const MEASUREMENT_TIMEOUT_MS = 3_000;
+const STATUS_READ = { path: "/v1/status", needsAgreement: true };
 
 function isConfirmedBy(offsetMs: number, sampleMs: number): boolean {
   const leadMs = sampleMs - offsetMs;
@@ -72,7 +73,7 @@ export class DeviceClock {
         pool.agreementCount - 1
       ] as number;
     };
-    return pool.runExchange({ path: STATUS_READ.path, needsAgreement: true, acceptResponse });
+    return pool.runExchange({ ...STATUS_READ, acceptResponse });
   }
 
   async #updateOffset(): Promise<void> {
@@ -101,6 +102,7 @@ export class DeviceClock {
       if (agreed === undefined) throw new UnconfirmedError("the time is unconfirmed");
       return agreed;
     };
-    return this.#pool.runExchange({ ...STATUS_READ, needsAgreement: true, acceptResponse });
+    const timeoutMs = Math.min(MEASUREMENT_TIMEOUT_MS, this.#pool.timeoutMs);
+    return this.#pool.runExchange({ ...STATUS_READ, timeoutMs, acceptResponse });
   }
 }

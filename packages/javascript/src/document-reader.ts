@@ -194,7 +194,13 @@ export class DocumentReader {
       receivedCount += chunk.length;
       return [...pages];
     };
-    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), fetchChunk, 1);
+    // Two pages and a hedge must be able to share the link within the timeout.
+    return mapPages(
+      splitIntoChunks(ids, MAX_PAGE_RECEIPTS),
+      fetchChunk,
+      1,
+      this.pool.timeoutMs / 3,
+    );
   }
 
   #fetchBatchPage(

@@ -1,6 +1,6 @@
 /** The period that a read requires, and what a wrong clock does to it. */
 
-import { type DeviceClock, describeOffset } from "./clock.js";
+import { type DeviceClock, MEASUREMENT_TIMEOUT_MS, describeOffset } from "./clock.js";
 import { U64, checkFieldNames } from "./codec.js";
 import { UnavailableError } from "./errors.js";
 import {
@@ -42,13 +42,15 @@ export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needs
 
 interface Read<T> extends Pick<
   Exchange<T>,
-  "path" | "timeoutMs" | "traffic" | "buildBody" | "needsOptionalData"
+  "path" | "traffic" | "buildBody" | "needsOptionalData"
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly isCurrent?: boolean;
   /** The result of `TimeFloor.checkLead`. */
   readonly leadMs?: number;
+  /** The duration of the clock measurements before the read. */
+  readonly elapsedMs?: number;
   readonly allowsMirrors?: boolean;
   readonly verifyResponse: VerifyResponse<T>;
 }
@@ -88,7 +90,8 @@ export class FreshReader {
   }
 
   fetchClockLagMs(): Promise<number> {
-    return this.#floor.checkLead();
+    const timeoutMs = Math.min(MEASUREMENT_TIMEOUT_MS, this.#pool.timeoutMs);
+    return this.#floor.checkLead(timeoutMs).catch(() => 0);
   }
 
   async readCheckpoint<T>({ period }: Freshness, verifyResponse: VerifyResponse<T>): Promise<T> {
@@ -114,7 +117,7 @@ export class FreshReader {
     const [isExact, startedAtMs] = [period !== undefined, performance.now()];
     const [isCurrent, deviceMs] = [!isExact && !after, this.#clock.getTimeMs()];
     const [laterMs, leadMs] = isCurrent
-      ? await Promise.all([this.#getLaterTimeMs(), this.#floor.checkLead()])
+      ? await Promise.all([this.#getLaterTimeMs(), this.#checkLead()])
       : [0, 0];
     const minPeriod =
       period === undefined
@@ -131,12 +134,9 @@ export class FreshReader {
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
     const path = isCurrent ? buildPath : fixedPath;
-    const { timeoutMs } = this.#pool;
-    const remainingMs = timeoutMs - Math.floor(performance.now() - startedAtMs);
     return this.#runRead({
       ...call,
-      // One reachable operator must suffice, although the measurements then take their full time.
-      timeoutMs: Math.max(remainingMs, Math.min(timeoutMs, MAX_LIVE_READ_MS)),
+      elapsedMs: Math.floor(performance.now() - startedAtMs),
       traffic: "proof",
       path,
       minPeriod,
@@ -145,6 +145,12 @@ export class FreshReader {
       leadMs,
       verifyResponse,
     });
+  }
+
+  #checkLead(): Promise<number> {
+    // A list of under 4 operators tolerates no fault.
+    const { agreementCount, timeoutMs } = this.#pool;
+    return agreementCount === 1 ? this.fetchClockLagMs() : this.#floor.checkLead(timeoutMs);
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */
@@ -159,17 +165,21 @@ export class FreshReader {
     isExact,
     isCurrent,
     leadMs = 0,
+    elapsedMs = 0,
     allowsMirrors = true,
     verifyResponse,
     ...call
   }: Read<T>): Promise<T> {
     const clock = this.#clock;
+    const ageMs = getAgeMs(minPeriod, clock.getTimeMs() + (leadMs || clock.offsetMs));
     const exchange = {
       ...call,
       // With a slow clock, a current proof rests on the clock of the server.
       prefersMirrors: allowsMirrors && !isCurrent,
       period: Number(minPeriod),
-      readyInMs: -getAgeMs(minPeriod, clock.getTimeMs() + (leadMs || clock.offsetMs)),
+      readyInMs: -ageMs,
+      // The timeout starts with the call or at the end of the period, whichever is later.
+      timeoutMs: this.#pool.timeoutMs - Math.min(Math.max(ageMs, 0), elapsedMs),
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {
@@ -202,12 +212,14 @@ export class FreshReader {
     const abortExcessiveWait = async () => {
       if (-(await this.#clock.checkOffset()) > timeoutMs) controller.abort();
     };
-    const timer = setTimeout(() => void abortExcessiveWait(), MAX_LIVE_READ_MS);
+    const timer = setTimeout(
+      () => void abortExcessiveWait(),
+      Math.min(MAX_LIVE_READ_MS, timeoutMs / 2),
+    );
     try {
       return await this.#pool.runExchange({ ...exchange, signal: controller.signal });
     } catch (error) {
       if (!(error instanceof UnavailableError)) throw error;
-      if (timeoutMs <= MAX_LIVE_READ_MS) await this.#clock.checkOffset();
       const { offsetMs } = this.#clock;
       if (offsetMs >= 0) throw error;
       throw new UnavailableError(

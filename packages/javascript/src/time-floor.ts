@@ -1,6 +1,7 @@
 /** The time of an honest operator, measured so that no faulty operator can lower it. */
 
 import { U64 } from "./codec.js";
+import { UnavailableError } from "./errors.js";
 import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
 import { getField } from "./json.js";
 
@@ -8,34 +9,54 @@ const LIFETIME_MS = 60_000;
 /** A larger change between the device's two clocks is a step or a suspension. */
 export const MAX_DRIFT_MS = 500;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
-const TIMEOUT_MS = 3_000;
+
+/** Returns when `task` ends, or else after at most `timeoutMs`. */
+async function waitForTask(task: Promise<void>, timeoutMs: number): Promise<void> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const delayMs = Math.min(timeoutMs, LIFETIME_MS);
+  await Promise.race([task, new Promise((resolve) => (timer = setTimeout(resolve, delayMs)))]);
+  clearTimeout(timer);
+}
 
 export class TimeFloor {
-  #measurement?: { leadMs: Promise<number>; originMs: number; expiresAtMs: number };
+  #floor?: { leadMs: number; originMs: number; expiresAtMs: number };
+  #measurement: Promise<void> | undefined;
 
   constructor(
     private readonly pool: OperatorPool,
     private readonly getTimeMs: () => number,
   ) {}
 
-  /** Returns by how much an honest operator's clock leads the device's, or 0. */
-  checkLead(): Promise<number> {
-    const [nowMs, last] = [getMonotonicMs(), this.#measurement];
-    const originMs = this.getTimeMs() - nowMs;
-    if (last && nowMs < last.expiresAtMs && Math.abs(originMs - last.originMs) <= MAX_DRIFT_MS)
-      return last.leadMs;
-    const leadMs = this.#fetchLead().then(
-      (valueMs) => Math.max(valueMs, 0),
-      () => {
-        this.#measurement = undefined;
-        return 0;
-      },
-    );
-    this.#measurement = { leadMs, originMs, expiresAtMs: nowMs + LIFETIME_MS };
-    return leadMs;
+  /**
+   * Returns by how much an honest operator's clock leads the device's, or 0. Throws
+   * `UnavailableError` if too few operators answer within `timeoutMs`.
+   */
+  async checkLead(timeoutMs: number): Promise<number> {
+    const deadlineMs = getMonotonicMs() + timeoutMs;
+    for (let hasMeasured = false; ;) {
+      const [nowMs, floor] = [getMonotonicMs(), this.#floor];
+      const driftMs = Math.abs(this.getTimeMs() - nowMs - (floor?.originMs ?? 0));
+      if (floor && nowMs < floor.expiresAtMs && driftMs <= MAX_DRIFT_MS) return floor.leadMs;
+      if (hasMeasured || nowMs >= deadlineMs)
+        throw new UnavailableError("too few operators answer to confirm the time");
+      // Concurrent calls share one measurement.
+      hasMeasured = !this.#measurement;
+      this.#measurement ??= this.#updateFloor(deadlineMs - nowMs);
+      await (hasMeasured ? this.#measurement : waitForTask(this.#measurement, deadlineMs - nowMs));
+      if (this.#floor && this.#floor !== floor) return this.#floor.leadMs;
+    }
   }
 
-  #fetchLead(): Promise<number> {
+  async #updateFloor(timeoutMs: number): Promise<void> {
+    const [startedAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
+    const leadMs = await this.#fetchLead(timeoutMs).catch(() => undefined);
+    this.#measurement = undefined;
+    if (leadMs === undefined) return;
+    const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + LIFETIME_MS];
+    this.#floor = { leadMs: Math.max(leadMs, 0), originMs, expiresAtMs };
+  }
+
+  #fetchLead(timeoutMs: number): Promise<number> {
     const [{ pool }, samples] = [this, new Map<string, number>()];
     const acceptResponse = (status: unknown, apiUrl: string) => {
       const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
@@ -46,7 +67,6 @@ export class TimeFloor {
       if (leadMs <= MAX_PLAUSIBLE_LEAD_MS) return leadMs;
       throw new UnconfirmedError("the time is unconfirmed");
     };
-    const timeoutMs = Math.min(TIMEOUT_MS, pool.timeoutMs);
     return pool.runExchange({
       path: "/v1/status",
       needsAgreement: true,

@@ -1,3 +1,5 @@
+/** The duration of a live read, and the operators that it needs. */
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
@@ -5,19 +7,45 @@ import { DeviceClock } from "../src/clock.js";
 import { UnavailableError } from "../src/errors.js";
 import type { Exchange, OperatorPool } from "../src/failover/driver.js";
 import { FreshReader } from "../src/freshness.js";
+import { PROOF, createClient, respondNever } from "./mock-client.js";
+import { respondWith, routeByPath } from "./mock-operators.js";
 
-test("count the clock measurements toward the timeout of a live read", async (context) => {
-  let elapsedMs = 0;
-  context.mock.method(performance, "now", () => elapsedMs);
-  const pool = {
-    timeoutMs: 20_000,
-    async runExchange({ timeoutMs = 20_000 }: Exchange<unknown>): Promise<never> {
+/** Returns a pool of 4 operators whose exchanges pass their timeout to `recordWait`, and fail. */
+function createSilentPool(timeoutMs: number, recordWait: (waitMs: number) => void): OperatorPool {
+  return {
+    timeoutMs,
+    agreementCount: 2,
+    async runExchange(exchange: Exchange<unknown>): Promise<never> {
       await Promise.resolve();
-      elapsedMs += timeoutMs;
+      recordWait(exchange.timeoutMs ?? timeoutMs);
       throw new UnavailableError("no operator answered");
     },
   } as unknown as OperatorPool;
-  const reader = new FreshReader(pool, new DeviceClock(pool, Date.now));
-  await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
-  assert.equal(elapsedMs, 20_000);
+}
+
+for (const timeoutMs of [1_000, 5_000, 20_000])
+  test(`count the clock measurements toward a timeout of ${timeoutMs} ms`, async (context) => {
+    let elapsedMs = 0;
+    context.mock.method(performance, "now", () => elapsedMs);
+    const pool = createSilentPool(timeoutMs, (waitMs) => (elapsedMs += waitMs));
+    const reader = new FreshReader(pool, new DeviceClock(pool, Date.now));
+    await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
+    assert.equal(elapsedMs, timeoutMs);
+  });
+
+test("measure the clock once although no operator answers", async () => {
+  let exchangeCount = 0;
+  const clock = new DeviceClock(
+    createSilentPool(20_000, () => exchangeCount++),
+    Date.now,
+  );
+  await clock.checkOffset();
+  await clock.checkOffset();
+  assert.equal(exchangeCount, 1);
+});
+
+test("accept no live proof if only one operator states the time", async (context) => {
+  const silent = routeByPath({ "/v1/status": respondNever, "/v1/receipts/2/proof": respondNever });
+  const client = await createClient(context, [respondWith(PROOF), silent, silent, silent], 4_000);
+  await assert.rejects(client.fetchProof({ receipt: 2 }), /confirm the time/);
 });

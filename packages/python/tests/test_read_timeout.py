@@ -1,17 +1,28 @@
-"""The duration of a live read on a dead link, in virtual time."""
+"""The duration of a live read, and the operators that it needs."""
 
 import time
 
 import pytest
 
-from mock_operators import ClientFactory
+from mock_operators import (
+    NOT_READY,
+    NOW_MS,
+    PROOF,
+    PROOF_PATH,
+    ClientFactory,
+    Reply,
+    Routes,
+    build_refusal,
+    build_registry,
+    report_time,
+)
 from mock_operators import provide_client_factory as provide_client_factory
-from vidalia import Client, UnavailableError
+from vidalia import AccountKey, Client, UnavailableError
 from vidalia.failover.driver import Exchange, OperatorPool
 
 
 def measure_failed_read_s(client: Client) -> float:
-    """Returns the duration of `fetch_proof` if every exchange lasts until its timeout."""
+    """Returns the virtual duration of `fetch_proof` if every exchange lasts until its timeout."""
     elapsed_s = 0.0
 
     def expire_exchange(pool: OperatorPool, exchange: Exchange[object]) -> None:
@@ -27,14 +38,43 @@ def measure_failed_read_s(client: Client) -> float:
     return elapsed_s
 
 
-@pytest.mark.parametrize("timeout_s", [11, 20])
+@pytest.mark.parametrize("timeout_s", [1, 5, 11, 20])
 def test_count_clock_measurements_toward_timeout(
     create_client: ClientFactory, timeout_s: int
 ) -> None:
-    assert measure_failed_read_s(create_client([None], timeout_s=timeout_s)) == timeout_s
+    client = create_client(*[[None]] * 4, timeout_s=timeout_s)
+    assert measure_failed_read_s(client) == timeout_s
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_end_live_read_at_short_timeout(create_client: ClientFactory) -> None:
-    if (duration_s := measure_failed_read_s(create_client([None], timeout_s=5))) > 5:
-        pytest.fail(f"known issue: a read with timeout_s=5 took {duration_s} s")
+def test_accept_no_live_proof_if_only_one_operator_answers(create_client: ClientFactory) -> None:
+    faulty: Routes = {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS)}
+    client = create_client(faulty, *[lambda *_: NOT_READY] * 3, timeout_s=4)
+    with pytest.raises(UnavailableError, match="confirm the time"):
+        client.fetch_proof(2)
+
+
+def test_wait_whole_timeout_for_operators_that_keep_the_data(create_client: ClientFactory) -> None:
+    ready_at = time.monotonic() + 7
+
+    def answer_late(url: str, _body: bytes) -> Reply:
+        if url == "/v1/status":
+            return report_time(NOW_MS)[url][0]
+        return (200, PROOF) if time.monotonic() > ready_at else NOT_READY
+
+    refusing: Routes = {PROOF_PATH: [build_refusal("disabled")], **report_time(NOW_MS)}
+    client = create_client(refusing, refusing, answer_late, answer_late, timeout_s=60)
+    assert client.fetch_proof(2).receipt.id == 2
+
+
+def test_measure_clock_once_although_no_operator_answers(monkeypatch: pytest.MonkeyPatch) -> None:
+    paths: list[object] = []
+
+    def fail_exchange(_pool: OperatorPool, exchange: Exchange[object]) -> None:
+        paths.append(exchange.path)
+        raise UnavailableError("no operator answered")
+
+    monkeypatch.setattr(OperatorPool, "run_exchange", fail_exchange)
+    client = Client({**build_registry(["http://operator.invalid"]), "registry_id": "01" * 32})
+    for _ in range(2):
+        client.sign_operations(AccountKey(1, bytes(32)), [])
+    assert paths == ["/v1/status"]

@@ -39,7 +39,9 @@ export const HONEST_ROUTES = {
 export function listOperators(routes: Record<string, Behavior>, count = 4): Behavior[] {
   const serveForgery = respondWith(PROOF.replace('"holder":42', '"holder":43'));
   return Array.from({ length: count }, (_, index) =>
-    3 * (index + 1) < count ? serveForgery : routeByPath(routes),
+    3 * (index + 1) < count
+      ? serveForgery
+      : routeByPath({ "/v1/status": HONEST_ROUTES["/v1/status"], ...routes }),
   );
 }
 

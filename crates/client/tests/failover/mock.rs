@@ -32,6 +32,8 @@ pub enum Behavior {
     Frozen,
     /// Sends the response head and never the body.
     Dropping,
+    /// Sends 64 KiB of an endless body every 50 ms.
+    Trickling,
     /// Is honest, behind a link of 2 Mbit/s that all operators share.
     Throttled,
     /// Is honest, behind a shared link of 200 kbit/s. Like an operator, it allows 10 s for a body.
@@ -142,6 +144,13 @@ async fn answer_call(
         (Behavior::Dropping, _) => {
             Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>())
                 .into_response()
+        }
+        (Behavior::Trickling, _) => {
+            Body::from_stream(futures_util::stream::unfold((), async |()| {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                Some((std::io::Result::Ok(vec![b' '; 64 * 1024]), ()))
+            }))
+            .into_response()
         }
         (Behavior::Garbage, _) => [0xff; 64].into_response(),
         (Behavior::Refusing(code), _) => build_refusal(code),

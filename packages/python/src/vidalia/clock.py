@@ -97,8 +97,7 @@ class DeviceClock:
                     return largest
             raise UnconfirmedError("the time is unconfirmed")
 
+        timeout_s = min(_STATUS_TIMEOUT_S, self._pool.timeout_s)
         return self._pool.run_exchange(
-            Exchange(
-                _STATUS_PATH, accept_response, needs_agreement=True, timeout_s=_STATUS_TIMEOUT_S
-            )
+            Exchange(_STATUS_PATH, accept_response, needs_agreement=True, timeout_s=timeout_s)
         )

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
-from threading import Lock
+from threading import Event, Lock, Timer
 from typing import TypeVar
 
 from vidalia.clock import DeviceClock, describe_offset
@@ -103,7 +103,9 @@ class FreshReader:
         started_at, lead_ms = time.monotonic(), 0
         if after is None:
             device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
-            lead_ms = self._floor.check_lead()
+            if self._pool.agreement_count > 1:  # A list of under 4 operators tolerates no fault.
+                elapsed_s = time.monotonic() - started_at
+                lead_ms = self._floor.check_lead(self._pool.timeout_s - elapsed_s)
             timestamp_ms = max(later_ms, device_ms + lead_ms) + MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
@@ -194,25 +196,28 @@ class FreshReader:
     def _run_live_exchange(self, exchange: Exchange[T], measurement_s: float) -> T:
         """If the clock is fast, names its offset once the wait is known to exceed the timeout.
 
-        `measurement_s` is the part of the timeout that clock measurements have used.
+        `measurement_s` is the duration of the clock measurements before the read.
         """
-        timeout_s = self._pool.timeout_s
+        timeout_s, cancellation = self._pool.timeout_s, Event()
+
+        def cancel_excessive_wait() -> None:
+            if -self._clock.check_offset() >= 1_000 * timeout_s:
+                cancellation.set()
+
+        timer = Timer(min(MAX_LIVE_READ_S, timeout_s / 2), cancel_excessive_wait)
+        timer.daemon = True
+        timer.start()
+        # The timeout starts with the call or at the end of the period, whichever is later.
+        remaining_s = timeout_s - min(max(-exchange.ready_in_s, 0), measurement_s)
         try:
-            try:
-                return self._pool.run_exchange(
-                    replace(exchange, timeout_s=min(timeout_s, MAX_LIVE_READ_S))
-                )
-            except UnavailableError:
-                started_at = time.monotonic()
-                lead_s = -self._clock.check_offset() / 1_000
-                measurement_s += time.monotonic() - started_at
-                remaining_s = timeout_s - MAX_LIVE_READ_S - measurement_s
-                if timeout_s <= lead_s or remaining_s <= 0:
-                    raise
-            return self._pool.run_exchange(replace(exchange, ready_in_s=0, timeout_s=remaining_s))
+            return self._pool.run_exchange(
+                replace(exchange, timeout_s=remaining_s, cancellation=cancellation)
+            )
         except UnavailableError as error:
             offset_ms = self._clock.offset_ms
             if offset_ms >= 0:
                 raise
             message = f"{describe_offset(offset_ms)}; set it correctly; {error}"
             raise UnavailableError(message, offset_ms) from None
+        finally:
+            timer.cancel()

@@ -1,8 +1,8 @@
 """The time of an honest operator, measured so that no faulty operator can lower it."""
 
 import math
+import time
 from collections.abc import Callable
-from contextlib import suppress
 from threading import Lock
 
 from vidalia.codec import U64_CODEC
@@ -14,7 +14,7 @@ _LIFETIME_MS = 60_000
 MAX_DRIFT_MS = 500
 """A larger change between the device's two clocks is a step or a suspension."""
 _MAX_PLAUSIBLE_LEAD_MS = 200
-_TIMEOUT_S = 3
+_UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time"
 
 
 class TimeFloor:
@@ -23,25 +23,32 @@ class TimeFloor:
         self._lead_ms, self._origin_ms, self._expires_at_ms = 0, 0, -math.inf
         self._lock, self._measurement_count = Lock(), 0
 
-    def check_lead(self) -> int:
-        """Returns by how much an honest operator's clock leads the device's, or 0."""
-        previous_count = self._measurement_count
-        with self._lock:
+    def check_lead(self, timeout_s: float) -> int:
+        """Returns by how much an honest operator's clock leads the device's, or 0.
+
+        Raises `UnavailableError` if too few operators answer within `timeout_s`.
+        """
+        previous_count, deadline = self._measurement_count, time.monotonic() + timeout_s
+        if not self._lock.acquire(timeout=max(timeout_s, 0)):
+            raise UnavailableError(_UNCONFIRMED_MESSAGE)
+        try:
             now_ms = get_monotonic_ms()
             origin_ms = self._get_time_ms() - now_ms
             is_valid = (
                 now_ms < self._expires_at_ms and abs(origin_ms - self._origin_ms) <= MAX_DRIFT_MS
             )
-            # Concurrent calls share one measurement, also a failed one.
+            # Concurrent calls share one measurement.
             if not is_valid and self._measurement_count == previous_count:
-                self._lead_ms, self._origin_ms, self._expires_at_ms = 0, origin_ms, -math.inf
-                with suppress(RefusedError, UnavailableError):
-                    self._lead_ms = max(self._fetch_lead(), 0)
-                    self._expires_at_ms = now_ms + _LIFETIME_MS
+                self._lead_ms = max(self._fetch_lead(deadline - time.monotonic()), 0)
+                self._origin_ms, self._expires_at_ms = origin_ms, now_ms + _LIFETIME_MS
                 self._measurement_count += 1
             return self._lead_ms
+        except (RefusedError, UnavailableError) as error:
+            raise UnavailableError(f"{_UNCONFIRMED_MESSAGE}: {error}") from None
+        finally:
+            self._lock.release()
 
-    def _fetch_lead(self) -> int:
+    def _fetch_lead(self, timeout_s: float) -> int:
         pool, samples = self._pool, dict[str, int]()
 
         def accept_response(status: object, api_url: str) -> int:
@@ -54,7 +61,6 @@ class TimeFloor:
                 return leads_ms[count - 1]
             raise UnconfirmedError("the time is unconfirmed")
 
-        timeout_s = min(_TIMEOUT_S, pool.timeout_s)
         return pool.run_exchange(
             Exchange("/v1/status", accept_response, needs_agreement=True, timeout_s=timeout_s)
         )

@@ -76,6 +76,8 @@ class Exchange(Generic[T]):
     """Whether the client verifies the answer, so that a mirror may give it."""
     record_head: Callable[[str], None] | None = None
     """Gets the API URL of each call whose response head has arrived, on the call's thread."""
+    cancellation: Event | None = None
+    """Ends the exchange like its timeout, at its next response or timer."""
 
 
 def get_monotonic_ms() -> int:
@@ -207,7 +209,7 @@ class OperatorPool:
     def run_exchange(self, exchange: Exchange[T]) -> T:
         """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
         ready_at_ms = get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
-        timeout_s = exchange.timeout_s or self.timeout_s
+        timeout_s = self.timeout_s if exchange.timeout_s is None else exchange.timeout_s
         plan = Plan(
             exchange.traffic,
             exchange.needs_agreement,
@@ -241,6 +243,8 @@ class OperatorPool:
         refusals, last_error = Tally(), "no response"
         messages: dict[str, str] = {}
         while (now_ms := get_monotonic_ms()) < deadline_ms:
+            if exchange.cancellation and exchange.cancellation.is_set():
+                break
             operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
             for operator in operators:
                 api_url = self._server_urls[operator]
