@@ -28,5 +28,7 @@ Found by a model that tested the clerk's commands.
   start a fraction of a second: `read_no_pledgee_as_part_of_a_time_of_day`.
 - **Currencies:** Another model that tested the clients moved grain to account 401 with `$5,401`. A sign, currency or unit
   around the digits no longer hides the number: `refuse_row_that_a_value_with_a_currency_shifts`.
+- **Included columns:** The same model shifted a pledgee with one. It is now joined if a standard value follows, so that
+  `14,56` in two final columns stays valid: `refuse_row_whose_included_column_shifts_a_standard_one`.
 - **Open:** The false refusal under "Cost" has no fix, because the valid row and the shifted one are the same bytes.
   `read_quantity_before_a_pledgee_of_three_digits` is expected to fail.

@@ -94,7 +94,8 @@ pub fn parse_book(
                 .map(|names| define_column(names, false)),
         )
         .chain(EXPORT_COLUMNS);
-    let table = Table::parse(bytes, format, &Vec::from_iter(columns))?;
+    let mut table = Table::parse(bytes, format, &Vec::from_iter(columns))?;
+    table.included_columns.clone_from(&included_columns);
     for name in &included_columns {
         let has_field =
             |cell| parse_exported_fields(cell).is_ok_and(|fields| fields.contains_key(name));
@@ -256,7 +257,7 @@ fn parse_exported_fields(cell: &str) -> Result<TermsFields, ValueError> {
 }
 
 /// Refuses a plain 0, which many programs write for an empty number.
-fn parse_pledgee(cell: &str) -> Result<AccountId, ValueError> {
+pub fn parse_pledgee(cell: &str) -> Result<AccountId, ValueError> {
     if normalize_id(cell).parse() == Ok(0_u32) {
         return Err(ValueError::AmbiguousPledgee);
     }

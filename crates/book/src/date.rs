@@ -74,6 +74,13 @@ impl DateParser {
     }
 }
 
+/// Parses a date in the form of ISO 8601 that an import also accepts.
+pub fn parse_issue_date(text: &str) -> Result<Date, ValueError> {
+    (text.parse().ok())
+        .filter(|date: &Date| YEARS.contains(&date.year()))
+        .ok_or(ValueError::Date)
+}
+
 /// Returns `cell` in lowercase, without a time of day, and with separators in `YYYYMMDD`.
 fn normalize_date(cell: &str) -> String {
     let mut text = normalize_keyword(cell);

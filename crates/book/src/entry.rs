@@ -105,7 +105,8 @@ pub fn get_issue_unit(receipt: &Receipt, fields: &TermsFields) -> Option<TradeUn
         .filter(|unit| unit.get_stored_unit() == receipt.unit)
 }
 
-pub(crate) fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
+/// Refuses a number that a spreadsheet has rounded, such as `1.2E+11`.
+pub fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
     if cell.contains('+') && split_exponent(&normalize_keyword(cell)).is_some() {
         return Err(ValueError::RoundedNumber);
     }

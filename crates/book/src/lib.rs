@@ -25,8 +25,11 @@ mod totals;
 mod transfers;
 
 pub use amount::Amount;
-pub use book::{Book, parse_book};
-pub use entry::{Entry, TermsFields, build_number_key, get_issue_unit, parse_terms};
+pub use book::{Book, parse_book, parse_pledgee};
+pub use date::parse_issue_date;
+pub use entry::{
+    Entry, TermsFields, build_number_key, get_issue_unit, parse_receipt_number, parse_terms,
+};
 pub use error::{RowError, TableError, ValueError};
 pub use export::{ExportWriter, is_export};
 pub use format::{BushelWeight, DateOrder, DecimalSeparator, FileFormat, TextEncoding};

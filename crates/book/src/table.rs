@@ -52,6 +52,8 @@ pub(crate) struct Table {
     pub(crate) names: Vec<String>,
     roles: Vec<Role>,
     ignored_columns: Vec<String>,
+    /// The known columns that may hold any value.
+    pub(crate) included_columns: Vec<String>,
     records: Vec<Row<StringRecord>>,
     /// The text from which `records` were read.
     body: String,
@@ -94,6 +96,7 @@ impl Table {
             names: headings.iter().map(normalize_heading).collect(),
             roles: Vec::new(),
             ignored_columns: Vec::new(),
+            included_columns: Vec::new(),
             records: read_records(&body, delimiter, line).skip(1).collect(),
             body,
             decimal_separator: format.decimal_separator,
@@ -266,6 +269,13 @@ impl Table {
             .map(move |record| self.get_cell(&record.value, name))
     }
 
+    fn has_standard_cell_after(&self, record: &StringRecord, index: usize) -> bool {
+        (self.roles.iter().zip(record).skip(index + 1)).any(|(role, cell)| {
+            !cell.is_empty()
+                && matches!(role, Role::Known { name, .. } if !self.included_columns.contains(name))
+        })
+    }
+
     /// Returns an error if `record`, which was read as `value`, has another valid reading.
     fn find_shift_error<T: PartialEq>(
         &self,
@@ -283,8 +293,11 @@ impl Table {
                 }
                 _ => return None,
             };
-            let rows =
-                joiner.list_joined_rows(&record.value, index, is_ignored || name == "quantity");
+            let may_be_decimal = is_ignored
+                || name == "quantity"
+                || (self.included_columns.contains(name)
+                    && self.has_standard_cell_after(&record.value, index));
+            let rows = joiner.list_joined_rows(&record.value, index, may_be_decimal);
             let mut rows = (rows.into_iter()).filter(|row| !self.lacks_required_cell(&row.record));
             let joined = rows.find(|joined| {
                 let other = parse_row(&mut Cells {

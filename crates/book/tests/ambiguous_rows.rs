@@ -58,3 +58,17 @@ fn read_quantity_before_a_pledgee_of_three_digits() {
         "known issue: a valid row is refused"
     );
 }
+
+#[test]
+fn refuse_row_whose_included_column_shifts_a_standard_one() {
+    let count_errors = |columns: &str, cells: &str| {
+        let text = format!("{HEADER},{columns}\nA,7,corn,2,5,t,2026-10-14,{cells}");
+        let included = ["bin", "value"].map(str::to_owned);
+        parse_book(text.as_bytes(), &build_format(), &included)
+            .unwrap()
+            .errors
+            .len()
+    };
+    assert_eq!(count_errors("bin,value,pledgee", "B,5,401"), 1);
+    assert_eq!(count_errors("bin,value", "14,56"), 0);
+}

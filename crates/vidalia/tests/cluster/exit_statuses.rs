@@ -52,3 +52,22 @@ fn refuse_output_that_another_process_keeps_locked() {
     let command = "transfer-file sales.csv --registry absent --key key --output proofs.json";
     workspace.check_failure(command, 2, "another process holds a lock");
 }
+
+#[test]
+fn refuse_issue_of_values_that_an_import_refuses() {
+    let workspace = Workspace::create();
+    let command =
+        "issue --registry absent --key absent --holder 1 --commodity corn --grade 2 --quantity 5t";
+    for (arguments, expected) in [
+        ("A --pledgee 0", "--pledgee"),
+        ("A --issue-date 0226-10-14", "--issue-date"),
+        ("1.2E+11", "--receipt-number"),
+        ("A --field lien=A --field lien=B", "--field"),
+    ] {
+        workspace.check_failure(
+            &format!("{command} --receipt-number {arguments}"),
+            2,
+            expected,
+        );
+    }
+}

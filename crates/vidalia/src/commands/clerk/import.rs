@@ -7,7 +7,7 @@ use jiff::{civil::Date, tz::Offset};
 use serde_json::json;
 use vidalia_book::{
     Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Row, Totals, ValueError,
-    parse_book, parse_text,
+    parse_book, parse_issue_date, parse_pledgee, parse_receipt_number, parse_text,
 };
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, RejectedError, UsageError},
@@ -53,7 +53,7 @@ pub struct IssueArguments {
     #[command(flatten)]
     signer: SignerArguments,
     /// The warehouse's own number; a site issues each number once
-    #[arg(long, value_name = "TEXT", value_parser = parse_text)]
+    #[arg(long, value_name = "TEXT", value_parser = parse_receipt_number)]
     receipt_number: String,
     /// The first holder
     #[arg(long, value_name = "ACCOUNT")]
@@ -68,10 +68,10 @@ pub struct IssueArguments {
     #[arg(long, value_name = "AMOUNT")]
     quantity: Amount,
     /// [default: today in UTC, or the date with which the number was issued before]
-    #[arg(long, value_name = "YYYY-MM-DD")]
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_issue_date)]
     issue_date: Option<Date>,
     /// Issue the receipt in pledge to this account
-    #[arg(long, value_name = "ACCOUNT")]
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_pledgee)]
     pledgee: Option<AccountId>,
     /// A further field of the terms, such as moisture_percent=14.5; repeatable
     #[arg(long, value_name = "NAME=TEXT", value_parser = parse_field)]
@@ -174,6 +174,10 @@ impl IssueArguments {
 pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> CommandResult {
     let entry = (arguments.build_entry())
         .map_err(|error| UsageError(format!("cannot issue {}: {error}", arguments.quantity)))?;
+    ensure!(
+        entry.further_fields.len() == arguments.field.len(),
+        UsageError("expected a different name in each --field".to_owned())
+    );
     let mut totals = Totals::default();
     totals.add_mass(entry.commodity, entry.unit, entry.mass);
     let unit_weights = totals.list_unit_weights();
