@@ -145,13 +145,7 @@ async fn answer_call(
             Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>())
                 .into_response()
         }
-        (Behavior::Trickling, _) => {
-            Body::from_stream(futures_util::stream::unfold((), async |()| {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                Some((std::io::Result::Ok(vec![b' '; 64 * 1024]), ()))
-            }))
-            .into_response()
-        }
+        (Behavior::Trickling, _) => build_endless_body().into_response(),
         (Behavior::Garbage, _) => [0xff; 64].into_response(),
         (Behavior::Refusing(code), _) => build_refusal(code),
         (_, ["requests", "batch"]) => {
@@ -196,6 +190,13 @@ async fn answer_call(
         }
         _ => Json(operator.build_info(is_genuine)).into_response(),
     }
+}
+
+fn build_endless_body() -> Body {
+    Body::from_stream(futures_util::stream::unfold((), async |()| {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        Some((std::io::Result::Ok(vec![b' '; 64 * 1024]), ()))
+    }))
 }
 
 fn build_refusal(code: ErrorCode) -> Response {
