@@ -69,6 +69,14 @@ impl Client {
         tracker: &mut AccountTracker,
         last_height: Height,
     ) -> Result<Vec<Change>, ReadError> {
+        if get_cursor_height(tracker.cursor) > last_height.get_next() {
+            // The operators refuse such a cursor if it is of lost blocks.
+            let query = PageQuery {
+                cursor: Some(tracker.cursor),
+                limit: Some(1),
+            };
+            (self.fetch_changes(query, tracker.build_filter(), last_height)).await?;
+        }
         let (mut advanced, mut changes) = (tracker.clone(), Vec::new());
         while get_cursor_height(advanced.cursor) <= last_height {
             let query = PageQuery {

@@ -131,6 +131,9 @@ export async function advanceTracker(
   tracker: AccountTracker,
   lastHeight: bigint,
 ): Promise<Change[]> {
+  // The operators refuse such a cursor if it is of lost blocks.
+  if (tracker.cursor >= getFirstCursor(lastHeight + 2n))
+    await fetchChangePage(pool, roster, buildQuery(tracker), lastHeight);
   const advanced = new AccountTracker(tracker.account, tracker.cursor, []);
   advanced.receipts = new Map(tracker.receipts);
   advanced.gaps = new Set(tracker.gaps);

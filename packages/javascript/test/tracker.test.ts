@@ -111,3 +111,9 @@ test("restore the receipts of a tracker that formatJson has written", () => {
   for (const receipts of [{}, { 2: receipt }, ""])
     assert.throws(() => new AccountTracker(1, 5n, receipts as Receipt[]), { code: "malformed" });
 });
+
+test("throw the refusal of a cursor above the checkpoint", async (context) => {
+  const client = await createClient(context, [buildFeedOperator(() => "malformed_request")]);
+  const poll = client.pollAccountChanges(new AccountTracker(1, 2n * END_CURSOR, []));
+  await assert.rejects(poll, { code: "malformed_request" });
+});

@@ -22,7 +22,7 @@ from mock_operators import (
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import FEED_CASES, TEXTS
-from vidalia import AccountTracker, Receipt, UnavailableError
+from vidalia import AccountTracker, Receipt, RefusedError, UnavailableError
 from vidalia.codec import parse_struct
 
 ACCOUNT_PROOF = json.loads(TEXTS["account"])
@@ -92,3 +92,9 @@ def test_shorten_range_that_operators_refuse_to_scan(create_client: ClientFactor
     tracker = AccountTracker(1, 0, [])
     create_client(build_feed_operator(refuse_long_scan)).poll_account_changes(tracker)
     assert tracker.cursor == END_CURSOR
+
+
+def test_raise_refusal_of_cursor_above_the_checkpoint(create_client: ClientFactory) -> None:
+    client = create_client(build_feed_operator(lambda _: "malformed_request"))
+    with pytest.raises(RefusedError):
+        client.poll_account_changes(AccountTracker(1, 2 * END_CURSOR, []))

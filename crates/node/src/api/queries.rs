@@ -181,6 +181,24 @@ async fn list_issued_receipts(
     .await
 }
 
+/// Refuses a `cursor` that only lost blocks can have produced. It would skip new changes.
+async fn check_cursor(api: &Api, cursor: u64) -> ApiResult<()> {
+    let frontend = &api.core.frontend;
+    let is_above_chain = || get_cursor_height(cursor) > frontend.get_executed_height().get_next();
+    let restart_height = (frontend.get_governance())
+        .and_then(|governance| Some(governance.get_exclusions().0.last()?.height));
+    if let Some(restart_height) = restart_height.filter(|_| is_above_chain()) {
+        api.wait_for_recent_block(0).await?;
+        if is_above_chain() {
+            let message = format!(
+                "cursor {cursor} is above the last block, and the restart at height {restart_height} may have declared lost the blocks that it follows; reload your records and take a new cursor"
+            );
+            return Err(ApiError::new(ErrorCode::MalformedRequest, message));
+        }
+    }
+    Ok(())
+}
+
 /// Answers with the page that `read` returns for a cursor, a limit and a last height. Without a last
 /// height, it waits up to `wait_ms` for a change.
 async fn read_change_page(
@@ -194,6 +212,7 @@ async fn read_change_page(
         min_timestamp_ms = api.compute_min_timestamp_ms(0);
         api.check_capability(Capability::ReadState)?;
     }
+    check_cursor(api, query.cursor.unwrap_or(0)).await?;
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
     loop {
         api.check_capability(Capability::ReadHistory)?;

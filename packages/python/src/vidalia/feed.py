@@ -107,6 +107,10 @@ def advance_tracker(
     pool: OperatorPool, roster: Roster, tracker: AccountTracker, last_height: int
 ) -> list[Change]:
     """Applies and returns the changes up to `last_height`. An error leaves `tracker` unchanged."""
+    if get_cursor_height(tracker.cursor) > last_height + 1:
+        # The operators refuse such a cursor if it is of lost blocks.
+        path = _build_tracker_path(tracker, 1)
+        fetch_change_page(pool, roster, path, tracker.cursor, last_height)
     advanced, changes = copy.copy(tracker), []
     advanced.receipts, advanced.gaps = dict(tracker.receipts), set(tracker.gaps)
     while advanced.cursor < get_first_cursor(last_height + 1):

@@ -1,6 +1,8 @@
 //! The procedure "Restarting the registry".
 
-use std::{fs, ops::Range, time::Duration};
+mod cursors;
+
+use std::{fs, ops::Range, path::PathBuf, time::Duration};
 
 use reqwest::Method;
 use serde_json::Value;
@@ -172,18 +174,32 @@ async fn restart_after_three_lost_disks_of_seven() {
     cluster.workspace.check_receipt(1, "--holder 41");
 }
 
-#[tokio::test]
-async fn restart_from_backups_with_a_declared_loss() {
-    let mut cluster = start_archiving_cluster().await;
+/// Returns the data directory of each of 4 operators, with its copy.
+async fn back_up_data(cluster: &mut TestCluster) -> Vec<[PathBuf; 2]> {
     let directories = Vec::from_iter((0..4).map(|id| {
         [format!("net/operator-{id}/data"), format!("backup-{id}")]
             .map(|name| cluster.workspace.get_path(name))
     }));
-    kill_operators(&mut cluster, 0..4);
+    kill_operators(cluster, 0..4);
     directories
         .iter()
         .for_each(|[data, backup]| copy_files(data, backup, ""));
-    start_and_wait_until_healthy(&mut cluster, 0..4).await;
+    start_and_wait_until_healthy(cluster, 0..4).await;
+    directories
+}
+
+fn restore_data(cluster: &mut TestCluster, directories: &[[PathBuf; 2]]) {
+    kill_operators(cluster, 0..4);
+    for [data, backup] in directories {
+        fs::remove_dir_all(data).unwrap();
+        copy_files(backup, data, "");
+    }
+}
+
+#[tokio::test]
+async fn restart_from_backups_with_a_declared_loss() {
+    let mut cluster = start_archiving_cluster().await;
+    let directories = back_up_data(&mut cluster).await;
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
@@ -196,11 +212,7 @@ async fn restart_from_backups_with_a_declared_loss() {
     let latest = wait_for_success(&format!("{mirror_url}/v1/checkpoints/latest")).await;
     let lost_url = format!("{mirror_url}/v1/checkpoints/{}", latest.json["period"]);
     wait_for_success(&lost_url).await;
-    kill_operators(&mut cluster, 0..4);
-    for [data, backup] in &directories {
-        fs::remove_dir_all(data).unwrap();
-        copy_files(backup, data, "");
-    }
+    restore_data(&mut cluster, &directories);
     assert_ne!(draft_document(&mut cluster, 0..4).await["lost_height"], 0);
     cluster
         .workspace
