@@ -17,5 +17,6 @@ the lost height, which halts the registry for the age of the backup.
 
 **Cost.** None in plain use. A poll that another one has overtaken reads one empty page.
 
-**Test.** `refuse_cursor_above_the_chain_after_a_declared_loss`, and one test of each package's tracker; all three failed before the fix.
+**Test.** The finder's script now ends with that refusal, which it counts as a failed set-up.
+`refuse_cursor_above_the_chain_after_a_declared_loss`, and one test of each package's tracker; all three failed before the fix.
 `refuse_lost_cursor_after_the_chain_has_passed_it` is the expected failure.

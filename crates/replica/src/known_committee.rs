@@ -16,7 +16,7 @@ use vidalia_types::{
     RegistryId,
 };
 
-use crate::write_retry::WriteRetry;
+use crate::{peer_directory::PeerDirectory, write_retry::WriteRetry};
 
 const FILE_NAME: &str = "committee.public";
 const FORMAT_VERSION: u32 = 2;
@@ -71,9 +71,16 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
 /// Returns the registry and the operators that the secrets `directory` remembers.
 pub fn read_known_peers(
     directory: &dyn FileSystem,
-) -> StorageResult<Option<(RegistryId, Vec<OperatorIdentity>)>> {
+) -> StorageResult<Option<(RegistryId, PeerDirectory)>> {
     let content = ignore_corruption(read_content(directory))?.flatten();
-    Ok(content.map(|content| (content.registry_id, content.peers)))
+    Ok(content.map(|content| {
+        let peers = PeerDirectory {
+            current: content.peers,
+            former: content.former_peers,
+            ..PeerDirectory::default()
+        };
+        (content.registry_id, peers)
+    }))
 }
 
 impl CommitteeFile {

@@ -212,9 +212,12 @@ async fn list_operators(
     let directory = config.secrets_directory.clone();
     let read_peers = move || Ok(read_known_peers(&*open_existing_directory(&directory)?)?);
     let known = run_with_timeout(DISK_TIMEOUT, read_peers).unwrap_or_default();
-    let configured = config.peers.read_identities()?;
+    let mut configured = config.peers.read_identities()?;
     let mut operators = match known {
-        Some((_, peers)) => [peers, configured].concat(),
+        Some((_, peers)) => {
+            configured.retain(|operator| !peers.is_former(operator.id));
+            [peers.current, configured].concat()
+        }
         None => [configured, genesis.operators.clone()].concat(),
     };
     operators.sort_by_key(|operator| operator.id);

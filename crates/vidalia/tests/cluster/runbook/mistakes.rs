@@ -169,6 +169,41 @@ async fn dial_remembered_addresses_while_operator_is_stopped() {
 }
 
 #[tokio::test]
+async fn count_no_removed_operator_whose_identity_file_is_configured() {
+    let plan = ClusterPlan {
+        operators: Some(5),
+        ..ClusterPlan::default()
+    };
+    let mut cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let workspace = &cluster.workspace;
+    let propose = "governance propose --config net/operator-0/config.toml membership --remove 4";
+    let proposal = workspace.check_command(propose, 0);
+    for operator in 1..4 {
+        let id = proposal["id"].as_str().unwrap();
+        let approve =
+            format!("governance approve --config net/operator-{operator}/config.toml {id}");
+        workspace.check_command(&approve, 0);
+    }
+    let layout = cluster.processes.get_layout();
+    let mut config = layout.load_config(TARGET).unwrap();
+    config.peers.identity_files = vec![workspace.get_path("net/operator-4/identity.json")];
+    config.save_file(&layout.get_config_file(TARGET)).unwrap();
+    let secrets = vidalia_storage::DiskFileSystem::open(&config.secrets_directory).unwrap();
+    wait_until("the removal is stored", async || {
+        (vidalia_replica::read_known_peers(&secrets)
+            .unwrap()?
+            .1
+            .current
+            .len()
+            == 4)
+            .then_some(())
+    })
+    .await;
+    (cluster.processes.kill_operators(&[TARGET, OperatorId(4)])).unwrap();
+    workspace.check_doctor(TARGET, "peers", "ok", "3 of 3");
+}
+
+#[tokio::test]
 async fn tell_both_processes_that_have_one_identity() {
     let mut cluster = TestCluster::start().await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
