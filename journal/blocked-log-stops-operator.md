@@ -7,8 +7,10 @@
 **Cause.** Every thread, the core's too, wrote its log lines itself.
 
 **Fix.** One thread of `tracing-appender` writes them from a queue of 16,384 lines, which drops further ones.
+A model that attacked this fix showed that the message of a fatal error still blocked, so that the service was not restarted. The
+process now ends 10 s after a fatal error or a panic in any case.
 
-**Cost.** A kill or a panic can lose the lines that are still queued. With a blocked stream, the message of a fatal error or panic
-still waits, and so does an exit with a full queue if standard output blocks too, because the library reports that there.
+**Cost.** A kill or a panic can lose the lines that are still queued. An exit by that timeout has status 4, whatever its cause.
 
-**Test.** `serve_although_standard_error_blocks`, for an operator and a mirror. It timed out before the fix.
+**Test.** `serve_although_standard_error_blocks`, for an operator and a mirror, and
+`exit_after_a_fatal_error_although_standard_error_blocks`. Each timed out before its fix. No test covers the panic.

@@ -46,4 +46,4 @@ pub mod shutdown;
 pub mod transport;
 
 pub use error::NodeError;
-pub use node::{load_secrets, prepare_storage, run_node};
+pub use node::{FINAL_OUTPUT_TIMEOUT, load_secrets, prepare_storage, run_node};

@@ -48,6 +48,9 @@ use crate::{
 /// 1 s, most buffers of a block or a period cause page faults again (`journal/memory.md`).
 const PURGE_DELAY_MS: std::ffi::c_long = 7_500;
 
+/// Longest wait for a blocked stream to take the last message of the process.
+pub const FINAL_OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Runs the operator of `config` on the calling thread, which must be outside any async runtime,
 /// until SIGINT or SIGTERM. `open_core` creates its core, and `wrap_router` may add middleware to
 /// its public API. The process must end when this returns, because running jobs are not awaited.
@@ -206,6 +209,10 @@ fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
     // A job that panics never completes, and the core would wait for it for ever.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(FINAL_OUTPUT_TIMEOUT);
+            std::process::abort()
+        });
         print_panic(information);
         std::process::abort();
     }));

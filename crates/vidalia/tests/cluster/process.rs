@@ -39,13 +39,30 @@ async fn serve_although_standard_error_is_full() {
     .await;
 }
 
-#[tokio::test]
-async fn serve_although_standard_error_blocks() {
-    let (mut writer, _reader) = UnixStream::pair().unwrap();
+/// Returns a full socket, and its peer.
+fn create_blocked_stream() -> (OwnedFd, UnixStream) {
+    let (mut writer, reader) = UnixStream::pair().unwrap();
     writer.set_nonblocking(true).unwrap();
     while writer.write(b"\n").is_ok() {}
     writer.set_nonblocking(false).unwrap();
-    check_service(writer.into()).await;
+    (writer.into(), reader)
+}
+
+#[tokio::test]
+async fn serve_although_standard_error_blocks() {
+    let (writer, _reader) = create_blocked_stream();
+    check_service(writer).await;
+}
+
+#[tokio::test]
+async fn exit_after_a_fatal_error_although_standard_error_blocks() {
+    let (cluster, (writer, _reader)) = (TestCluster::start().await, create_blocked_stream());
+    // The running operator has locked these directories.
+    let command = (cluster.workspace).build_command("node --config net/operator-0/config.toml");
+    let mut command = tokio::process::Command::from(command);
+    let mut node = command.stderr(writer).kill_on_drop(true).spawn().unwrap();
+    let status = wait_until("the node exits", async || node.try_wait().unwrap()).await;
+    assert_eq!(status.code(), Some(4));
 }
 
 async fn check_service(standard_error: OwnedFd) {
