@@ -16,7 +16,7 @@ use vidalia_types::{
     RegistryId,
 };
 
-use crate::{peer_directory::PeerDirectory, write_retry::WriteRetry};
+use crate::write_retry::WriteRetry;
 
 const FILE_NAME: &str = "committee.public";
 const FORMAT_VERSION: u32 = 2;
@@ -68,18 +68,19 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
     }
 }
 
+pub struct KnownPeers {
+    pub current: Vec<OperatorIdentity>,
+    pub former: Vec<OperatorIdentity>,
+}
+
 /// Returns the registry and the operators that the secrets `directory` remembers.
 pub fn read_known_peers(
     directory: &dyn FileSystem,
-) -> StorageResult<Option<(RegistryId, PeerDirectory)>> {
+) -> StorageResult<Option<(RegistryId, KnownPeers)>> {
     let content = ignore_corruption(read_content(directory))?.flatten();
     Ok(content.map(|content| {
-        let peers = PeerDirectory {
-            current: content.peers,
-            former: content.former_peers,
-            ..PeerDirectory::default()
-        };
-        (content.registry_id, peers)
+        let (current, former) = (content.peers, content.former_peers);
+        (content.registry_id, KnownPeers { current, former })
     }))
 }
 

@@ -38,7 +38,7 @@ impl PeerDirectory {
         )
     }
 
-    pub fn is_former(&self, operator: OperatorId) -> bool {
+    pub(crate) fn is_former(&self, operator: OperatorId) -> bool {
         self.former.iter().any(|peer| peer.id == operator)
     }
 

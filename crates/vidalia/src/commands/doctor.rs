@@ -215,7 +215,7 @@ async fn list_operators(
     let mut configured = config.peers.read_identities()?;
     let mut operators = match known {
         Some((_, peers)) => {
-            configured.retain(|operator| !peers.is_former(operator.id));
+            configured.retain(|operator| peers.former.iter().all(|peer| peer.id != operator.id));
             [peers.current, configured].concat()
         }
         None => [configured, genesis.operators.clone()].concat(),
