@@ -517,6 +517,15 @@ fn record_breaker_scenario() -> Value {
     })
 }
 
+/// Over 64 writes wait for the end of a refusal.
+fn record_queue_scenario() -> Value {
+    let plans = Vec::from_iter((0..70).map(|index| build_plan(Traffic::Write, index)));
+    record_scenario(4, 400, &plans, 0, &|operator, now_ms, _| match now_ms {
+        ..100 => answer_after(operator, 90, CallResult::RetryAfter(100)),
+        _ => answer_after(operator, 90, CallResult::Accepted),
+    })
+}
+
 fn record_mixed_scenario() -> Value {
     let traffic = [
         Traffic::Read,
@@ -586,7 +595,8 @@ fn match_shared_vectors() {
         record_budget_scenario(),
         record_breaker_scenario(),
         record_skipping_scenario(),
-        record_connecting_scenario()
+        record_connecting_scenario(),
+        record_queue_scenario()
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

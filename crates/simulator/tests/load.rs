@@ -170,7 +170,6 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: writes expire long after a partition has ended")]
 fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
     let mut test = LoadTest::find_case("partition", OPERATOR_COUNT).unwrap();
     // Every write has 5 s left at the end of the partition, which suffices if the oldest go first.
@@ -179,10 +178,7 @@ fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
     };
     (test.faults, test.load_ms) = (vec![LoadFault::Equivocation, partition], ONSET_MS + 25_000);
     let report = run_load_test(&test).unwrap();
-    assert!(
-        report.count_unknown_outcomes() == 0,
-        "known issue: writes expire long after a partition has ended: {report}"
-    );
+    assert_eq!(report.count_unknown_outcomes(), 0, "{report}");
 }
 
 #[test]

@@ -29,6 +29,8 @@ const CHECK_INTERVAL_MS: u64 = 50;
 const IMMEDIATE_RETRY_COUNT: usize = 5;
 const MIN_BACKOFF_MS: u64 = 50;
 const MAX_BACKOFF_MS: u64 = 1_000;
+/// The backoff of a waiting write doubles for this many earlier ones.
+const WRITES_PER_BACKOFF_STEP: usize = 64;
 /// A faulty operator can send any `Retry-After`.
 const MAX_RETRY_AFTER_MS: u64 = 5_000;
 
@@ -94,6 +96,8 @@ pub struct Attempts {
     /// Polls that found no operator to call.
     wait_count: usize,
     retry_at_ms: u64,
+    /// The key in `Pool::write_queue`, from the first poll on.
+    queue_sequence: Option<u64>,
 }
 
 impl Attempts {
@@ -106,11 +110,13 @@ impl Attempts {
             failure_count: 0,
             wait_count: 0,
             retry_at_ms: 0,
+            queue_sequence: None,
         }
     }
 
     /// Returns the operators to call now, and the time of the next poll unless a call ends before.
     pub fn poll_calls(&mut self, pool: &mut Pool, now_ms: u64) -> (Vec<usize>, u64) {
+        (self.queue_sequence).get_or_insert_with(|| pool.write_queue.allocate_sequence());
         let previous_count = self.calls.len();
         let is_cold = self.tried.is_empty()
             && self.plan.traffic != Traffic::Write
@@ -132,11 +138,12 @@ impl Attempts {
         if now_ms >= self.retry_at_ms
             && !(0..missing_count).all(|_| self.try_start_call(pool, now_ms, false).is_some())
         {
+            let exponent = self.enqueue_write(pool).unwrap_or(self.wait_count);
             if self.calls.iter().all(|call| call.late_at_ms <= now_ms) {
                 // An operator that lagged may answer differently now.
                 self.unconfirmed.clear();
             }
-            self.delay_retry(pool, now_ms, self.wait_count);
+            self.delay_retry(pool, now_ms, exponent);
             self.wait_count += 1;
         }
         (0..previous_count).for_each(|index| self.try_hedge_call(pool, now_ms, index));
@@ -166,6 +173,15 @@ impl Attempts {
             remaining_count => answer_count.clamp(1, remaining_count),
         };
         needed_count.saturating_sub(self.calls.iter().filter(|call| !call.is_replaced).count())
+    }
+
+    /// Queues a write without a call or an answer, and returns its backoff exponent. The oldest writes
+    /// expire first, so they poll most often for the calls that operators admit.
+    fn enqueue_write(&self, pool: &mut Pool) -> Option<usize> {
+        let is_waiting = self.calls.is_empty() && self.unconfirmed.is_empty();
+        let sequence =
+            (self.queue_sequence).filter(|_| self.plan.traffic == Traffic::Write && is_waiting)?;
+        Some(pool.write_queue.insert_sequence(sequence) / WRITES_PER_BACKOFF_STEP)
     }
 
     fn delay_retry(&mut self, pool: &mut Pool, now_ms: u64, exponent: usize) {
@@ -242,6 +258,7 @@ impl Attempts {
         let started_at_ms = now_ms.max(self.plan.ready_at_ms);
         let timeout_ms = pool.get_timeout_ms((self.plan.traffic, Phase::Head));
         self.tried.insert(operator);
+        pool.write_queue.remove_sequence(self.queue_sequence);
         self.calls.push(OpenCall {
             operator,
             phase: Phase::Head,
@@ -419,6 +436,7 @@ impl Attempts {
 
     /// Ends the exchange. The driver cancels the open calls.
     pub fn close_calls(&mut self, pool: &mut Pool, now_ms: u64) {
+        pool.write_queue.remove_sequence(self.queue_sequence);
         for call in std::mem::take(&mut self.calls) {
             self.release_call(pool, now_ms, call);
             // Cancelling a call closes its connection.

@@ -137,6 +137,37 @@ impl HedgeBudget {
     }
 }
 
+/// The writes that have found no operator to call, in the order in which they began.
+#[derive(Default)]
+pub(super) struct WriteQueue {
+    /// Ascending.
+    sequences: VecDeque<u64>,
+    last_sequence: u64,
+}
+
+impl WriteQueue {
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    /// Adds `sequence` unless it is present, and returns the number of earlier ones.
+    pub fn insert_sequence(&mut self, sequence: u64) -> usize {
+        self.sequences
+            .binary_search(&sequence)
+            .unwrap_or_else(|index| {
+                self.sequences.insert(index, sequence);
+                index
+            })
+    }
+
+    pub fn remove_sequence(&mut self, sequence: Option<u64>) {
+        if let Some(Ok(index)) = sequence.map(|sequence| self.sequences.binary_search(&sequence)) {
+            self.sequences.remove(index);
+        }
+    }
+}
+
 /// A circuit breaker and latency estimates for each operator, and the hedge budgets.
 pub struct Pool {
     /// The operators, followed by the mirrors.
@@ -147,6 +178,7 @@ pub struct Pool {
     /// Of each operator. A common limit would not bound the idle connections that remain when the
     /// load moves between operators.
     pub(super) max_open_count: usize,
+    pub(super) write_queue: WriteQueue,
     random_state: u32,
 }
 
@@ -158,6 +190,7 @@ impl Pool {
             operator_count,
             budgets: Default::default(),
             max_open_count: max_open_count.div_ceil(operator_count),
+            write_queue: WriteQueue::default(),
             random_state: seed,
         }
     }

@@ -14,6 +14,7 @@ const CHECK_INTERVAL_MS = 50;
 const IMMEDIATE_RETRY_COUNT = 5;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1_000;
+const WRITES_PER_BACKOFF_STEP = 64;
 const MAX_RETRY_AFTER_MS = 5_000;
 
 /** The `wait_ms` of a write, which exceeds the latency of a saturated registry. */
@@ -50,6 +51,8 @@ export class Attempts {
   #failureCount = 0;
   #waitCount = 0;
   #retryAtMs = 0;
+  /** The key in `pool.writeQueue`; 0 before the first poll. */
+  #queueSequence = 0;
 
   constructor(
     readonly pool: Pool,
@@ -59,6 +62,7 @@ export class Attempts {
   /** Returns the operators to call now, and the time of the next poll unless a call ends before. */
   pollCalls(nowMs: number): [operators: number[], wakeAtMs: number] {
     const { pool, plan } = this;
+    if (this.#queueSequence === 0) this.#queueSequence = pool.writeQueue.allocateSequence();
     const previous = [...this.#calls];
     const isCold =
       this.#tried.size === 0 &&
@@ -75,8 +79,10 @@ export class Attempts {
     const missingCount = Math.max(this.#countMissingCalls(), coldCount);
     for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
       if (this.#tryStartCall(nowMs, false)) continue;
+      const exponent = this.#enqueueWrite() ?? this.#waitCount;
       if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();
-      this.#delayRetry(nowMs, this.#waitCount++);
+      this.#delayRetry(nowMs, exponent);
+      this.#waitCount++;
     }
     for (const call of previous) this.#tryHedgeCall(nowMs, call);
     const wakeAtMs = Math.min(
@@ -132,6 +138,7 @@ export class Attempts {
 
   /** Ends the exchange. The driver cancels the open calls, which closes their connections. */
   closeCalls(nowMs: number): void {
+    this.pool.writeQueue.removeSequence(this.#queueSequence);
     for (const call of this.#calls) {
       this.#releaseCall(nowMs, call);
       call.operator.connectedUntilMs = 0;
@@ -156,6 +163,14 @@ export class Attempts {
         ? Math.min(width, remainingCount)
         : Math.min(this.pool.agreementCount, 1 - remainingCount);
     return neededCount - this.#listActiveCalls().length;
+  }
+
+  /** Queues a write without a call or an answer, and returns its backoff exponent. */
+  #enqueueWrite(): number | undefined {
+    const isWaiting = this.#calls.length === 0 && this.#unconfirmed.size === 0;
+    if (this.plan.traffic !== "write" || !isWaiting) return undefined;
+    const earlierCount = this.pool.writeQueue.insertSequence(this.#queueSequence);
+    return Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP);
   }
 
   #delayRetry(nowMs: number, exponent: number): void {
@@ -222,6 +237,7 @@ export class Attempts {
     const times = { startedAtMs, timeoutMs, lateAtMs: startedAtMs + timeoutMs, graceEndMs: 0 };
     this.#calls.push({ operator, isBudgeted: false, phase: "head", isReplaced: false, ...times });
     this.#tried.add(operator);
+    this.pool.writeQueue.removeSequence(this.#queueSequence);
     operator.openCount++;
     operator.admissions[plan.traffic].openCount++;
     return this.#calls.at(-1);

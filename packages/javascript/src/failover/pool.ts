@@ -103,6 +103,39 @@ class HedgeBudget {
   }
 }
 
+/** The writes that have found no operator to call, in the order in which they began. */
+class WriteQueue {
+  /** Ascending. */
+  readonly #sequences: number[] = [];
+  #lastSequence = 0;
+
+  allocateSequence(): number {
+    return ++this.#lastSequence;
+  }
+
+  /** Adds `sequence` unless it is present, and returns the number of earlier ones. */
+  insertSequence(sequence: number): number {
+    const index = this.#findIndex(sequence);
+    if (this.#sequences[index] !== sequence) this.#sequences.splice(index, 0, sequence);
+    return index;
+  }
+
+  removeSequence(sequence: number): void {
+    const index = this.#findIndex(sequence);
+    if (this.#sequences[index] === sequence) this.#sequences.splice(index, 1);
+  }
+
+  #findIndex(sequence: number): number {
+    let [start, end] = [0, this.#sequences.length];
+    while (start < end) {
+      const middle = (start + end) >>> 1;
+      if ((this.#sequences[middle] ?? Infinity) < sequence) start = middle + 1;
+      else end = middle;
+    }
+    return start;
+  }
+}
+
 export class Pool {
   readonly operators: Operator[];
   /** Their indexes follow those of the operators. */
@@ -110,6 +143,7 @@ export class Pool {
   readonly agreementCount: number;
   /** Of each operator. */
   readonly maxOpenCount: number;
+  readonly writeQueue = new WriteQueue();
   readonly #budgets: Partial<Record<Traffic, HedgeBudget>> = {};
   #randomState: number;
   readonly #estimates: Partial<Record<`${Traffic} ${Phase}`, Map<Operator, Estimate>>> = {};

@@ -18,6 +18,7 @@ _CHECK_INTERVAL_MS = 50
 _IMMEDIATE_RETRY_COUNT = 5
 _MIN_BACKOFF_MS = 50
 _MAX_BACKOFF_MS = 1_000
+_WRITES_PER_BACKOFF_STEP = 64
 _MAX_RETRY_AFTER_MS = 5_000
 
 WRITE_WAIT_MS = 10_000
@@ -58,10 +59,13 @@ class Attempts:
         self._tried: set[Operator] = set()
         self._unconfirmed: set[Operator] = set()
         self._failure_count = self._wait_count = self._retry_at_ms = 0
+        self._queue_sequence = 0
+        """The key in `pool.write_queue`; 0 before the first poll."""
 
     def poll_calls(self, now_ms: int) -> tuple[list[int], int]:
         """Returns the operators to call now, and the time of the next poll unless a call ends."""
         pool, plan, previous = self._pool, self._plan, list(self._calls.values())
+        self._queue_sequence = self._queue_sequence or pool.write_queue.allocate_sequence()
         missing_count = self._count_missing_calls()
         is_first_read = not self._tried and plan.traffic != "write" and plan.first_operator is None
         if is_first_read and pool.is_cold(now_ms) and not self._list_mirrors(now_ms):
@@ -72,9 +76,10 @@ class Attempts:
                 return [], min(start_at_ms, now_ms + _CHECK_INTERVAL_MS)
         starts = (self._try_start_call(now_ms, is_hedge=False) for _ in range(missing_count))
         if now_ms >= self._retry_at_ms and not all(starts):
+            exponent = self._enqueue_write()
             if all(call.late_at_ms <= now_ms for call in self._calls.values()):
                 self._unconfirmed.clear()
-            self._delay_retry(now_ms, self._wait_count)
+            self._delay_retry(now_ms, self._wait_count if exponent is None else exponent)
             self._wait_count += 1
         for call in previous:
             self._try_hedge_call(now_ms, call)
@@ -126,6 +131,7 @@ class Attempts:
 
     def close_calls(self, now_ms: int) -> None:
         """Ends the exchange. The driver abandons the open calls, with their connections."""
+        self._pool.write_queue.remove_sequence(self._queue_sequence)
         for operator in list(self._calls):
             self._release_call(now_ms, operator).operator.connected_until_ms = 0
 
@@ -143,6 +149,13 @@ class Attempts:
         else:
             needed_count = min(max(len(self._unconfirmed), 1), remaining_count)
         return needed_count - sum(not call.is_replaced for call in self._calls.values())
+
+    def _enqueue_write(self) -> int | None:
+        """Queues a write without a call or an answer, and returns its backoff exponent."""
+        if self._plan.traffic != "write" or self._calls or self._unconfirmed:
+            return None
+        earlier_count = self._pool.write_queue.insert_sequence(self._queue_sequence)
+        return earlier_count // _WRITES_PER_BACKOFF_STEP
 
     def _delay_retry(self, now_ms: int, exponent: int) -> None:
         mean_ms = min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent)
@@ -209,6 +222,7 @@ class Attempts:
             operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms
         )
         self._tried.add(operator)
+        self._pool.write_queue.remove_sequence(self._queue_sequence)
         operator.open_count += 1
         operator.admissions[plan.traffic].open_count += 1
         return self._calls[operator.index]

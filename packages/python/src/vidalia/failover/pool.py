@@ -1,6 +1,7 @@
 """What all exchanges of a client know about the operators."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -103,6 +104,30 @@ class HedgeBudget:
         return self.open_count + len(self._expiries_ms)
 
 
+class WriteQueue:
+    """The writes that have found no operator to call, in the order in which they began."""
+
+    def __init__(self) -> None:
+        self._sequences: list[int] = []
+        self._last_sequence = 0
+
+    def allocate_sequence(self) -> int:
+        self._last_sequence += 1
+        return self._last_sequence
+
+    def insert_sequence(self, sequence: int) -> int:
+        """Adds `sequence` unless it is present, and returns the number of earlier ones."""
+        index = bisect_left(self._sequences, sequence)
+        if sequence not in self._sequences[index : index + 1]:
+            self._sequences.insert(index, sequence)
+        return index
+
+    def remove_sequence(self, sequence: int) -> None:
+        index = bisect_left(self._sequences, sequence)
+        if sequence in self._sequences[index : index + 1]:
+            del self._sequences[index]
+
+
 class Pool:
     def __init__(
         self, operator_count: int, max_open_count: int, seed: int, mirror_count: int = 0
@@ -113,6 +138,7 @@ class Pool:
         self.max_open_count = math.ceil(max_open_count / operator_count)
         """Of each operator."""
         self.budgets: dict[Traffic, HedgeBudget] = defaultdict(HedgeBudget)
+        self.write_queue = WriteQueue()
         self._random_state = seed
         self._estimates: dict[tuple[Traffic, Phase], dict[Operator, Estimate]] = defaultdict(dict)
 
