@@ -409,7 +409,6 @@ fn read_link<M: PeerMessage>(
         }
         counters.received_messages.inc();
         counters.received_bytes.inc_by(payload.len() as u64);
-        link.last_message_at = now;
         link.undelivered_bytes += size_of::<M>() + payload.len();
         messages.push((link.operator, message));
         Ok(())

@@ -21,8 +21,6 @@ use super::{
 /// A connection without writes for this long sends a heartbeat. It exceeds a period, in which
 /// every operator sends a checkpoint share.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2_500);
-/// A `Bulk` connection without messages for this long is closed.
-const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Two connections that are established within this time count as dialed simultaneously.
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 /// Rate and burst at which messages are read from one link; the rest wait in the socket.
@@ -56,7 +54,6 @@ pub struct Link {
     pub connection: Option<Connection>,
     /// The peer version of the queued frames: that of the last connection.
     pub version: u16,
-    pub last_message_at: Instant,
     /// Nothing is read before this time.
     pub paused_until: Instant,
     /// The size of the messages that were read and that the core may not have taken yet.
@@ -88,7 +85,6 @@ impl Link {
             peer,
             connection: None,
             version: *PEER_VERSIONS.end(),
-            last_message_at: now,
             memory: MemoryUsage::default(),
             queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
@@ -105,7 +101,6 @@ impl Link {
 
     /// Queues `frame` of a message for `to`, or drops it if the queue is full.
     pub fn push_frame(&mut self, frame: &Bytes, to: Recipient, now: Instant) {
-        self.last_message_at = now;
         let counters = self.statistics.get_counters(self.channel);
         let entry = match to {
             Recipient::All => QueuedFrame::from_shared(frame.clone()),
@@ -203,7 +198,6 @@ impl Link {
         self.drop_expired_frames(now);
         self.take_connection();
         self.connection = Some(connection);
-        self.last_message_at = now;
         self.statistics
             .record_connection(self.operator, self.channel);
     }
@@ -240,7 +234,8 @@ impl Link {
 
     /// Returns whether a dial is due, and if so marks it as in progress.
     pub fn try_begin_dial(&mut self, now: Instant) -> bool {
-        let is_permanent = self.channel != Channel::Bulk && !self.peer.is_former;
+        // The peer may have frames to send, and be unable to dial.
+        let is_permanent = !self.peer.is_former;
         let is_needed = self.connection.is_none() && (is_permanent || !self.queue.is_empty());
         is_needed && self.next_dial_at.take_if(|time| *time <= now).is_some()
     }
@@ -275,8 +270,6 @@ impl Link {
             self.close_connection(&ConnectionError::Timeout, now);
         } else if (self.queue.get_first_time()).is_some_and(|time| now > *time + send_timeout) {
             self.close_connection(&ConnectionError::SendTimeout, now);
-        } else if self.channel == Channel::Bulk && now > self.last_message_at + BULK_IDLE_TIMEOUT {
-            self.close_connection(&ConnectionError::Closed, now);
         } else if now > connection.last_write_at + HEARTBEAT_INTERVAL && self.queue.is_empty() {
             self.queue
                 .try_push_frame(QueuedFrame::from_shared(HEARTBEAT_FRAME), now);

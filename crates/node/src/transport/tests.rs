@@ -229,30 +229,15 @@ fn deliver_broadcasts_of_every_size_in_order() {
 }
 
 #[test]
-fn open_bulk_connection_only_on_demand() {
-    let mut network = Network::start(2);
-    network.run_until(|network| {
-        network
-            .get_counters(0, Channel::Lane)
-            .established_connections
-            .get()
-            > 0
-    });
-    assert_eq!(
-        network
-            .get_counters(0, Channel::Bulk)
-            .established_connections
-            .get(),
-        0
-    );
-    network.check_delivery(1, 0);
-    assert_eq!(
-        network
-            .get_counters(0, Channel::Bulk)
-            .established_connections
-            .get(),
-        1
-    );
+fn deliver_on_every_channel_from_an_operator_that_cannot_dial() {
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let mut network = Network::start(2);
+        // The receiver moves to a port that the sender does not know, and sends nothing.
+        let mut endpoint = network.create_endpoint(receiver);
+        endpoint.transport.set_peers(network.table.clone());
+        network.endpoints[usize::from(receiver)] = endpoint;
+        network.check_delivery(sender, receiver);
+    }
 }
 
 #[test]
