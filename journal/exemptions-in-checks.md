@@ -59,3 +59,9 @@ Five mutations of `scripts/check-mutations` were no longer caught.
 | `seal-state-before-reset` | A second rule covers that test's case. | It removes both rules. A new unit test catches the removal of the first alone. |
 | `small-window` | The mutant drained 64,000 requests a second, above the bound of 60,000. | The bound is 70,000; the product drains 80,000. |
 | `forget-signed-block` | The new detection of a rolled-back guard file halted the mutant. | It removes that detection too. |
+
+Each rule of the five double mutations was then removed alone. A test caught every one, so each now has its own mutation. `forget-signed-block` and
+`fixed-deadlines` stay beside them, because only the pair fails the schedules or the load test.
+
+The overload test got `minimal-window-scale`. Its bound on the lag has no single mutation, because the rules cover each other:
+the longest lag is 1.2 s, and 2.0 s without the closed window, 1.6 s without its shrinking, and 2.3 s without both.

@@ -13,3 +13,4 @@ often opened the channel by chance at operators that do not prune.
 **Test.** `deliver_on_every_channel_from_an_operator_that_cannot_dial` fails without the fix. It replaces `open_bulk_connection_only_on_demand`, which required the cause.
 
 **Cost.** A fourth idle connection to each peer, with a heartbeat every 2.5 s. The previous release closes it after 60 idle seconds, and is dialed again.
+In one run each on a shared machine, 50 operators used 86 s of CPU time instead of 84 s.
