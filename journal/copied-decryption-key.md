@@ -24,16 +24,20 @@ within about a second, or any during which the operator is offline. A ceremony m
 decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case. A wait before each
 resharing would narrow it for running operators; it needs a new protocol version, delays the repair of lost shares, and was not built.
 
-A model that attacked this fix found three more cases, **all still open**: a copy taken after the operator's own approval, a refresh that restarts
-a running ceremony, and a key ring that 10 starts with an open proposal have filled. No fix was attempted. The documents had reduced the remedy to one
-refresh, and prescribe two again.
+A model that attacked this fix found three more cases, and a developer a fourth.
+
+| Case | Fix |
+|---|---|
+| A copy after the operator's own approval | It replaces the key again at `f + 1` approvals, and when one is missing. |
+| A refresh restarts a running ceremony | It also replaces the key during a ceremony, and once more after the switch. |
+| Ten starts with an open proposal fill the key ring | A new key evicts a replaced one. |
+| A restored backup registered its replaced key again | A process registers only a key that it has generated. |
 
 ## Test
 
-`revoke_copied_decryption_key_while_a_refresh_is_open` and `revoke_copied_decryption_key_by_a_scheduled_refresh` in
-`crates/ceremony/src/tests/recovery.rs`. `revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is an expected failure,
-as are the tests of those three cases. `revoke_copied_decryption_key_by_a_later_proposal` is their control.
+The tests `revoke_*decryption_key*` and `register_no_replaced_key_from_a_backup` in `crates/ceremony/src/tests/recovery.rs`.
+`revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is an expected failure.
 
 ## Cost
 
-One more registration for each member and resharing.
+Up to three more registrations for each member and resharing.

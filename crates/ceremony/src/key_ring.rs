@@ -109,19 +109,25 @@ impl KeyRing {
         access_secrets(|| DecryptionKey::from_bytes(secret.get_bytes()).ok())
     }
 
-    /// Returns a key that was generated in the current epoch and that the ledger does not have.
-    pub fn find_unregistered_key(
-        &self,
+    /// Returns the epoch in which `key` was generated.
+    pub fn find_key_epoch(&self, key: &EncryptionKey) -> Option<Epoch> {
+        self.decryption_keys.get(key).map(|stored| stored.epoch)
+    }
+
+    /// Erases one key of the current epoch that the ledger does not have, other than `pending`.
+    pub fn remove_replaced_key(
+        &mut self,
         governance: &Governance,
         operator: OperatorId,
-    ) -> Option<EncryptionKey> {
+        pending: Option<EncryptionKey>,
+    ) {
         let epoch = governance.get_committee().epoch;
-        self.decryption_keys
-            .iter()
-            .find(|(key, stored)| {
-                stored.epoch == epoch && !is_key_addressed(governance, operator, key)
-            })
-            .map(|(key, _)| *key)
+        let is_replaced = |key: &EncryptionKey, stored: &mut StoredKey| {
+            stored.epoch == epoch
+                && Some(*key) != pending
+                && !is_key_addressed(governance, operator, key)
+        };
+        self.decryption_keys.extract_if(.., is_replaced).next();
     }
 
     pub fn add_share(&mut self, ceremony: CeremonyId, share: &BlsSecretKey) {

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_crypto::{BlsSecretKey, EpochKeys};
-use vidalia_dealing::{DealingError, DecryptionKey};
+use vidalia_dealing::DealingError;
 use vidalia_governance::{CeremonyId, CeremonyState, Governance, GovernanceOperation};
 use vidalia_types::{OperatorId, PublicSharing};
 
@@ -119,7 +119,7 @@ impl Shares {
         {
             return;
         }
-        let has_fresh_key = self.plan_registration(pass);
+        let has_fresh_key = self.rotation.plan_registration(pass, &mut self.store);
         if let Some(ceremony) = governance.get_completed_ceremony()
             && ceremony.committee.find_index(pass.operator).is_some()
             && self.get_current_share().is_none()
@@ -140,41 +140,6 @@ impl Shares {
         {
             self.plan_report(pass, ceremony);
         }
-    }
-
-    /// Registers a new key unless the operator holds the registered one and it is still unused.
-    /// Returns whether that is so.
-    fn plan_registration(&mut self, pass: &mut Pass<'_>) -> bool {
-        let (governance, operator) = (pass.governance, pass.operator);
-        let Some(&previous) = governance.find_registered_key(operator) else {
-            return false;
-        };
-        let ring = self.store.get_ring();
-        if ring.has_decryption_key(&previous) && !governance.is_registered_key_used(operator) {
-            self.rotation.plan_steps(pass, &mut self.store, previous);
-            return true;
-        }
-        let epoch = governance.get_committee().epoch;
-        match ring.find_unregistered_key(governance, operator) {
-            None => {
-                let key =
-                    access_secrets(|| DecryptionKey::generate(&mut pass.entropy.create_rng()));
-                self.store
-                    .edit_ring()
-                    .add_decryption_key(operator, epoch, &key);
-            }
-            Some(key) if self.store.is_durable() => {
-                pass.require_operation(Subject::Registration(key), || {
-                    GovernanceOperation::RegisterKey {
-                        epoch,
-                        previous,
-                        key,
-                    }
-                })
-            }
-            Some(_) => {}
-        }
-        false
     }
 
     /// Starts to decrypt the share of `ceremony`, once. Returns false if that cannot succeed.

@@ -236,21 +236,23 @@ impl Governance {
             .ok_or(GovernanceError::UnknownProposal(id))
     }
 
-    /// Returns the last open proposal of a resharing that `operator` or `f + 1` members have approved.
-    pub fn find_resharing_proposal(&self, operator: OperatorId) -> Option<Hash> {
+    /// Iterates over the id and the approvers of each open proposal that would start a resharing,
+    /// and that `operator` or `f + 1` members have approved.
+    pub fn iterate_resharing_proposals(
+        &self,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = (Hash, &BTreeSet<OperatorId>)> {
         let fault_limit = self.state.committee.get_fault_limit();
-        (self.state.proposals.iter().rev())
-            .filter(|state| state.is_open())
-            .filter(|state| {
-                state.approvers.contains(&operator) || state.approvers.len() > fault_limit
+        (self.state.proposals.iter())
+            .filter(move |state| {
+                state.is_open()
+                    && (state.approvers.contains(&operator) || state.approvers.len() > fault_limit)
+                    && matches!(
+                        self.decode_blob::<Proposal>(&state.id).change,
+                        Change::Refresh | Change::Membership { .. } | Change::Parameter(_)
+                    )
             })
-            .map(|state| state.id)
-            .find(|id| {
-                matches!(
-                    self.decode_blob::<Proposal>(id).change,
-                    Change::Refresh | Change::Membership { .. } | Change::Parameter(_)
-                )
-            })
+            .map(|state| (state.id, &state.approvers))
     }
 
     /// Closes each open proposal for whose id `is_stale` holds: its approvals assumed another state.

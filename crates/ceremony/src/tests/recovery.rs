@@ -274,12 +274,11 @@ fn assert_revocation_by_refresh(mut cluster: Cluster, approve_refresh: impl FnOn
     cluster.run_steps(2);
     assert!(
         cluster.find_share(0) != next_share,
-        "known issue: a copy of the epoch secrets yields the next share"
+        "a copy of the epoch secrets yields the next share"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
 fn revoke_decryption_key_copied_after_the_own_approval() {
     let mut cluster = Cluster::create_keyed(0, 4);
     let operation = build_refresh_operation(&cluster);
@@ -290,7 +289,6 @@ fn revoke_decryption_key_copied_after_the_own_approval() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
 fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
     let mut cluster = Cluster::create_keyed(0, 4);
     let operation = build_refresh_operation(&cluster);
@@ -299,6 +297,8 @@ fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
         cluster.restart_operator(0);
         cluster.run_steps(20);
     }
+    let ring = read_key_file(&cluster.operators[&0].directory).ring;
+    assert_eq!(ring.count_secrets(), 12);
     let operation = build_refresh_operation(&cluster);
     assert_revocation_by_refresh(cluster, |cluster| {
         approve_in_turn(cluster, &operation, &[0, 1, 2])
@@ -306,7 +306,6 @@ fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
 fn revoke_decryption_key_copied_while_a_change_waits_for_its_newcomer() {
     let mut cluster = Cluster::create_keyed(0, 4);
     cluster.replace_operators(&[4], &[]);
@@ -317,6 +316,48 @@ fn revoke_decryption_key_copied_while_a_change_waits_for_its_newcomer() {
         approve_in_turn(cluster, &operation, &[0, 1, 2]);
         cluster.restart_operator(4);
     });
+}
+
+#[test]
+fn register_no_replaced_key_from_a_backup() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    let backup = cluster.operators[&0].directory.copy_files();
+    let ring = read_key_file(&backup).ring;
+    let proposal = cluster.chain.build_proposal(Change::Refresh);
+    let withdrawal = GovernanceOperation::Withdraw(proposal.compute_id());
+    approve_in_turn(&mut cluster, &GovernanceOperation::Propose(proposal), &[0]);
+    approve_in_turn(&mut cluster, &withdrawal, &[0]);
+    cluster.start_operator(0, backup);
+    cluster.run_steps(50);
+    let key = cluster
+        .chain
+        .governance
+        .find_registered_key(OperatorId(0))
+        .unwrap();
+    assert!(
+        read_key_file(&cluster.operators[&0].directory)
+            .ring
+            .has_decryption_key(key)
+    );
+    assert!(!ring.has_decryption_key(key));
+}
+
+#[test]
+fn replace_key_from_a_running_ceremony_after_the_switch() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    cluster.stop_operator(3);
+    cluster.chain.approve_change(Change::Refresh).unwrap();
+    cluster.run_steps(40);
+    let proposal = cluster.chain.build_proposal(Change::Refresh);
+    let withdrawal = GovernanceOperation::Withdraw(proposal.compute_id());
+    approve_in_turn(&mut cluster, &GovernanceOperation::Propose(proposal), &[0]);
+    approve_in_turn(&mut cluster, &withdrawal, &[0]);
+    assert_eq!(cluster.get_epoch(), 1);
+    let ring = read_key_file(&cluster.operators[&0].directory).ring;
+    cluster.run_until_epoch(2);
+    cluster.run_steps(30);
+    let key = cluster.chain.governance.find_registered_key(OperatorId(0));
+    assert!(!ring.has_decryption_key(key.unwrap()));
 }
 
 #[test]
