@@ -19,10 +19,11 @@ an operator that stops around the start of a ceremony cannot decrypt its share.
 An operator now registers another key 60 s before a scheduled refresh, and once it or `f + 1` members have approved a proposal
 that starts a resharing. Faulty members alone cannot cause that.
 
-**Still open: a resharing that starts before that registration commits.** That is one for a lost share, one whose approvals arrive
-within about a second, or any during which the operator is offline. A ceremony must go on without `f` members, and an absent member must
-decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case. A wait before each
-resharing would narrow it for running operators; it needs a new protocol version, delays the repair of lost shares, and was not built.
+That misses a resharing without notice, such as one for a lost share. Under protocol version 3, each attempt therefore fixes its keys only after 3 s,
+in which every running member registers a new one. An automatic second resharing was rejected: each member's request would lengthen the wait for its own next lost share.
+
+**Still open: an operator whose registration does not commit in that time**, because it is offline or a faulty leader omits its lane. A ceremony must go on
+without `f` members, and an absent member must decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case.
 
 A model that attacked this fix found three more cases, and a developer a fourth.
 
@@ -31,13 +32,14 @@ A model that attacked this fix found three more cases, and a developer a fourth.
 | A copy after the operator's own approval | It replaces the key again at `f + 1` approvals, and when one is missing. |
 | A refresh restarts a running ceremony | It also replaces the key during a ceremony, and once more after the switch. |
 | Ten starts with an open proposal fill the key ring | A new key evicts a replaced one. |
-| A restored backup registered its replaced key again | A process registers only a key that it has generated. |
+| A restored backup registered its replaced key again | A process registers only a key that it has generated, or else the epoch's first. |
 
 ## Test
 
 The tests `revoke_*decryption_key*` and `register_no_replaced_key_from_a_backup` in `crates/ceremony/src/tests/recovery.rs`.
-`revoke_copied_decryption_key_by_a_resharing`, with all approvals in one block, is an expected failure.
+`revoke_copied_decryption_key_of_an_offline_operator` is an expected failure.
 
 ## Cost
 
-Up to three more registrations for each member and resharing.
+Protocol version 3. Each resharing takes 3 s longer, and up to four more registrations for each member. Epoch secrets that are restored from before a resharing
+need another one.

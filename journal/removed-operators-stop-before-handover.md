@@ -24,11 +24,7 @@ running until then.
 A model that attacked this fix found that the members deposed the waiting leader every 3 s. Its deadline for the final block now
 starts when the wait ends; `keep_the_leader_while_the_switch_is_deferred` shows that.
 
-**Still open:** execution never replaces a ceremony whose switch is ready. If over a third of the next committee is lost for good
-after reporting, the old committee signs on, where it used to halt, but no resharing or change of members can run again, and a
-restart document ends at `restart_unconfirmed`. A fix changes an execution rule, so it needs a new protocol version, and was not
-attempted. It changes the vote too: a member votes for a final block by its executed state, so a block that cancels the switch
-could commit just below one, and no operator could execute that chain. `replace_newcomers_that_are_lost_after_the_switch_is_ready` is the expected failure.
+A deferred switch could [wait for ever](lost-newcomers-block-governance.md).
 
 ## Test
 

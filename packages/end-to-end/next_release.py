@@ -7,12 +7,12 @@ from programs import PACKAGES_DIRECTORY
 
 _REPOSITORY = PACKAGES_DIRECTORY.parent
 _EDITS = {
-    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V2;": "NEWEST: Self = Self(3);"},
-    # Protocol version 3 allows a split into two parts only.
+    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V3;": "NEWEST: Self = Self(4);"},
+    # Protocol version 4 allows a split into two parts only.
     "crates/ledger/src/operations.rs": {
         "(2..=MAX_SPLIT_PARTS).contains(&quantities.len()),": """
             (2..=MAX_SPLIT_PARTS).contains(&quantities.len())
-                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(3))),"""
+                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(4))),"""
     },
     # Peer version 4 adds a field to the report of versions.
     "crates/node/src/transport/hello.rs": {"<u16> = 2..=3;": "<u16> = 3..=4;"},

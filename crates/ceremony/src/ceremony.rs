@@ -259,7 +259,7 @@ impl Ceremony {
         self.shares.plan_steps(&mut pass);
         if let Some(ceremony) = governance
             .get_running_ceremony()
-            .filter(|ceremony| !ceremony.is_sharing_defined)
+            .filter(|ceremony| !ceremony.is_sharing_defined && !ceremony.is_awaiting_keys())
             && let Some(member_index) = governance.get_committee().find_index(self.operator)
         {
             self.attempt

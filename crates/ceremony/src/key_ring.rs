@@ -114,6 +114,13 @@ impl KeyRing {
         self.decryption_keys.get(key).map(|stored| stored.epoch)
     }
 
+    /// Returns the key that was generated in `epoch`, if there is exactly one.
+    pub fn find_only_key(&self, epoch: Epoch) -> Option<EncryptionKey> {
+        let mut keys = (self.decryption_keys.iter()).filter(|(_, stored)| stored.epoch == epoch);
+        let (key, _) = keys.next()?;
+        keys.next().is_none().then_some(*key)
+    }
+
     /// Erases one key of the current epoch that the ledger does not have, other than `pending`.
     pub fn remove_replaced_key(
         &mut self,

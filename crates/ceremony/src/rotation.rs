@@ -1,12 +1,12 @@
 //! Replaces the registered encryption key if it is unusable, and just before an expected resharing.
 //!
 //! That key is on the disk for a whole epoch, so a copy of the secrets would also yield the next share.
-//! For the same reason, a process registers only the last key that it has generated itself.
+//! For the same reason, a replaced key is never registered again.
 
 use std::collections::BTreeSet;
 
 use vidalia_dealing::DecryptionKey;
-use vidalia_governance::GovernanceOperation;
+use vidalia_governance::{CeremonyId, GovernanceOperation};
 use vidalia_types::{EncryptionKey, Epoch, Hash};
 
 use crate::{
@@ -26,6 +26,8 @@ const MAX_SECRET_COUNT: usize = 12;
 enum Cause {
     /// The registered key is lost, used, or from an earlier epoch.
     StaleKey(EncryptionKey),
+    /// The attempt waits for new keys.
+    Attempt(CeremonyId),
     ScheduledRefresh,
     OwnApproval(Hash),
     /// The proposal has at least this many approvals.
@@ -50,6 +52,9 @@ fn list_causes(pass: &mut Pass<'_>, ring: &KeyRing, registered: EncryptionKey) -
     if ring.find_key_epoch(&registered) < Some(committee.epoch) {
         causes.insert(Cause::StaleKey(registered));
     }
+    let awaiting =
+        (governance.get_running_ceremony()).filter(|ceremony| ceremony.is_awaiting_keys());
+    causes.extend(awaiting.map(|ceremony| Cause::Attempt(ceremony.id)));
     let lead_ms = MAX_LEAD_MS.min(governance.get_rules().parameters.refresh_interval_ms / 4);
     let delay_ms =
         (governance.get_refresh_due_ms()).saturating_sub(pass.now.unix_ms.saturating_add(lead_ms));
@@ -82,6 +87,12 @@ impl KeyRotation {
                 epoch,
                 ..Self::default()
             };
+            // An earlier process may have left the epoch's first registration unfinished.
+            if governance.is_registered_key_used(operator) {
+                self.key = store.get_ring().find_only_key(epoch);
+                self.causes
+                    .extend(self.key.map(|_| Cause::StaleKey(previous)));
+            }
         }
         let is_usable = store.get_ring().has_decryption_key(&previous)
             && !governance.is_registered_key_used(operator);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_crypto::ShareSet;
 use vidalia_types::{
-    Block, BlockHash, BlsSignature, ComplaintCertificate, Multisignature, Now, Period,
+    Block, BlockHash, BlsSignature, ComplaintCertificate, Height, Multisignature, Now, Period,
     QuorumCertificate, Round, VoteData, limits::MAX_BLOCK_BATCHES,
 };
 
@@ -24,7 +24,7 @@ pub(crate) struct ProposalInputs<'a> {
     pub lanes: &'a Lanes,
     pub peers: &'a Peers,
     pub view_certificate: ComplaintCertificate,
-    pub is_switch_ready: bool,
+    pub max_final_height: Height,
     /// True while a period is late, so that blocks carry only time.
     pub is_closing_urgent: bool,
 }
@@ -277,7 +277,7 @@ impl Leader {
             timestamp_ms,
             proposer: context.local.id,
             parent: inputs.chain.highest,
-            is_final: inputs.is_switch_ready && !tip.is_final,
+            is_final: tip.position.height < inputs.max_final_height && !tip.is_final,
             batches,
         };
         Some((block, tip.is_final))

@@ -57,7 +57,7 @@ pub(crate) struct VoteInputs<'a> {
     pub lanes: &'a Lanes,
     pub repair: &'a mut Repair,
     pub scheduler: &'a Scheduler,
-    pub is_switch_ready: bool,
+    pub max_final_height: Height,
     pub timeout_ms: u64,
     pub min_parent_round: Round,
 }
@@ -232,7 +232,7 @@ impl Voter {
             });
         }
         let is_early = block.timestamp_ms > now.unix_ms + MAX_CLOCK_OFFSET_MS
-            || (block.is_final && !inputs.is_switch_ready);
+            || (block.is_final && block.height > inputs.max_final_height);
         let may_vote = !is_early && self.pace.try_take(now.monotonic_ms, 1);
         Ok(may_vote.then(|| {
             (

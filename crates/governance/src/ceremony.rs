@@ -27,7 +27,9 @@ impl Governance {
     ) -> Result<&CeremonyState, GovernanceError> {
         self.get_running_ceremony()
             .filter(|ceremony| {
-                ceremony.id == id && ceremony.is_sharing_defined == is_sharing_defined
+                ceremony.id == id
+                    && !ceremony.is_awaiting_keys()
+                    && ceremony.is_sharing_defined == is_sharing_defined
             })
             .ok_or(GovernanceError::WrongCeremony(id))
     }

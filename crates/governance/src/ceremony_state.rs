@@ -33,7 +33,7 @@ pub struct CeremonyState {
     pub started_ms: u64,
     /// The recipients: the committee of `id.epoch`.
     pub committee: Arc<Committee>,
-    /// The key of each recipient, fixed at the start.
+    /// The key of each recipient; empty while the attempt waits for new keys.
     pub encryption_keys: Arc<Vec<EncryptionKey>>,
     /// In ledger order. Once `is_sharing_defined`, exactly the dealings that define the sharing.
     pub dealings: Vec<DealingEntry>,
@@ -50,7 +50,16 @@ impl CeremonyState {
     pub fn find_encryption_key(&self, operator: OperatorId) -> Option<&EncryptionKey> {
         self.committee
             .find_index(operator)
-            .map(|index| &self.encryption_keys[index])
+            .and_then(|index| self.encryption_keys.get(index))
+    }
+
+    pub fn is_awaiting_keys(&self) -> bool {
+        self.encryption_keys.is_empty()
+    }
+
+    /// Returns whether a quorum of the recipients has made the agreed report.
+    pub(crate) fn has_ready_quorum(&self) -> bool {
+        self.iterate_unready().count() <= self.committee.get_fault_limit()
     }
 
     pub fn find_dealing(&self, dealer: OperatorId) -> Option<&DealingEntry> {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_types::{
-    Block, Committee, EncryptionKey, Epoch, OperatorId, OperatorIdentity, ProtocolVersion,
+    Block, Committee, EncryptionKey, Epoch, Height, OperatorId, OperatorIdentity, ProtocolVersion,
 };
 
 use crate::{
@@ -25,8 +25,17 @@ pub(crate) const MIN_ATTEMPT_TIMEOUT_MS: u64 = 180_000;
 /// Least time that the first attempt at a roster change runs before a lost share interrupts it.
 /// Members can force that, so it exceeds the duration of a ceremony with `f` invalid dealings.
 const MIN_INTERRUPTION_TIMEOUT_MS: u64 = 600_000;
+/// From protocol version 3, the time in which the recipients of a resharing register new keys.
+pub const KEY_REGISTRATION_MS: u64 = 3_000;
+/// From protocol version 3, a block whose height is a multiple of this can cancel a ready switch.
+const CANCELLATION_INTERVAL_BLOCKS: u64 = 256;
 
 impl State {
+    fn list_registered_keys(&self, members: &[OperatorIdentity]) -> Arc<Vec<EncryptionKey>> {
+        let get_key = |member: &OperatorIdentity| self.operators[&member.id].encryption_key;
+        Arc::new(members.iter().map(get_key).collect())
+    }
+
     /// Starts a ceremony for the roster, in place of the running one.
     pub fn start_ceremony(&mut self, now_ms: u64) {
         self.start_ceremony_for(now_ms, self.roster.members.to_vec());
@@ -38,15 +47,12 @@ impl State {
             .ceremony
             .as_ref()
             .map_or(0, |ceremony| ceremony.id.attempt.saturating_add(1));
-        let encryption_keys = members
-            .iter()
-            .map(|member| self.operators[&member.id].encryption_key)
-            .collect();
+        let encryption_keys = self.list_registered_keys(&members);
         self.ceremony = Some(CeremonyState {
             id: CeremonyId { epoch, attempt },
             started_ms: now_ms,
             committee: Arc::new(Committee { epoch, members }),
-            encryption_keys: Arc::new(encryption_keys),
+            encryption_keys,
             dealings: Vec::new(),
             is_sharing_defined: false,
             reports: BTreeMap::new(),
@@ -56,6 +62,12 @@ impl State {
         self.is_refresh_approved = false;
         self.update_operators();
     }
+}
+
+/// Returns the greatest height of a final block for which an operator may vote if the switch is ready
+/// at `executed_height`. It holds under every protocol version, because a later block may activate 3.
+pub fn compute_max_final_height(executed_height: Height) -> Height {
+    Height((executed_height.0 + 1).next_multiple_of(CANCELLATION_INTERVAL_BLOCKS))
 }
 
 /// Returns when `ceremony` has run for `first_timeout_ms`, doubled for each earlier attempt.
@@ -129,10 +141,37 @@ impl Governance {
 
     /// Takes the step that is due at the end of `block`.
     pub(crate) fn advance_epoch(&mut self, block: &Block) {
-        let now_ms = block.timestamp_ms;
         if block.is_final {
             self.switch_epoch(block);
         }
+        let previous_id = self.get_running_ceremony().map(|ceremony| ceremony.id);
+        self.advance_ceremony(block);
+        let Some(ceremony) = self.get_running_ceremony() else {
+            return;
+        };
+        if Some(ceremony.id) != previous_id
+            && self.state.sharing.is_some()
+            && self.rules.has_version(ProtocolVersion::V3)
+        {
+            self.edit_ceremony().encryption_keys = Arc::default();
+        } else if ceremony.is_awaiting_keys()
+            && block.timestamp_ms >= ceremony.started_ms.saturating_add(KEY_REGISTRATION_MS)
+        {
+            let keys = self.state.list_registered_keys(&ceremony.committee.members);
+            self.edit_ceremony().encryption_keys = keys;
+        }
+    }
+
+    /// Returns whether the switch is ready, and a later block may still cancel it.
+    pub(crate) fn is_switch_cancellable(&self) -> bool {
+        self.rules.has_version(ProtocolVersion::V3)
+            && (self.get_running_ceremony()).is_some_and(|ceremony| {
+                ceremony.is_switch_ready && self.is_membership_change(ceremony)
+            })
+    }
+
+    fn advance_ceremony(&mut self, block: &Block) {
+        let now_ms = block.timestamp_ms;
         if self
             .get_running_ceremony()
             .is_some_and(|ceremony| ceremony.started_ms == 0)
@@ -144,6 +183,12 @@ impl Governance {
             return self.start_ceremony_if_due(now_ms);
         };
         if ceremony.is_switch_ready {
+            if block.height.0.is_multiple_of(CANCELLATION_INTERVAL_BLOCKS)
+                && self.is_switch_cancellable()
+                && self.is_change_approved(&ceremony.committee)
+            {
+                self.edit_state().start_ceremony(now_ms);
+            }
             return;
         }
         let is_due = |due_ms: Option<u64>| due_ms.is_some_and(|due_ms| now_ms >= due_ms);
@@ -282,8 +327,10 @@ impl Governance {
     /// without an agreement, and the timeout doubles with each attempt.
     fn find_rekeying_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
         let timeout_ms = (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS);
-        let is_key_replaced =
-            |operator| ceremony.find_encryption_key(operator) != self.find_registered_key(operator);
+        let is_key_replaced = |operator| {
+            (ceremony.find_encryption_key(operator))
+                .is_some_and(|key| Some(key) != self.find_registered_key(operator))
+        };
         (ceremony.agreement.is_none() && ceremony.iterate_unready().any(is_key_replaced))
             .then(|| compute_attempt_end_ms(ceremony, timeout_ms))
     }

@@ -323,10 +323,10 @@ impl Governance {
         self.state.ceremony.as_ref()
     }
 
-    /// Returns whether a block may end the epoch. Once true, it stays true until that block.
+    /// Returns whether the next block may end the epoch; see `compute_max_final_height` for later ones.
     pub fn is_switch_ready(&self) -> bool {
         self.get_running_ceremony()
-            .is_some_and(|ceremony| ceremony.is_switch_ready)
+            .is_some_and(|ceremony| ceremony.is_switch_ready && ceremony.has_ready_quorum())
     }
 
     /// Returns the current and the incoming operators, sorted by id.

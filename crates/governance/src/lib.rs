@@ -36,6 +36,7 @@ pub mod testing;
 mod tests;
 
 pub use ceremony_state::{CeremonyState, DealingEntry};
+pub use epochs::{KEY_REGISTRATION_MS, compute_max_final_height};
 pub use error::GovernanceError;
 pub use genesis::{GenesisError, validate_genesis};
 pub use governance::{Governance, SiteTable};

@@ -20,6 +20,11 @@ impl Governance {
         }
         // A withdrawal may be lost, and an expiry may be years ahead.
         self.lapse_open_proposals(|_| true);
+        // Lost blocks may have cancelled the switch. It stays ready, because the next committee may have
+        // taken over instead, but a final block needs new reports.
+        if self.is_switch_cancellable() {
+            self.edit_ceremony().reports.clear();
+        }
         let (state, now_ms) = (self.edit_state(), block.timestamp_ms);
         state.extension.exclusions.0.push(exclusion);
         state

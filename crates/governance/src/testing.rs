@@ -272,8 +272,19 @@ impl TestChain {
         self.advance_block(100);
     }
 
+    /// Starts blocks until the running ceremony, if any, has its encryption keys.
+    pub fn finish_key_registration(&mut self) {
+        let ceremony = self.governance.get_running_ceremony();
+        if let Some(ceremony) = ceremony.filter(|ceremony| ceremony.is_awaiting_keys()) {
+            let end_ms = ceremony.started_ms + crate::KEY_REGISTRATION_MS;
+            self.block.timestamp_ms = self.block.timestamp_ms.max(end_ms);
+            self.advance_block(0);
+        }
+    }
+
     /// Completes the running ceremony with `build_fake_ceremony` and switches to its epoch.
     pub fn complete_fake_ceremony(&mut self) {
+        self.finish_key_registration();
         for (signer, operation) in build_fake_ceremony(&self.governance) {
             self.apply_operation(signer, &operation)
                 .expect("the fake ceremony applies");

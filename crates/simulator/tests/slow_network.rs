@@ -73,6 +73,8 @@ fn measure_signing_gap_ms(
     compute_delay_ms: fn(&Message) -> u64,
 ) -> Result<u64, Violation> {
     let mut scenario = Scenario::new(0, Setup::new(operator_count));
+    // The version is part of the registry id, which seeds the order of the leaders.
+    scenario.setup.protocol_version = vidalia_types::ProtocolVersion::V2;
     scenario.load_ms = 0;
     let mut cluster = Cluster::open(&scenario)?;
     let quorum = operator_count - (operator_count - 1) / 3;

@@ -29,8 +29,10 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The rules of release 0.2.0.
     pub const V2: Self = Self(2);
+    /// Resharings wait for new encryption keys, and a quorum can cancel a ready switch.
+    pub const V3: Self = Self(3);
     /// The newest version that this build executes, at which a new registry starts.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Checks that this build executes the version.
     pub fn check_support(self) -> Result<(), UnsupportedVersion> {

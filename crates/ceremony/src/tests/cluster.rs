@@ -19,6 +19,7 @@ use vidalia_verify::{GroupKey, verify_checkpoint};
 use crate::{Action, Ceremony, Completion, OperatorSecrets, key_files::KeyFile};
 
 pub const STEP_MS: u64 = 100;
+pub const REGISTRATION_STEPS: usize = (vidalia_governance::KEY_REGISTRATION_MS / STEP_MS) as usize;
 pub const SWITCH_DEADLINE_MS: u64 = 8_000;
 const TIMEOUT_STEPS: usize = 3_000;
 
@@ -92,7 +93,15 @@ impl Cluster {
 
     /// Returns a cluster in epoch 1 in which every operator has registered its next key.
     pub fn create_keyed(seed: u64, operator_count: u16) -> Self {
-        let mut cluster = Self::new(seed, operator_count);
+        Self::create_keyed_with_version(seed, operator_count, ProtocolVersion::NEWEST)
+    }
+
+    pub fn create_keyed_with_version(
+        seed: u64,
+        operator_count: u16,
+        version: ProtocolVersion,
+    ) -> Self {
+        let mut cluster = Self::with_version(seed, operator_count, version);
         cluster.run_until_epoch(1);
         cluster.run_steps(10);
         cluster

@@ -7,7 +7,7 @@ use vidalia_dealing::create_dealing;
 use vidalia_governance::{Change, GovernanceOperation};
 use vidalia_types::{OperatorId, Period};
 
-use super::cluster::{Cluster, STEP_MS};
+use super::cluster::{Cluster, REGISTRATION_STEPS, STEP_MS};
 use crate::build_dealing_context;
 
 #[test]
@@ -151,12 +151,12 @@ fn finish_although_half_of_all_requests_are_lost() {
 #[test]
 fn keep_key_through_power_loss_of_all_operators_in_each_phase() {
     let mut cluster = Cluster::new(0, 4);
-    for kill_step in 0..30 {
+    for kill_step in 0..REGISTRATION_STEPS + 30 {
         let epoch = cluster.get_epoch() + 1;
         cluster.run_steps(kill_step);
         let has_switched = cluster.get_epoch() == epoch;
         assert!(
-            kill_step < 29 || has_switched,
+            kill_step < REGISTRATION_STEPS + 29 || has_switched,
             "the last kill must follow the switch"
         );
         for id in 0..4 {
@@ -182,7 +182,7 @@ fn keep_share_through_failure_of_each_disk_operation() {
         let epoch = cluster.get_epoch() + 1;
         cluster.chain.approve_change(Change::Refresh).unwrap();
         let mut has_failed = false;
-        for _ in 0..30 {
+        for _ in 0..REGISTRATION_STEPS + 30 {
             cluster.run_step();
             let status = cluster.get_ceremony(0).get_status();
             if status.key_files.repair_error.is_some() {

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use vidalia_dealing::byzantine::{ChunkMagnitude, create_out_of_range_dealing};
 use vidalia_governance::{Change, GovernanceOperation};
 use vidalia_storage::FileSystem;
-use vidalia_types::{OperatorId, Period};
+use vidalia_types::{OperatorId, Period, ProtocolVersion};
 
 use super::cluster::{Cluster, read_key_file};
 use crate::{KEY_FILES, build_dealing_context};
@@ -16,6 +16,11 @@ fn refresh_sharing(cluster: &mut Cluster) {
     cluster.chain.approve_change(Change::Refresh).unwrap();
     cluster.run_until_epoch(cluster.get_epoch() + 1);
     cluster.run_steps(10);
+}
+
+/// Returns a cluster whose resharings do not wait for new keys.
+fn create_version_2_cluster() -> Cluster {
+    Cluster::create_keyed_with_version(0, 4, ProtocolVersion::V2)
 }
 
 fn delete_key_ring(cluster: &mut Cluster, id: u16) {
@@ -100,7 +105,7 @@ fn reshare_once_for_operator_that_lost_its_key_ring() {
 
 #[test]
 fn recover_from_backup_of_previous_epoch_without_resharing() {
-    let mut cluster = Cluster::create_keyed(0, 4);
+    let mut cluster = create_version_2_cluster();
     let backup = cluster.operators[&2].directory.copy_files();
     refresh_sharing(&mut cluster);
     cluster.start_operator(2, backup);
@@ -203,17 +208,35 @@ fn revoke_copied_shares_by_a_resharing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
 fn revoke_copied_decryption_key_by_a_resharing() {
+    assert!(!check_copy_of_secrets(
+        ProtocolVersion::NEWEST,
+        refresh_sharing
+    ));
+    assert!(!check_copy_of_secrets(ProtocolVersion::NEWEST, |cluster| {
+        delete_key_ring(cluster, 3);
+        cluster.run_until_epoch(2);
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the epoch secrets yields the next share")]
+fn revoke_copied_decryption_key_of_an_offline_operator() {
+    let has_share = check_copy_of_secrets(ProtocolVersion::NEWEST, |cluster| {
+        cluster.stop_operator(0);
+        refresh_sharing(cluster);
+        cluster.restart_operator(0);
+        cluster.run_steps(10);
+    });
     assert!(
-        !check_copy_of_secrets(refresh_sharing),
+        !has_share,
         "known issue: a copy of the epoch secrets yields the next share"
     );
 }
 
 /// Returns whether a copy of the secrets of operator 0 yields its share after `reshare_key`.
-fn check_copy_of_secrets(reshare_key: impl FnOnce(&mut Cluster)) -> bool {
-    let mut cluster = Cluster::create_keyed(0, 4);
+fn check_copy_of_secrets(version: ProtocolVersion, reshare_key: impl FnOnce(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::create_keyed_with_version(0, 4, version);
     let copy = cluster.operators[&0].directory.copy_files();
     reshare_key(&mut cluster);
     assert!(cluster.get_epoch() == 2 && cluster.can_sign(&[0, 1, 2]));
@@ -226,7 +249,7 @@ fn check_copy_of_secrets(reshare_key: impl FnOnce(&mut Cluster)) -> bool {
 #[test]
 fn revoke_copied_decryption_key_while_a_refresh_is_open() {
     for (approvers, expected) in [(&[0][..], false), (&[1, 2], false), (&[3], true)] {
-        let has_share = check_copy_of_secrets(|cluster| {
+        let has_share = check_copy_of_secrets(ProtocolVersion::V2, |cluster| {
             let operation =
                 GovernanceOperation::Propose(cluster.chain.build_proposal(Change::Refresh));
             for id in approvers {
@@ -280,7 +303,7 @@ fn assert_revocation_by_refresh(mut cluster: Cluster, approve_refresh: impl FnOn
 
 #[test]
 fn revoke_decryption_key_copied_after_the_own_approval() {
-    let mut cluster = Cluster::create_keyed(0, 4);
+    let mut cluster = create_version_2_cluster();
     let operation = build_refresh_operation(&cluster);
     approve_in_turn(&mut cluster, &operation, &[0]);
     assert_revocation_by_refresh(cluster, |cluster| {
@@ -290,7 +313,7 @@ fn revoke_decryption_key_copied_after_the_own_approval() {
 
 #[test]
 fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
-    let mut cluster = Cluster::create_keyed(0, 4);
+    let mut cluster = create_version_2_cluster();
     let operation = build_refresh_operation(&cluster);
     approve_in_turn(&mut cluster, &operation, &[0]);
     for _ in 0..10 {
@@ -307,7 +330,7 @@ fn revoke_copied_decryption_key_after_many_starts_with_an_open_proposal() {
 
 #[test]
 fn revoke_decryption_key_copied_while_a_change_waits_for_its_newcomer() {
-    let mut cluster = Cluster::create_keyed(0, 4);
+    let mut cluster = create_version_2_cluster();
     cluster.replace_operators(&[4], &[]);
     cluster.stop_operator(4);
     cluster.run_steps(20);
@@ -362,7 +385,7 @@ fn replace_key_from_a_running_ceremony_after_the_switch() {
 
 #[test]
 fn revoke_copied_decryption_key_by_a_later_proposal() {
-    let mut cluster = Cluster::create_keyed(0, 4);
+    let mut cluster = create_version_2_cluster();
     let operation = build_refresh_operation(&cluster);
     approve_in_turn(&mut cluster, &operation, &[0]);
     let operation = build_refresh_operation(&cluster);
@@ -373,7 +396,7 @@ fn revoke_copied_decryption_key_by_a_later_proposal() {
 
 #[test]
 fn revoke_copied_decryption_key_by_a_scheduled_refresh() {
-    assert!(!check_copy_of_secrets(|cluster| {
+    assert!(!check_copy_of_secrets(ProtocolVersion::V2, |cluster| {
         let parameters = cluster.chain.governance.get_rules().parameters;
         cluster
             .chain

@@ -10,7 +10,7 @@ use vidalia_governance::Change;
 use vidalia_storage::{DiskFileSystem, FileSystem, MemoryFileSystem};
 use vidalia_types::OperatorId;
 
-use super::cluster::{Cluster, create_secrets, read_key_file};
+use super::cluster::{Cluster, REGISTRATION_STEPS, create_secrets, read_key_file};
 use crate::{
     Ceremony, CeremonyError, KEY_FILES, OperatorSecrets, build_dealing_context,
     identity_file::IDENTITY_FILE, jobs::JOB_STACK_BYTES,
@@ -95,7 +95,7 @@ fn erase_share_of_abandoned_attempt() {
     let mut cluster = Cluster::create_keyed(0, 4);
     cluster.stop_operator(3);
     cluster.chain.approve_change(Change::Refresh).unwrap();
-    cluster.run_steps(30);
+    cluster.run_steps(REGISTRATION_STEPS + 30);
     let abandoned = cluster.chain.governance.get_running_ceremony().unwrap().id;
     let has_share = |cluster: &Cluster| {
         read_key_file(&cluster.operators[&0].directory)

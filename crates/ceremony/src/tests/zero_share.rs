@@ -10,7 +10,7 @@ use vidalia_dealing::{AcceptedDealing, byzantine::create_zero_share_dealing};
 use vidalia_governance::{Change, GovernanceOperation};
 use vidalia_types::{BlsSignature, CHECKPOINT_DST, OperatorId};
 
-use super::cluster::{Cluster, read_key_file};
+use super::cluster::{Cluster, REGISTRATION_STEPS, read_key_file};
 use crate::build_dealing_context;
 
 const FAULTY: OperatorId = OperatorId(0);
@@ -25,7 +25,7 @@ fn create_cluster_with_zero_share() -> Cluster {
         _ => Some(operation),
     });
     cluster.chain.approve_change(Change::Refresh).unwrap();
-    cluster.run_steps(20);
+    cluster.run_steps(REGISTRATION_STEPS + 20);
     let governance = cluster.chain.governance.clone();
     let running = governance.get_running_ceremony().unwrap();
     let others = Vec::from_iter(running.dealings.iter().map(|dealing| AcceptedDealing {

@@ -94,6 +94,7 @@ pub struct ConsensusStatus {
 #[derive(Default)]
 struct Overrides {
     is_abstaining: bool,
+    max_final_height: Option<Height>,
     is_switch_deferred: bool,
 }
 
@@ -265,9 +266,19 @@ impl Consensus {
         self.unexecuted_ms
             .truncate(self.get_backlog_blocks() as usize);
         self.schedule.clone_from(schedule);
-        self.switch_ready_ms = self
-            .switch_ready_ms
-            .or(is_switch_ready.then_some(now.monotonic_ms));
+        self.switch_ready_ms =
+            is_switch_ready.then(|| self.switch_ready_ms.unwrap_or(now.monotonic_ms));
+    }
+
+    /// This operator neither proposes nor votes for a final block above `height`.
+    pub fn set_max_final_height(&mut self, height: Option<Height>) {
+        self.overrides.max_final_height = height;
+    }
+
+    /// Returns the greatest height at which a block may be final, or 0.
+    fn get_max_final_height(&self) -> Height {
+        let max_height = self.overrides.max_final_height.unwrap_or(Height(u64::MAX));
+        self.switch_ready_ms.map_or(Height(0), |_| max_height)
     }
 
     /// While `is_abstaining`, this operator follows commits like one that is not caught up.
@@ -578,7 +589,10 @@ impl Consensus {
             lanes: &self.lanes,
             peers: &self.peers,
             view_certificate: self.safety.view_certificate,
-            is_switch_ready: self.switch_ready_ms.is_some() && !self.overrides.is_switch_deferred,
+            max_final_height: match self.overrides.is_switch_deferred {
+                true => Height(0),
+                false => self.get_max_final_height(),
+            },
             is_closing_urgent: self.is_closing_urgent(now),
         };
         if let Some(proposal) = self
@@ -595,12 +609,12 @@ impl Consensus {
             return;
         }
         let mut inputs = VoteInputs {
+            max_final_height: self.get_max_final_height(),
             safety: &mut self.safety,
             chain: &mut self.chain,
             lanes: &self.lanes,
             repair: &mut self.repair,
             scheduler: &self.scheduler,
-            is_switch_ready: self.switch_ready_ms.is_some(),
             timeout_ms: self.monitor.get_timeout_ms(),
             min_parent_round: self.min_parent_round,
         };

@@ -134,6 +134,7 @@ fn reuse_key_of_operator_that_registers_none() {
     chain.advance_block(1);
     assert_eq!(get_attempt(&chain), None);
     finish_block_after(&mut chain, MAX_REGISTRATION_WAIT_MS);
+    chain.finish_key_registration();
     let keys = &chain
         .governance
         .get_running_ceremony()
@@ -233,8 +234,11 @@ fn restart_stalled_ceremony_for_replaced_key_with_doubling_timeout() {
     register_key(&mut chain, 0, 2).unwrap();
     chain.advance_block(1_000);
     for attempt in 1..4 {
+        let end_ms = chain.block.timestamp_ms + (DEADLINE_MS << attempt) - 2_000;
+        chain.finish_key_registration();
         register_key(&mut chain, 0, 2 + attempt as u16).unwrap();
-        finish_block_after(&mut chain, (DEADLINE_MS << attempt) - 2_000);
+        chain.block.timestamp_ms = end_ms;
+        chain.advance_block(1);
         assert_eq!(get_attempt(&chain), Some(attempt));
         chain.advance_block(1_000);
         chain.advance_block(1_000);

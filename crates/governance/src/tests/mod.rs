@@ -1,5 +1,6 @@
 mod activation;
 mod authority;
+mod cancellation;
 mod ceremony;
 mod epochs;
 mod genesis;
@@ -76,6 +77,7 @@ fn build_replacement(added: &[u16], removed: &[u16]) -> Change {
 
 /// Applies the fake ceremony without the reports of `unready`, and finishes the block.
 fn run_ceremony_without(chain: &mut TestChain, unready: &[u16]) {
+    chain.finish_key_registration();
     for (signer, operation) in build_fake_ceremony(&chain.governance) {
         let is_report = matches!(operation, GovernanceOperation::ReportReady { .. });
         if !is_report || !unready.contains(&signer.0) {

@@ -21,7 +21,7 @@ fn flood_members(adjust_body: impl Fn(&mut RequestBody)) -> Result<u64, Violatio
         _ => vidalia_simulator::Delivery::Deliver,
     });
     cluster.propose_membership(&newcomers, &OperatorSet::new());
-    cluster.run_for(8_000)?;
+    cluster.run_for(vidalia_governance::KEY_REGISTRATION_MS + 8_000)?;
     let count_executed = |cluster: &Cluster| {
         cluster
             .get_frontend(OBSERVER)

@@ -191,7 +191,6 @@ fn keep_the_leader_while_the_switch_is_deferred() -> Result<(), Violation> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no proposal replaces a ready switch")]
 fn replace_newcomers_that_are_lost_after_the_switch_is_ready() {
     let scenario = build_idle_scenario(0, MEMBER_COUNT);
     let (mut cluster, lost) = open_with_deferred_switch(&scenario).unwrap();
@@ -204,8 +203,61 @@ fn replace_newcomers_that_are_lost_after_the_switch_is_ready() {
             .iter()
             .all(|id| governance.find_identity(*id).is_some())
     );
-    assert!(
-        cluster.has_switched(OBSERVER),
-        "known issue: no proposal replaces a ready switch"
+    assert!(cluster.has_switched(OBSERVER));
+    cluster.run_until_checkpoint(&added, 10_000).unwrap();
+}
+
+/// The newcomers become reachable just before the block that cancels their switch is executed.
+#[test]
+fn commit_no_final_block_above_the_cancellation_of_its_switch() -> Result<(), Violation> {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for block_count in 0..6 {
+        let scenario = build_idle_scenario(0, MEMBER_COUNT);
+        let mut cluster = Cluster::open_with(&scenario, |genesis| {
+            genesis.parameters.switch_deadline_ms = 6_000;
+        })?;
+        let newcomers = prepare_switch(&mut cluster)?;
+        cluster.set_filter(|envelope| match crosses_committees(envelope) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        });
+        cluster.run_for(10_000)?;
+        let added = cluster.create_newcomer();
+        cluster.propose_membership(&[added].into(), &OperatorSet::new());
+        cluster.run_for(2_000)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        let max_height =
+            vidalia_governance::compute_max_final_height(frontend.get_executed_height());
+        cluster.run_until(40_000, |_| {
+            frontend.get_executed_height().0 + block_count >= max_height.0
+        })?;
+        let epoch = frontend.get_governance().unwrap().get_committee().epoch;
+        let progress = vidalia_consensus::Progress {
+            committed_height: Height(1),
+            ..Default::default()
+        };
+        let message = Message::Consensus(vidalia_consensus::Message {
+            epoch,
+            body: Body::Progress(progress),
+        });
+        for from in newcomers {
+            for index in 0..MEMBER_COUNT {
+                let message = message.clone();
+                cluster.deliver_input(
+                    index.into(),
+                    vidalia_replica::Input::Message { from, message },
+                )?;
+            }
+        }
+        cluster.run_for(1_500)?;
+        assert_eq!(frontend.get_status().rebuild_count, 0);
+        let governance = frontend.get_governance().unwrap();
+        outcomes.insert(governance.get_committee().epoch == epoch);
+    }
+    assert_eq!(
+        outcomes.len(),
+        2,
+        "one run must switch, and one must cancel"
     );
+    Ok(())
 }

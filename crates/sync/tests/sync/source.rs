@@ -286,7 +286,7 @@ impl Source {
             .ledger
             .get_governance()
             .get_running_ceremony()
-            .is_none()
+            .is_none_or(|ceremony| ceremony.is_awaiting_keys())
         {
             self.execute_requests(&[], false);
         }

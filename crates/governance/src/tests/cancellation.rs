@@ -1,0 +1,121 @@
+//! The rules of protocol version 3, and a search of the chains below a final block.
+
+use vidalia_types::{Height, Period, RestartDocument};
+
+use super::*;
+use crate::compute_max_final_height;
+
+/// Returns a chain with a ready switch, whose next block has `height`.
+fn create_ready_chain(version: ProtocolVersion, change: Change, height: u64) -> TestChain {
+    let mut chain = create_versioned_chain(4, version);
+    chain.approve_change(change).unwrap();
+    chain.advance_block(1_000);
+    run_ceremony_without(&mut chain, &[]);
+    assert!(chain.governance.is_switch_ready());
+    chain.block.height = Height(height);
+    chain
+}
+
+#[test]
+fn cancel_ready_change_of_members_only_from_version_3() {
+    for (version, change, expected) in [
+        (ProtocolVersion::V3, build_replacement(&[4], &[0]), false),
+        (ProtocolVersion::V2, build_replacement(&[4], &[0]), true),
+        (ProtocolVersion::V3, Change::Refresh, true),
+    ] {
+        let mut chain = create_ready_chain(version, change, 256);
+        chain.advance_block(1_000);
+        chain.approve_change(Change::Refresh).unwrap();
+        while chain.block.height <= Height(512) {
+            assert!(chain.governance.is_switch_ready());
+            chain.advance_block(100);
+        }
+        assert_eq!(chain.governance.is_switch_ready(), expected);
+    }
+}
+
+#[test]
+fn refuse_dealings_until_the_keys_are_fixed() {
+    let mut chain = create_keyed_chain(4);
+    chain.approve_change(Change::Refresh).unwrap();
+    chain.advance_block(1_000);
+    let (dealer, dealing) = build_fake_ceremony(&chain.governance).remove(0);
+    chain.apply_operation(dealer, &dealing).unwrap_err();
+    register_key(&mut chain, 0, 2).unwrap();
+    chain.finish_key_registration();
+    chain.apply_operation(dealer, &dealing).unwrap();
+    let ceremony = chain.governance.get_running_ceremony().unwrap();
+    let expected = derive_decryption_key(OperatorId(0), 2).get_encryption_key(OperatorId(0));
+    assert_eq!(ceremony.find_encryption_key(OperatorId(0)), Some(&expected));
+}
+
+#[test]
+fn require_new_reports_for_a_ready_switch_after_a_loss() {
+    let mut chain = create_keyed_chain(4);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+    chain.advance_block(1_000);
+    run_ceremony_without(&mut chain, &[]);
+    let period = Period::from_timestamp(chain.block.timestamp_ms);
+    let document = RestartDocument {
+        epoch: get_epoch(&chain),
+        number: 1,
+        timestamp_ms: chain.block.timestamp_ms,
+        excluded_periods: period..period.get_next(),
+        ..RestartDocument::default()
+    };
+    chain.block = document.build_block();
+    chain.advance_block(1);
+    for (signer, report) in build_fake_ceremony(&chain.governance).iter().rev().take(3) {
+        assert!(!chain.governance.is_switch_ready());
+        chain.apply_operation(*signer, report).unwrap();
+        chain.advance_block(1);
+    }
+    switch_epoch(&mut chain);
+    assert_eq!(list_members(&chain), [1, 2, 3, 4]);
+}
+
+/// Searches every chain of `block_count` more blocks, each with any approval, for a final block that
+/// cannot execute although a voter at some earlier height accepts it. `max_height` is the greatest
+/// height that such a voter accepts so far, and `compute_limit` is the voting rule.
+fn find_invalid_final_block(
+    chain: &TestChain,
+    block_count: usize,
+    mut max_height: Height,
+    compute_limit: fn(Height) -> Height,
+) -> Option<Height> {
+    let height = chain.block.height;
+    if chain.governance.is_switch_ready() {
+        max_height = max_height.max(compute_limit(Height(height.0 - 1)));
+    } else if height <= max_height {
+        return Some(height);
+    }
+    let remaining_count = block_count.checked_sub(1)?;
+    let changes = [
+        None,
+        Some(Change::Refresh),
+        Some(Change::ProtocolVersion(ProtocolVersion::V3)),
+        Some(build_replacement(&[], &[4])),
+    ];
+    changes.into_iter().find_map(|change| {
+        let mut chain = chain.clone();
+        change
+            .map_or(Ok(()), |change| chain.approve_change(change))
+            .ok()?;
+        chain.advance_block(1_000);
+        find_invalid_final_block(&chain, remaining_count, max_height, compute_limit)
+    })
+}
+
+#[test]
+fn execute_every_final_block_that_a_lagging_voter_accepts() {
+    for version in [ProtocolVersion::V2, ProtocolVersion::V3] {
+        let chain = create_ready_chain(version, build_replacement(&[4], &[]), 254);
+        let search_chains = |rule| find_invalid_final_block(&chain, 5, Height(0), rule);
+        assert_eq!(search_chains(compute_max_final_height), None);
+        assert_eq!(search_chains(|_| Height(u64::MAX)), Some(Height(257)));
+        assert_eq!(
+            search_chains(|height| compute_max_final_height(height).get_next()),
+            Some(Height(257))
+        );
+    }
+}
