@@ -7,7 +7,8 @@
 
 **Cause.** The message assumed that the conflict came from the earlier version that the first request names on purpose.
 
-**Fix.** In all three clients, the error says that the pledge may be newer than the call, and to check its holder. It
-remains an error without an outcome, although a conflict of the version that was read could be reported as a rejection.
+**Fix.** In all three clients, the error says that the pledge may be newer than the call, and to check its holder. If the
+first request named the version that was read, its conflict is reported as the rejection.
 
-**Test.** `release_pledge_of_the_current_period_without_a_history_index` reaches its expected failure only with that message.
+**Test.** `keep_pledge_that_is_newer_than_a_delayed_release` checks the rejection, and
+`test_release_pledge_that_is_younger_than_every_delay` accepts no other message.

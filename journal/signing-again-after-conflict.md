@@ -62,24 +62,37 @@ its pledge can get `version_conflict`, and must be repeated.
 
 A model that tested this fix got `version_conflict` for a valid release of a new pledge. The packages needlessly read the
 request before the pledge, which may be pruned; they no longer do. Without a title or the operators' time, the error now
-says that the call must be repeated (`release_pledge_of_the_current_period_without_a_history_index`, expected to fail).
+says that the call must be repeated.
 Signing without the proof there would bring back the loss of a later pledge.
 
-These reads are not shared between calls. That model measured 44 s instead of 3.5 s for 10,000 concurrent `releaseReceipt`
+These reads were not shared between calls. That model measured 44 s instead of 3.5 s for 10,000 concurrent `releaseReceipt`
 calls in JavaScript, and about 140 s for new pledges, of which up to 4,051 failed without effect. `submitOperations` with
-stated versions is unaffected. Sharing the proofs was not tried.
+stated versions is unaffected.
+
+## The regressions
+
+A simpler rule was considered: sign the version of the first read if it arrives within 1 s, and never sign again. It removes
+every failure above, but ends any pledge of that second, also with correct clocks. The proof stays, with these changes:
+
+| Regression | Change | Test |
+|---|---|---|
+| Bursts were slow | The packages share each read, and date many pledges by one pass over the change feed | `test_share_reads_of_concurrent_releases` |
+| A new pledge needed a history index | The feed replaces a missing title | `release_pledge_of_the_current_period_without_a_history_index`, `test_release_new_pledge_with_pruned_or_absent_title` |
+| It needed a quorum | `f + 1` clocks also give a time that is not after the start | `release_new_pledge_without_reaching_a_quorum` |
+| Delayed responses gave a false conflict | The least delayed recent report of each clock counts | `test_release_new_pledge_despite_delayed_responses` |
+| A leader's lag let the retry end a later pledge | No version is signed that a quorum lacked after the start, which needs no clock | `keep_later_pledge_whose_block_is_dated_before_the_release` and its twin for the packages |
+
+With 4 local operators on a busy machine, one run each, 10,000 concurrent releases in JavaScript took 2.4 s for old pledges
+and 8.9 s for new ones, and all committed. Cost: a new pledge takes `n - f` more reads. If a faulty operator states the version
+of a pledge that was replaced in the last 6 s, the call returns that conflict. Without both an index and a quorum, a release
+in the period of its pledge is still unavailable.
 
 ## Still open
 
-A leader whose clock is behind dates a pledge before a call that began earlier. With delayed reads, the client then
-receives the same bytes at the same times as if that pledge had preceded the call under a correct leader, where the
-release must succeed. No rule of a call that names only a receipt serves both; refusing every pledge of the
-last seconds would break a release that follows its pledge. A caller that names the version has no such window.
-`keep_later_pledge_whose_block_is_dated_before_the_release` is expected to fail.
+A pledge that commits between the start of a call and its first reads can be dated only by clocks. If the leader's is behind,
+the client receives the same bytes at the same times as for an earlier pledge under a correct leader, where the release must
+succeed: `keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release` is expected to fail.
 
-The estimate of a call's start is early by the time that a response needs to reach the client's code. If that exceeds
-the age of the pledge, as in a burst, the pledge looks later than the call, and the caller gets a false `version_conflict`.
-`test_release_new_pledge_despite_delayed_responses` shows this in both packages with one call and a proxy that delays
-responses, and is expected to fail. It does not measure the duration of a burst. No fix was built: a later estimate would
-bring back the loss of a later pledge, and sharing the reads changes that rule's code in each client.
-Without the proxy's delay, both releases commit. One later run of the burst of 10,000 had no failure, and took 63 s.
+Likewise, a client cannot tell a delayed response from a delayed request. If every response is delayed by more than the age
+of a pledge, that pledge may be later than the call, and is refused: `test_release_pledge_that_is_younger_than_every_delay` is
+expected to fail. A caller that names the version has neither window.

@@ -31,7 +31,10 @@ def start_proxy(registry: JsonObject, handle_call: CallHandler) -> Iterator[Json
         def do_POST(self) -> None:
             self.do_GET()
 
-    with http, ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    with http, Server(("127.0.0.1", 0), Handler) as server:
         Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         try:
             yield registry | {"operators": [{"api_url": f"http://127.0.0.1:{server.server_port}"}]}

@@ -1,18 +1,21 @@
 """After a version conflict, a write is signed again only for the state at the start of the call."""
 
 import json
+import re
 import time
+from pathlib import Path
 from textwrap import dedent
 
 import httpx
 import pytest
 
-from devnet import Devnet
+from devnet import Devnet, start_devnet
 from operator_proxy import start_proxy
 from programs import Application, JsonObject
 from vidalia import (
     AccountKey,
     Client,
+    Pledge,
     RejectedError,
     Release,
     SignedRequest,
@@ -23,6 +26,8 @@ from vidalia import (
 
 BANK = 70
 UNDETECTED_CLOCK_ERROR_MS = 900
+MAX_RESPONSE_DELAY_S = 0.5
+"""On a loaded machine. A client cannot date a pledge that is younger than this delay."""
 
 
 def read_key(devnet: Devnet, account: int) -> AccountKey:
@@ -154,16 +159,19 @@ def release_receipt(
             import {{ AccountKey, Client }} from "vidalia-client";
             const {{ result }} = await new Client({json.dumps(registry)})
               .releaseReceipt(AccountKey.parseFile({key_text}), {receipt})
-              .catch((error) => error.acknowledgment);
+              .catch((error) => error.acknowledgment
+                ?? {{ result: {{ outcome: error.message }} }});
             console.log(result.outcome);
         """,
         "python": dedent(f"""
-            from vidalia import AccountKey, Client, RejectedError
+            from vidalia import AccountKey, Client, RejectedError, UnavailableError
             client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
             try:
                 print(client.release_receipt(key, {receipt}).result.outcome)
             except RejectedError as error:
                 print(error.acknowledgment.result.outcome)
+            except UnavailableError as error:
+                print(error)
         """),
     }
     return application.run_source(sources[language]).strip()
@@ -197,7 +205,7 @@ def test_keep_pledge_that_commits_during_first_read(
             other.pledge_receipt(borrower, receipt, BANK)
             while http.get(f"/v1/receipts/{receipt}").json()["pledgee"] != BANK:
                 time.sleep(0.01)
-        return http.post(path, content=body) if body else http.get(path)
+        return forward_call(http, path, body)
 
     with (
         Client(devnet.registry_file.read_bytes()) as other,
@@ -211,34 +219,165 @@ def test_keep_pledge_that_commits_during_first_read(
         assert release_receipt(*arguments) == "committed"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-@pytest.mark.parametrize(("language", "receipt"), [("javascript", 878), ("python", 978)])
-def test_release_new_pledge_despite_delayed_responses(
-    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
-) -> None:
-    """The proxy gives one call the expired period and the delays that a burst gives many."""
-    borrower, key_text = read_key(devnet, 78), devnet.write_key_file(BANK).read_text()
-    delay_s, has_submitted = 0.0, False
+def forward_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+    return http.post(path, content=body) if body else http.get(path)
+
+
+def commit_pledge(devnet: Devnet, receipt: int) -> int:
+    """Returns the block time of a new pledge, once the operator behind a proxy has it."""
+    with Client(devnet.registry_file.read_bytes()) as client:
+        pledge = client.pledge_receipt(read_key(devnet, receipt % 100), receipt, BANK)
+        url = f"{client.registry.api_urls[0]}/v1/receipts/{receipt}"
+    while httpx.get(url, trust_env=False).json().get("pledgee") != BANK:
+        time.sleep(0.01)
+    return pledge.block.record.timestamp_ms
+
+
+def release_with_delays(
+    devnet: Devnet, application: Application, language: str, receipt: int, *, is_link_slow: bool
+) -> str:
+    """Gives one call the expired period and the delays that a burst gives many.
+
+    Unless `is_link_slow`, the delays begin with the submission.
+    """
+    key_text, delay_s, has_submitted = devnet.write_key_file(BANK).read_text(), 0.0, False
 
     def delay_response(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
         nonlocal delay_s, has_submitted
         # The delay exceeds the age of the pledge at the start of the call, at any CPU speed.
         delay_s = delay_s or (get_unix_ms() - pledged_at_ms) / 1_000 + 0.5
-        has_submitted = has_submitted or bool(body)
+        is_submission = path.startswith("/v1/requests")
+        has_submitted = has_submitted or is_submission
         if "/proof" in path and not has_submitted:
             return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        response = http.post(path, content=body) if body else http.get(path)
-        if body or (has_submitted and path == "/v1/status"):
+        response = forward_call(http, path, body)
+        if is_submission or ((has_submitted or is_link_slow) and path == "/v1/status"):
             time.sleep(delay_s)
         return response
 
-    with (
-        Client(devnet.registry_file.read_bytes()) as client,
-        start_proxy(devnet.read_registry(), delay_response) as registry,
-    ):
-        pledged_at_ms = client.pledge_receipt(borrower, receipt, BANK).block.record.timestamp_ms
-        outcome = release_receipt(applications[language], language, registry, key_text, receipt)
-        if outcome == "version_conflict":
-            assert client.fetch_proof(receipt, pledgee=BANK).receipt.version == 1
-            pytest.fail(f"known issue: version_conflict for the unchanged receipt {receipt}")
+    with start_proxy(devnet.read_registry(), delay_response) as registry:
+        pledged_at_ms = commit_pledge(devnet, receipt)
+        time.sleep(MAX_RESPONSE_DELAY_S)
+        return release_receipt(application, language, registry, key_text, receipt)
+
+
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 878), ("python", 978)])
+def test_release_new_pledge_despite_delayed_responses(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    arguments = devnet, applications[language], language, receipt
+    assert release_with_delays(*arguments, is_link_slow=False) == "committed"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 678), ("python", 778)])
+def test_release_pledge_that_is_younger_than_every_delay(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    arguments = devnet, applications[language], language, receipt
+    outcome = release_with_delays(*arguments, is_link_slow=True)
+    if outcome == "version_conflict" or outcome.endswith("check its holder"):
+        pytest.fail(f"known issue: {outcome} for the unchanged receipt {receipt}")
     assert outcome == "committed"
+
+
+@pytest.mark.parametrize(
+    ("language", "receipt", "refused_paths"),
+    [
+        ("javascript", 681, "/title.*&version=|/changes"),
+        ("python", 781, "/title.*&version=|/changes"),
+        ("javascript", 881, "/title"),
+        ("python", 981, "/title"),
+    ],
+)
+def test_release_new_pledge_with_pruned_or_absent_title(
+    devnet: Devnet,
+    applications: dict[str, Application],
+    language: str,
+    receipt: int,
+    refused_paths: str,
+) -> None:
+    def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        nonlocal has_submitted
+        has_submitted = has_submitted or path.startswith("/v1/requests")
+        if re.search(refused_paths, path) or (
+            "/proofs" in path
+            and (not has_submitted or path != proof_paths.setdefault("current", path))
+        ):
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        response = forward_call(http, path, body)
+        if "/title" in path and response.is_success:
+            title = response.json() | {"test_genesis": None}
+            return httpx.Response(200, json=title | {"requests": title["requests"][-1:]})
+        return response
+
+    has_submitted, proof_paths = False, dict[str, str]()
+    key_text = devnet.write_key_file(BANK).read_text()
+    devnet.run_as_account(81, "transfer", "--receipt", receipt, "--to", 81)
+    commit_pledge(devnet, receipt)
+    time.sleep(MAX_RESPONSE_DELAY_S)
+    with start_proxy(devnet.read_registry(), hide_history) as registry:
+        assert (
+            release_receipt(applications[language], language, registry, key_text, receipt)
+            == "committed"
+        )
+
+
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 479), ("python", 579)])
+def test_keep_later_pledge_whose_block_is_dated_before_release(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    key_text, pledge_times_ms = devnet.write_key_file(BANK).read_text(), list[int]()
+
+    def pledge_before_submission(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if path == "/v1/status":  # To a client, this equals a leader whose clock is behind.
+            return httpx.Response(200, json={"unix_ms": get_unix_ms() + 3_000})
+        if path.startswith("/v1/requests") and not pledge_times_ms:
+            pledge_times_ms.append(commit_pledge(devnet, receipt))
+        return forward_call(http, path, body)
+
+    with start_proxy(devnet.read_registry(), pledge_before_submission) as registry:
+        arguments = applications[language], language, registry, key_text, receipt
+        assert release_receipt(*arguments) == "version_conflict"
+
+
+@pytest.mark.parametrize("language", ["javascript", "python"])
+def test_share_reads_of_concurrent_releases(
+    tmp_path: Path, applications: dict[str, Application], language: str
+) -> None:
+    paths, count = list[str](), 500
+
+    def record_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        paths.append(path)
+        time.sleep(0.3)  # Calls share a read only while others are open.
+        return forward_call(http, path, body)
+
+    with (
+        start_devnet(tmp_path, accounts=1) as devnet,
+        Client(devnet.registry_file.read_bytes()) as client,
+        start_proxy(devnet.read_registry(), record_call) as registry,
+    ):
+        key_text = devnet.write_key_file(0).read_text()
+        pledges = [[Pledge(VersionedReceipt(receipt, 0), 0)] for receipt in range(count)]
+        client.submit_operations(AccountKey.parse_file(key_text), pledges)
+        time.sleep(3 * MAX_RESPONSE_DELAY_S)
+        sources = {
+            "javascript": f"""
+                import {{ AccountKey, Client }} from "vidalia-client";
+                const client = new Client({json.dumps(registry)});
+                const key = AccountKey.parseFile({key_text});
+                const ids = [...Array({count}).keys()];
+                await Promise.all(ids.map((id) => client.releaseReceipt(key, id)));
+            """,
+            "python": dedent(f"""
+                from concurrent.futures import ThreadPoolExecutor
+                from threading import Barrier
+                from vidalia import AccountKey, Client
+                client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
+                with ThreadPoolExecutor({count}, initializer=Barrier({count}).wait) as executor:
+                    list(executor.map(client.release_receipt, [key] * {count}, range({count})))
+            """),
+        }
+        applications[language].run_source(sources[language])
+    assert paths.count("/v1/checkpoints/latest") < count / 2
+    assert sum("/title" in path for path in paths) < count / 2

@@ -7,6 +7,7 @@ use vidalia_ceremony::CeremonyError;
 use vidalia_client::{ConfigurationError, ReadError, SubmitError};
 use vidalia_node::{NodeError, files::FileError};
 use vidalia_storage::StorageError;
+use vidalia_types::api::ErrorCode;
 
 use crate::output::{Output, has_output_failed, print_diagnostic};
 
@@ -88,6 +89,12 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
         return classify_file_error(error);
     }
     match (error.downcast_ref(), error.downcast_ref()) {
+        // The operators lack the data, which says nothing about the subject of the command.
+        (_, Some(ReadError::Refused(refusal)))
+            if matches!(refusal.code, ErrorCode::PeriodExpired | ErrorCode::Disabled) =>
+        {
+            ExitStatus::Unavailable
+        }
         (Some(SubmitError::Refused(_)), _) | (_, Some(ReadError::Refused(_))) => {
             ExitStatus::Rejected
         }
@@ -131,6 +138,19 @@ fn classify_file_error(error: &FileError) -> ExitStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn report_missing_history_as_unavailable() {
+        use ErrorCode::*;
+        let classify_code = |code| {
+            let refusal = vidalia_types::api::ErrorResponse::new(code, "");
+            classify_error(&ReadError::Refused(refusal).into()) as u8
+        };
+        assert_eq!(
+            [PeriodExpired, Disabled, NotFound].map(classify_code),
+            [3, 3, 1]
+        );
+    }
 
     #[test]
     fn print_each_cause_once() {

@@ -10,7 +10,7 @@ use vidalia_verify::{AccountTracker, PortfolioProof};
 
 use crate::{Client, ProofTarget, ReadError, listings::build_changes_path, transport::WAIT_MS};
 
-const PAGE_LENGTH: usize = 1_000;
+pub(crate) const PAGE_LENGTH: usize = 1_000;
 
 /// The comparison of a tracker with a current portfolio proof.
 #[derive(Clone, Debug)]

@@ -22,7 +22,7 @@ use crate::{
         driver::{Driver, Exchange},
     },
     membership::CommitteeCache,
-    operator_time::FloorCache,
+    operator_time::{FloorCache, TimeReports},
     transport::Transport,
     upload_window::UploadWindow,
 };
@@ -77,6 +77,7 @@ pub(crate) struct Shared {
     pub listed_ids: BTreeSet<OperatorId>,
     pub committee: CommitteeCache,
     pub time_floor: FloorCache,
+    pub time_reports: TimeReports,
     pub clock_offset: OffsetCache,
     /// Held while `clock_offset` is measured.
     pub clock_measurement: Mutex<()>,
@@ -116,6 +117,7 @@ impl Client {
             listed_ids,
             committee: CommitteeCache::default(),
             time_floor: FloorCache::default(),
+            time_reports: TimeReports::default(),
             clock_offset: OffsetCache::default(),
             clock_measurement: Mutex::default(),
         };

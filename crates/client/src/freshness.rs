@@ -27,6 +27,8 @@ pub(crate) const MAX_LIVE_READ_DURATION: Duration =
     Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
 /// One faulty operator can advance the time floor of a correct clock by this much.
 const MAX_UNCONFIRMED_LEAD_MS: u64 = 200;
+/// A known period that ends this long after the operators' time precedes a reset of that time.
+const MAX_KNOWN_PERIOD_LEAD_MS: u64 = 30_000;
 const STATUS_PATH: &str = "/v1/status";
 
 /// The checkpoint against which a proof is made.
@@ -125,6 +127,7 @@ impl Client {
             Read::from_path(STATUS_PATH).with_agreement(),
             |operator, body| {
                 let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+                self.shared.time_reports.record_time(operator, time.unix_ms);
                 let sample = ClockOffset::from_times(time.unix_ms, self.get_device_ms());
                 samples.insert(operator, sample);
                 find_agreed_offset(
@@ -154,6 +157,7 @@ impl Client {
             .without_refusals();
         self.run_read(read, |operator, body| {
             let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+            self.shared.time_reports.record_time(operator, time.unix_ms);
             let time_ms = time
                 .unix_ms
                 .saturating_sub(instant.elapsed().as_millis() as u64);
@@ -237,6 +241,9 @@ impl Client {
                 return Err(ReadError::Unavailable { last_error });
             }
         }
+        if is_live {
+            self.forget_future_period().await;
+        }
         let selector = self.resolve_target(target, started_at);
         let mut read = build_read(selector).with_period(selector.period);
         read.needs_past_state =
@@ -265,6 +272,24 @@ impl Client {
         }
         self.shared.signed_period.fetch_max(period.0, Relaxed);
         Ok(value)
+    }
+
+    async fn forget_future_period(&self) {
+        let known_period = &self.shared.signed_period;
+        let is_future = || {
+            let now_ms = self.get_device_ms().max(self.get_corrected_ms());
+            Period(known_period.load(Relaxed))
+                .get_end_ms()
+                .saturating_sub(now_ms)
+                > MAX_KNOWN_PERIOD_LEAD_MS
+        };
+        if is_future() {
+            // The device's clock may have stepped back instead.
+            self.check_clock().await;
+            if is_future() {
+                known_period.store(0, Relaxed);
+            }
+        }
     }
 
     fn is_future_period(&self, period: Period) -> bool {

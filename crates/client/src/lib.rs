@@ -33,6 +33,7 @@ mod freshness;
 mod listings;
 mod membership;
 mod operator_time;
+mod pledges;
 mod portfolios;
 mod read_exchange;
 mod reads;

@@ -45,6 +45,51 @@ impl TimeSamples {
     }
 }
 
+/// For each operator, the recent report of its time that was delayed least, and its arrival.
+#[derive(Default)]
+pub(crate) struct TimeReports(Mutex<BTreeMap<usize, (u64, Instant)>>);
+
+/// Returns the time that the clock of a report had reached at `instant`, unless the report is too old.
+fn extrapolate_time(&(time_ms, received_at): &(u64, Instant), instant: Instant) -> Option<u64> {
+    let (age, lead) = (
+        instant.saturating_duration_since(received_at),
+        received_at.saturating_duration_since(instant),
+    );
+    (age < FLOOR_LIFETIME).then(|| {
+        time_ms
+            .saturating_add(age.as_millis() as u64)
+            .saturating_sub(lead.as_millis() as u64)
+    })
+}
+
+impl TimeReports {
+    pub fn record_time(&self, operator: usize, time_ms: u64) {
+        let (mut reports, now) = (self.0.lock(), Instant::now());
+        if reports
+            .get(&operator)
+            .and_then(|report| extrapolate_time(report, now))
+            <= Some(time_ms)
+        {
+            reports.insert(operator, (time_ms, now));
+        }
+    }
+
+    /// Returns the latest time that `operator_count` clocks had reached at `instant`, or 0.
+    pub fn get_reached_ms(&self, instant: Instant, operator_count: usize) -> u64 {
+        let reports = self.0.lock();
+        let mut times_ms = Vec::from_iter(
+            reports
+                .values()
+                .filter_map(|report| extrapolate_time(report, instant)),
+        );
+        times_ms.sort_unstable();
+        times_ms
+            .into_iter()
+            .nth_back(operator_count - 1)
+            .unwrap_or(0)
+    }
+}
+
 /// A time of the operators, with the device's two clocks at that moment.
 #[derive(Clone, Copy)]
 pub(crate) struct TimeFloor {
@@ -87,6 +132,21 @@ mod tests {
         (times_ms.into_iter().enumerate()).find_map(|(index, time_ms)| {
             Some((samples.add_sample(index, time_ms, 100)?, index + 1))
         })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_least_delayed_report_of_each_operator() {
+        let reports = TimeReports::default();
+        reports.record_time(0, u64::MAX);
+        assert_eq!(reports.get_reached_ms(Instant::now(), 2), 0);
+        reports.record_time(1, 5_000);
+        tokio::time::advance(Duration::from_secs(2)).await;
+        reports.record_time(1, 5_100);
+        assert_eq!(reports.get_reached_ms(Instant::now(), 2), 7_000);
+        assert_eq!(
+            reports.get_reached_ms(Instant::now() + FLOOR_LIFETIME, 2),
+            0
+        );
     }
 
     #[test]

@@ -91,6 +91,12 @@ impl Client {
 
     /// Returns a verified checkpoint that satisfies [`ProofTarget::Latest`].
     pub async fn fetch_latest_checkpoint(&self) -> Result<Checkpoint, ReadError> {
+        let offset = self.get_clock_offset();
+        let checkpoint = self.fetch_newest_checkpoint(ProofTarget::Latest).await?;
+        if offset.is_confirmed_by(self.get_clock_offset()) {
+            return Ok(checkpoint);
+        }
+        // The required period came from a clock that has since been found wrong.
         self.fetch_newest_checkpoint(ProofTarget::Latest).await
     }
 

@@ -3,30 +3,25 @@
 use std::pin::pin;
 
 use futures_util::future::{Either, select};
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, Period, PublicKey, REQUEST_NAMESPACE, Receipt,
     ReceiptId, ReceiptProof, RequestBody, Signer, VersionedReceipt, compute_request_id, encode,
-    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS, PERIOD_MS},
+    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
     queries::TitleQuery,
 };
 
 use crate::{
     Client, ProofTarget, ReadError, SubmitError,
     freshness::MAX_LIVE_READ_DURATION,
+    pledges::build_undated_error,
     request::{SignedRequest, UnsignedRequest},
 };
 
-/// No pledge gives a receipt this version, so the ledger rejects a release or enforcement that names it.
-const UNPLEDGED_VERSION: u32 = u32::MAX;
-
 /// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
 /// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
-fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
+pub(crate) fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
     operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
 }
 
@@ -140,14 +135,13 @@ impl Client {
         let build_version = |version| build_operation(VersionedReceipt { id, version });
         let sign_operation =
             |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
-        let (mut operation, mut max_lead_ms) = (build_version(version), MAX_CLOCK_LEAD_MS);
-        let needs_proof = ends_pledge(&operation);
-        if needs_proof {
-            let earlier = self.fetch_earlier_versions(&[id], started_at).await[0];
-            if earlier != version {
-                operation = build_version(earlier);
+        let (mut operation, mut pledge_range) = (build_version(version), None);
+        if ends_pledge(&operation) {
+            let range =
+                pledge_range.insert(self.fetch_version_range(id, version, started_at).await);
+            if range.version != version {
+                operation = build_version(range.version);
             }
-            max_lead_ms = 0;
         }
         let request = sign_operation(operation).await?;
         record_request(&request);
@@ -155,66 +149,30 @@ impl Client {
         if acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
-        let search = self.find_unchanged_version(id, started_at, &acknowledgment, max_lead_ms);
+        let search = async {
+            match pledge_range {
+                Some(range) => {
+                    self.find_unchanged_pledge(id, started_at, &acknowledgment, range)
+                        .await
+                }
+                None => {
+                    self.find_unchanged_version(id, started_at, &acknowledgment)
+                        .await
+                }
+            }
+        };
         let search = timeout(self.options.read_timeout + MAX_LIVE_READ_DURATION, search);
         let version = match search.await {
             Ok(Ok(Some(version))) => version,
             // The first request may have named an earlier version, so its conflict proves no change.
-            Ok(Err(_)) | Err(_) if needs_proof => {
-                let last_error =
-                    "nothing changed: the pledge may be newer than the call; check its holder"
-                        .to_owned();
-                return Err(ReadError::Unavailable { last_error }.into());
+            Ok(Err(_)) | Err(_) if pledge_range.is_some() => {
+                return Err(build_undated_error().into());
             }
             _ => return Ok(acknowledgment),
         };
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
         self.submit_request(&request).await
-    }
-
-    /// Returns the version to sign for each of the verified `proofs` in one request that ends their
-    /// pledges. Unless all provably existed at `started_at`, the ledger rejects that request.
-    pub async fn select_pledge_versions(
-        &self,
-        proofs: &[&ReceiptProof],
-        started_at: Instant,
-    ) -> Result<Vec<u32>, ReadError> {
-        let ids = Vec::from_iter(proofs.iter().map(|proof| proof.receipt.id));
-        let mut versions = self.fetch_earlier_versions(&ids, started_at).await;
-        let start_time = OnceCell::new();
-        for (proof, version) in proofs.iter().zip(&mut versions) {
-            if *version != proof.receipt.version {
-                let fetch_time = || self.fetch_operator_time(started_at, 0);
-                let started_at_ms = *start_time.get_or_try_init(fetch_time).await?;
-                if !self.is_unchanged_since(proof, started_at_ms, 0).await? {
-                    break;
-                }
-                *version = proof.receipt.version;
-            }
-        }
-        Ok(versions)
-    }
-
-    /// Returns the versions that the receipts `ids` provably had some seconds before `started_at`, or
-    /// else `UNPLEDGED_VERSION`. It needs no wall clock and only one operator.
-    async fn fetch_earlier_versions(&self, ids: &[ReceiptId], started_at: Instant) -> Vec<u32> {
-        if ids.is_empty() {
-            return Vec::new();
-        }
-        let client = self.without_mirrors();
-        let fetch_proofs = async {
-            let latest = client
-                .fetch_newest_checkpoint(ProofTarget::NotBefore(Period(0)))
-                .await?;
-            let age_ms = started_at.elapsed().as_millis() as u64 + MAX_CLOCK_LEAD_MS;
-            let period = Period(latest.period.0.saturating_sub(age_ms.div_ceil(PERIOD_MS)));
-            client.fetch_proofs(ids, ProofTarget::Period(period)).await
-        };
-        match timeout(MAX_LIVE_READ_DURATION, fetch_proofs).await {
-            Ok(Ok(proofs)) => proofs.iter().map(|proof| proof.receipt.version).collect(),
-            _ => vec![UNPLEDGED_VERSION; ids.len()],
-        }
     }
 
     /// Returns the version of receipt `id` after `conflict`, if a proof shows that the receipt already
@@ -224,7 +182,6 @@ impl Client {
         id: ReceiptId,
         started_at: Instant,
         conflict: &Acknowledgment,
-        max_lead_ms: u64,
     ) -> Result<Option<u32>, ReadError> {
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
         let (operator_ms, current) = tokio::try_join!(
@@ -233,12 +190,12 @@ impl Client {
         )?;
         let started_at_ms =
             compute_start_time(operator_ms, conflict.block.record.timestamp_ms, elapsed_ms);
-        let is_unchanged = self.is_unchanged_since(&current, started_at_ms, max_lead_ms);
+        let is_unchanged = self.is_unchanged_since(&current, started_at_ms, MAX_CLOCK_LEAD_MS);
         Ok(is_unchanged.await?.then_some(current.receipt.version))
     }
 
     /// Returns whether a proof shows that the version of `current` existed at block time `started_at_ms`.
-    async fn is_unchanged_since(
+    pub(crate) async fn is_unchanged_since(
         &self,
         current: &ReceiptProof,
         started_at_ms: u64,

@@ -11,6 +11,7 @@ import {
   UnavailableError,
   UnknownOutcomeError,
   checkEqual,
+  ignoreFailedRead,
 } from "./errors.js";
 import {
   type Expectation,
@@ -52,6 +53,7 @@ import { RequestFinder, type RequestLookup } from "./history.js";
 import { getField } from "./json.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
+import { PledgeReader } from "./pledges.js";
 import { checkCollateral } from "./portfolio.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
@@ -68,24 +70,13 @@ import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
-import {
-  MAX_PAGE_RECEIPTS,
-  UNPLEDGED_VERSION,
-  createVersionReader,
-  fetchEarlierVersion,
-  fetchVersionPage,
-} from "./versions.js";
+import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
 
 type Answer = readonly [SignedRequest, PageResult];
-
-function ignoreFailedRead(error: unknown): undefined {
-  if (error instanceof RefusedError || error instanceof UnavailableError) return undefined;
-  throw error;
-}
 
 /** What `submitRequest` returns or throws. */
 export type SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError;
@@ -106,6 +97,7 @@ export class Client {
   readonly #reader: FreshReader;
   readonly #documents: DocumentReader;
   readonly #roster: Roster;
+  readonly #pledges: PledgeReader;
   readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
   readonly #bulkSizer = new PageSizer(MIN_PAGE_BYTES);
@@ -135,6 +127,13 @@ export class Client {
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
     this.#roster = new Roster(this.#pool, this.registry.operators);
+    this.#pledges = new PledgeReader(
+      this.#pool,
+      this.verifier,
+      this.#clock,
+      this.#documents,
+      this.#roster,
+    );
     this.#finder = new RequestFinder(this.#pool, this.#roster, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
@@ -412,29 +411,20 @@ export class Client {
     const statedVersion = await this.#fetchVersion(id);
     let operation = buildOperation({ id, version: statedVersion });
     const endsPledge = "release" in operation || "enforce" in operation;
-    if (endsPledge) {
-      const read = fetchEarlierVersion(this.#pool, this.verifier, id, startedAtMs);
-      const version = (await read.catch(ignoreFailedRead)) ?? UNPLEDGED_VERSION;
-      if (version !== statedVersion) operation = buildOperation({ id, version });
-    }
+    const call = { id, account: key.account, startedAtMs, statedVersion };
+    const range = endsPledge ? await this.#pledges.fetchRange(call) : undefined;
+    if (range && range.version !== statedVersion)
+      operation = buildOperation({ id, version: range.version });
     try {
       return await submitOperation(operation);
     } catch (error) {
       if (!(error instanceof RejectedError)) throw error;
       if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
-      const version = await this.#findUnchangedVersion(
-        id,
-        startedAtMs,
-        error.acknowledgment,
-        endsPledge ? 0 : MAX_CLOCK_LEAD_MS,
-      ).catch((cause: unknown) => {
-        ignoreFailedRead(cause);
-        // The first request may have named an earlier version, so its conflict proves no change.
-        if (endsPledge)
-          throw new UnavailableError(
-            "nothing changed: the pledge may be newer than the call; check its holder",
-          );
-      });
+      const version = await (range
+        ? this.#pledges.findUnchangedVersion({ ...call, ...range }, error.acknowledgment)
+        : this.#findUnchangedVersion(id, startedAtMs, error.acknowledgment).catch(
+            ignoreFailedRead,
+          ));
       if (version === undefined) throw error;
       return submitOperation(buildOperation({ id, version }));
     }
@@ -523,7 +513,6 @@ export class Client {
     receipt: bigint,
     monotonicMs: number,
     conflict: Acknowledgment,
-    maxLeadMs: number,
   ): Promise<number | undefined> {
     // Unlike the operators' time, this one includes a constant lead of the leader's clock.
     const leaderMs = Number(conflict.block.record.timestamp_ms) - (getMonotonicMs() - monotonicMs);
@@ -535,8 +524,8 @@ export class Client {
       ignoreFailedRead,
     );
     if (earlier?.receipt.version === version) return version;
-    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, maxLeadMs > 0);
-    return isUnchangedSince(timesMs, unixMs, maxLeadMs) ? version : undefined;
+    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, true);
+    return isUnchangedSince(timesMs, unixMs, MAX_CLOCK_LEAD_MS) ? version : undefined;
   }
 
   async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {

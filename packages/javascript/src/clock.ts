@@ -15,6 +15,8 @@ const MAX_CONFIRMING_LEAD_MS = 500;
 const MAX_SPREAD_MS = 1_000;
 /** Time after which an offset must be confirmed again. */
 const OFFSET_LIFETIME_MS = 10_000;
+/** Time for which an operator's reported time is extrapolated with the monotonic clock. */
+const SAMPLE_LIFETIME_MS = 60_000;
 export const MEASUREMENT_TIMEOUT_MS = 3_000;
 const STATUS_READ = { path: "/v1/status", needsAgreement: true };
 
@@ -36,6 +38,8 @@ export class DeviceClock {
   /** The device's time minus its monotonic time, at the last measurement. */
   #originMs = -Infinity;
   #measurement: Promise<void> | undefined;
+  /** For each operator, the recent report that was delayed least: its time minus the monotonic one. */
+  readonly #samples = new Map<string, { leadMs: number; expiresAtMs: number }>();
   readonly #pool: OperatorPool;
 
   constructor(
@@ -63,17 +67,25 @@ export class DeviceClock {
   }
 
   /** Returns a Unix time that an honest operator's clock had reached at `monotonicMs`. */
-  fetchOperatorTime(monotonicMs: number): Promise<number> {
+  fetchOperatorTime(monotonicMs: number, timeoutMs?: number): Promise<number> {
     const [samples, pool] = [new Map<string, number>(), this.#pool];
     const acceptResponse = (status: unknown, apiUrl: string) => {
-      const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
+      const unixMs = this.#recordStatus(status, apiUrl);
       samples.set(apiUrl, unixMs - (getMonotonicMs() - monotonicMs));
       if (samples.size < pool.quorum) throw new UnconfirmedError("the time is unconfirmed");
       return [...samples.values()].sort((left, right) => right - left)[
         pool.agreementCount - 1
       ] as number;
     };
-    return pool.runExchange({ ...STATUS_READ, acceptResponse });
+    return pool.runExchange({ ...STATUS_READ, timeoutMs, acceptResponse });
+  }
+
+  /** Like `fetchOperatorTime`, from the recent reports. Returns 0 if there are too few. */
+  getReachedTimeMs(monotonicMs: number): number {
+    const timesMs = [...this.#samples.values()]
+      .filter(({ expiresAtMs }) => monotonicMs < expiresAtMs)
+      .map(({ leadMs }) => monotonicMs + leadMs);
+    return timesMs.sort((left, right) => right - left)[this.#pool.agreementCount - 1] ?? 0;
   }
 
   async #updateOffset(): Promise<void> {
@@ -87,14 +99,24 @@ export class DeviceClock {
     this.#originMs = this.#confirmedAtMs - getMonotonicMs();
   }
 
-  #takeSample(status: unknown): number {
-    return Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms")) - this.getTimeMs();
+  /** Returns the time in `status`. */
+  #recordStatus(status: unknown, apiUrl: string): number {
+    const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
+    const [nowMs, best] = [getMonotonicMs(), this.#samples.get(apiUrl)];
+    if (!best || best.expiresAtMs <= nowMs || best.leadMs <= unixMs - nowMs)
+      this.#samples.set(apiUrl, {
+        leadMs: unixMs - nowMs,
+        expiresAtMs: nowMs + SAMPLE_LIFETIME_MS,
+      });
+    return unixMs;
   }
 
   #fetchAgreedOffset(): Promise<number> {
     const samples = new Map<string, number>();
     const acceptResponse = (response: unknown, apiUrl: string) => {
-      const offsets = [...samples.set(apiUrl, this.#takeSample(response)).values()];
+      const offsets = [
+        ...samples.set(apiUrl, this.#recordStatus(response, apiUrl) - this.getTimeMs()).values(),
+      ];
       const isAgreed = (largest: number) =>
         offsets.filter((other) => largest - MAX_SPREAD_MS <= other && other <= largest).length >=
         this.#pool.agreementCount;

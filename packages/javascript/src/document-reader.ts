@@ -4,7 +4,7 @@ import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { RefusedError, UnavailableError, VerifyError, checkEqual } from "./errors.js";
 import type { Freshness, Integer } from "./expectation.js";
 import type { OperatorPool } from "./failover/driver.js";
-import { type AccountProof, CHECKPOINT, type Checkpoint, HASH } from "./formats.js";
+import { ACCOUNT_PROOF, type AccountProof, CHECKPOINT, type Checkpoint, HASH } from "./formats.js";
 import type { FreshReader, ProofOptions } from "./freshness.js";
 import {
   type BatchProof,
@@ -22,7 +22,7 @@ import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfoli
 import { type Title, checkTitle, checkTitlePage, type TitleEntry, rebaseEntries } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
-const MAX_PAGE_RECEIPTS = 256;
+export const MAX_PAGE_RECEIPTS = 256;
 const MIRROR_GRACE_MS = 4_000;
 /** With the grace, a third of the 64 s for which operators keep the state of a period. */
 const MIRROR_SCHEDULE_MS = 16_000;
@@ -59,6 +59,14 @@ export class DocumentReader {
     return this.reader.readCheckpoint(freshness, (response, selectPeriod) => {
       const candidate = CHECKPOINT.parseValue(response, "checkpoint");
       return this.verifier.verifyCheckpoint(candidate, { period: selectPeriod(candidate.period) });
+    });
+  }
+
+  /** Returns the proved height at `period`. Account 0 exists before any receipt. */
+  fetchHeight(period: bigint): Promise<bigint> {
+    return this.reader.readProof({ path: "/v1/accounts/0/proof" }, { period }, (response) => {
+      const proof = ACCOUNT_PROOF.parseValue(response, "proof");
+      return this.verifier.verifyAccountProof(proof, 0, { period }).state.height;
     });
   }
 

@@ -98,3 +98,8 @@ export function checkEqual<T>(code: VerifyErrorCode, field: string, expected: T,
     throw new VerifyError(code, `expected ${field} ${String(expected)}, got ${String(actual)}`);
   }
 }
+
+export function ignoreFailedRead(error: unknown): undefined {
+  if (error instanceof RefusedError || error instanceof UnavailableError) return undefined;
+  throw error;
+}

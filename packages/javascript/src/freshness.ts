@@ -100,10 +100,14 @@ export class FreshReader {
       ? U64.parseValue(period, "period")
       : getMaximum(
           getPeriod(await this.#getLaterTimeMs()) - MAX_LATEST_AGE_PERIODS,
-          this.#knownPeriod,
+          await this.#checkKnownPeriod(),
         );
     const path = `/v1/checkpoints/${isExact ? `${minPeriod}?wait_ms=${WAIT_MS}` : "latest"}`;
-    return this.#runRead({ traffic: "checkpoint", path, minPeriod, isExact, verifyResponse });
+    const read = this.#runRead({ traffic: "checkpoint", path, minPeriod, isExact, verifyResponse });
+    if (isExact || this.#clock.offsetMs > 0) return read;
+    await Promise.allSettled([read]);
+    // If the answer has shown that the clock is slow, `minPeriod` was too early.
+    return this.#clock.offsetMs > 0 ? this.readCheckpoint({}, verifyResponse) : read;
   }
 
   async readProof<T>(
@@ -127,7 +131,7 @@ export class FreshReader {
                 Math.max(laterMs, deviceMs + leadMs) + MAX_CLOCK_LEAD_MS,
             ),
             U64.parseValue(options.minPeriod ?? 0, "minPeriod"),
-            this.#knownPeriod,
+            await this.#checkKnownPeriod(),
           )
         : U64.parseValue(period, "period");
     const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}${query}`;
@@ -145,6 +149,15 @@ export class FreshReader {
       leadMs,
       verifyResponse,
     });
+  }
+
+  /** Returns the newest known period, unless the registry has since reset its time. */
+  async #checkKnownPeriod(): Promise<bigint> {
+    const isFuture = (offsetMs: number) =>
+      -getAgeMs(this.#knownPeriod, this.#clock.getTimeMs() + Math.max(offsetMs, 0)) >
+      MAX_CHECKPOINT_AGE_MS;
+    if (isFuture(0) && isFuture(await this.#clock.checkOffset())) this.#knownPeriod = 0n;
+    return this.#knownPeriod;
   }
 
   #checkLead(): Promise<number> {

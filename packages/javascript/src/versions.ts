@@ -1,25 +1,30 @@
 /** The versions of receipts, as one operator states them or as they were before a call. */
 
+import { MEASUREMENT_TIMEOUT_MS } from "./clock.js";
 import { U32, throwMalformed } from "./codec.js";
 import { getPeriod } from "./expectation.js";
-import { type OperatorPool, getMonotonicMs } from "./failover/driver.js";
-import { CHECKPOINT, RECEIPT, RECEIPT_PROOF } from "./formats.js";
+import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
+import { CHECKPOINT, RECEIPT, type Receipt } from "./formats.js";
 import { MAX_CLOCK_LEAD_MS, MAX_LIVE_READ_MS } from "./freshness.js";
-import { getField, parseBulkJson } from "./json.js";
+import type { BatchProof } from "./history-formats.js";
+import { getField, isObject, parseBulkJson } from "./json.js";
+import { listReceipts, sortIds } from "./portfolio.js";
 import { Batcher } from "./batcher.js";
 import type { Verifier } from "./verifier.js";
 
 export const MAX_PAGE_RECEIPTS = 1_000;
-/** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
-export const UNPLEDGED_VERSION = 2 ** 32 - 1;
 
-/** Returns the version that `receipt` provably had some seconds before `monotonicMs`. */
-export async function fetchEarlierVersion(
+export function indexReceipts(proof: BatchProof): Map<bigint, Receipt> {
+  return new Map(listReceipts(proof).map((receipt) => [receipt.id, receipt]));
+}
+
+/** Returns the records that one page of `receipts` provably had some seconds before `monotonicMs`. */
+export async function fetchEarlierRecords(
   pool: OperatorPool,
   verifier: Verifier,
-  receipt: bigint,
+  receipts: readonly bigint[],
   monotonicMs: number,
-): Promise<number> {
+): Promise<Map<bigint, Receipt>> {
   const timeoutMs = Math.min(pool.timeoutMs, MAX_LIVE_READ_MS);
   const latest = await pool.runExchange({
     path: "/v1/checkpoints/latest",
@@ -31,16 +36,54 @@ export async function fetchEarlierVersion(
     },
   });
   const period = latest.period - getPeriod(getMonotonicMs() - monotonicMs + MAX_CLOCK_LEAD_MS) - 1n;
+  const ids = sortIds(receipts);
   return pool.runExchange({
-    path: `/v1/receipts/${receipt}/proof?period=${period}`,
+    path: `/v1/proofs/batch?period=${period}`,
+    buildBody: () => ({ receipts: ids.map(Number) }),
     traffic: "proof",
     period: Number(period),
-    timeoutMs,
+    // A whole page may need longer, and its failure costs a rejected request for each receipt.
+    timeoutMs: ids.length > 1 ? pool.timeoutMs : timeoutMs,
+    parseBody: parseBulkJson,
     acceptResponse(response) {
-      const candidate = RECEIPT_PROOF.parseValue(response, "proof");
-      return verifier.verifyReceiptProof(candidate, { receipt, period }).receipt.version;
+      if (!isObject(response)) throwMalformed("proof", "an object");
+      return indexReceipts(verifier.verifyBatchProof(response, ids, { period }));
     },
   });
+}
+
+/** Returns the highest version that a quorum states, which includes every acknowledged request. */
+export async function fetchMaxVersions(
+  pool: OperatorPool,
+  ids: readonly bigint[],
+): Promise<Map<bigint, number>> {
+  const [maxVersions, apiUrls] = [new Map<bigint, number>(), new Set<string>()];
+  if (ids.length === 0) return maxVersions;
+  return pool.runExchange({
+    path: "/v1/receipts",
+    buildBody: () => ({ receipts: ids.map(Number) }),
+    needsAgreement: true,
+    timeoutMs: Math.min(pool.timeoutMs, MEASUREMENT_TIMEOUT_MS),
+    parseBody: parseBulkJson,
+    acceptResponse(response, apiUrl) {
+      const versions = parseVersions(response, ids.length);
+      ids.forEach((id, index) =>
+        maxVersions.set(id, Math.max(maxVersions.get(id) ?? 0, versions[index] ?? 0)),
+      );
+      if (apiUrls.add(apiUrl).size < pool.quorum)
+        throw new UnconfirmedError("the versions are unconfirmed");
+      return maxVersions;
+    },
+  });
+}
+
+function parseVersions(response: unknown, count: number): (number | undefined)[] {
+  const records = getField(response, "receipts");
+  if (!Array.isArray(records) || records.length !== count)
+    throwMalformed("receipts", `${count} records`);
+  return records.map((record) =>
+    record === null ? undefined : U32.parseValue(getField(record, "version"), "version"),
+  );
 }
 
 /** Returns `undefined` for an unknown receipt. */
@@ -54,14 +97,7 @@ export function fetchVersionPage(
     buildBody: () => ({ receipts: ids }),
     deadlineMs,
     parseBody: parseBulkJson,
-    acceptResponse(response) {
-      const records = getField(response, "receipts");
-      if (!Array.isArray(records) || records.length !== ids.length)
-        throwMalformed("receipts", `${ids.length} records`);
-      return records.map((record) =>
-        record === null ? undefined : U32.parseValue(getField(record, "version"), "version"),
-      );
-    },
+    acceptResponse: (response) => parseVersions(response, ids.length),
   });
 }
 

@@ -5,10 +5,10 @@ import { test } from "node:test";
 
 import { DeviceClock } from "../src/clock.js";
 import { UnavailableError } from "../src/errors.js";
-import type { Exchange, OperatorPool } from "../src/failover/driver.js";
+import { type Exchange, OperatorPool } from "../src/failover/driver.js";
 import { FreshReader } from "../src/freshness.js";
-import { PROOF, createClient, respondNever } from "./mock-client.js";
-import { respondWith, routeByPath } from "./mock-operators.js";
+import { NOW_MS, PROOF, createClient, respondNever } from "./mock-client.js";
+import { respondWith, routeByPath, startServer } from "./mock-operators.js";
 
 /** Returns a pool of 4 operators whose exchanges pass their timeout to `recordWait`, and fail. */
 function createSilentPool(timeoutMs: number, recordWait: (waitMs: number) => void): OperatorPool {
@@ -48,4 +48,25 @@ test("accept no live proof if only one operator states the time", async (context
   const silent = routeByPath({ "/v1/status": respondNever, "/v1/receipts/2/proof": respondNever });
   const client = await createClient(context, [respondWith(PROOF), silent, silent, silent], 4_000);
   await assert.rejects(client.fetchProof({ receipt: 2 }), /confirm the time/);
+});
+
+test("forget a known period after a reset of the registry's time", async (context) => {
+  const apiUrl = await startServer(context, respondWith(`{"unix_ms":${NOW_MS}}`));
+  const pool = new OperatorPool([apiUrl], 20_000, () => {}, []);
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS));
+  reader.recordPeriod(900_001_800n);
+  assert.equal(await reader.readCheckpoint({}, (_, select) => select(900_000_000n)), 900_000_000n);
+});
+
+test("read the checkpoint again after finding that the clock is slow", async (context) => {
+  const apiUrl = await startServer(context, respondWith(`{"unix_ms":${NOW_MS}}`));
+  for (const oldPeriod of [899_999_990n, 899_999_000n]) {
+    const pool = new OperatorPool([apiUrl], 20_000, () => {}, []);
+    const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 3_600_000));
+    const periods = [oldPeriod, oldPeriod];
+    const period = await reader.readCheckpoint({}, (_, select) =>
+      select(periods.pop() ?? 900_000_000n),
+    );
+    assert.equal(period, 900_000_000n);
+  }
 });

@@ -17,6 +17,7 @@ from mock_operators import (
     report_time,
 )
 from mock_operators import provide_client_factory as provide_client_factory
+from vectors import TEXTS
 from vidalia import AccountKey, Client, UnavailableError
 from vidalia.failover.driver import Exchange, OperatorPool
 
@@ -78,3 +79,19 @@ def test_measure_clock_once_although_no_operator_answers(monkeypatch: pytest.Mon
     for _ in range(2):
         client.sign_operations(AccountKey(1, bytes(32)), [])
     assert paths == ["/v1/status"]
+
+
+def test_forget_known_period_after_reset_of_registry_time(create_client: ClientFactory) -> None:
+    client = create_client([(200, PROOF)])
+    client._reader.record_period((NOW_MS + 3_600_000) // 2_000)
+    assert client.fetch_proof(2).checkpoint.period == NOW_MS // 2_000
+
+
+def test_read_checkpoint_again_after_finding_slow_clock(create_client: ClientFactory) -> None:
+    routes: Routes = {
+        "/v1/checkpoints/latest": [(200, TEXTS["checkpoint"])],
+        **report_time(NOW_MS + 20_000),
+    }
+    client = create_client(routes, timeout_s=3, clock_error_ms=-3_600_000)
+    with pytest.raises(UnavailableError):
+        client.fetch_checkpoint()

@@ -1,7 +1,7 @@
 //! Mirrors take reads off the operators, and are trusted with nothing.
 
 use futures_util::future::join_all;
-use vidalia_client::ProofTarget;
+use vidalia_client::{ClientOptions, ProofTarget, get_unix_ms};
 use vidalia_types::{Period, ReceiptId, api::ErrorCode};
 
 use crate::{
@@ -71,4 +71,15 @@ async fn leave_mirrors_while_operators_still_keep_a_named_period() {
         client.fetch_proof(ReceiptId(0), target).await.unwrap();
         assert_eq!(cluster.get_call_count(4), expected_count);
     }
+}
+
+#[tokio::test]
+async fn refuse_old_checkpoint_of_a_mirror_with_a_slow_clock() {
+    let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[Behavior::Stale]).await;
+    let client = cluster.client.with_options(ClientOptions {
+        get_time_ms: || get_unix_ms() - 3_600_000,
+        ..ClientOptions::default()
+    });
+    let expected = Period(Period::from_timestamp(get_unix_ms()).0 - 1);
+    assert!(client.fetch_latest_checkpoint().await.unwrap().period >= expected);
 }

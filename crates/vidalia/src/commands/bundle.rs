@@ -156,16 +156,24 @@ pub async fn submit_bundle(arguments: BundleArguments, output: Output) -> Comman
     let started_at = Instant::now();
     let session = arguments.signer.open_session()?;
     let ids = Vec::from_iter(arguments.steps.iter().map(|step| step.receipt));
-    let proofs = session
-        .client
-        .fetch_proofs(&ids, ProofTarget::get_current())
-        .await?;
+    let ends_pledge = |step: &Step| matches!(step.action, Action::Release | Action::Enforce);
+    let pledge_steps = arguments.steps.iter().filter(|step| ends_pledge(step));
+    let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
+    let (proofs, max_versions) = tokio::join!(
+        session
+            .client
+            .fetch_proofs(&ids, ProofTarget::get_current()),
+        session.client.fetch_max_versions(&pledge_ids),
+    );
+    let proofs = proofs?;
     let pledges = Vec::from_iter(
         (arguments.steps.iter().zip(&proofs))
-            .filter(|(step, _)| matches!(step.action, Action::Release | Action::Enforce))
+            .filter(|(step, _)| ends_pledge(step))
             .map(|(_, proof)| proof),
     );
-    let versions = session.client.select_pledge_versions(&pledges, started_at);
+    let versions = session
+        .client
+        .select_pledge_versions(&pledges, &max_versions, started_at);
     let mut records = BTreeMap::new();
     for (proof, version) in pledges.iter().zip(versions.await?) {
         records.entry(proof.receipt.id).or_insert(Receipt {

@@ -5,9 +5,13 @@ use std::time::Duration;
 use serde_json::Value;
 use vidalia_client::{Client, ClientOptions, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
+use vidalia_node::files::write_json;
 use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId};
 
-use crate::{faulty_operator::start_proxy, harness::TestCluster};
+use crate::{
+    faulty_operator::{start_proxy, start_server},
+    harness::TestCluster,
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_pledge_that_is_newer_than_a_delayed_release() {
@@ -87,4 +91,21 @@ async fn report_outcome_of_request_whose_proof_no_operator_keeps() {
     assert_eq!(found["outcome"], "committed");
     let found = workspace.check_command(&format!("{lookup} {}", "0".repeat(64)), 3);
     assert_eq!(found["outcome"], "unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_outcome_of_request_although_no_live_proof_arrives() {
+    let cluster = TestCluster::start().await;
+    let (workspace, mut registry) = (&cluster.workspace, cluster.registry.clone());
+    let written = workspace.check_write(1, "transfer --receipt 1 --to 2", 0);
+    for operator in &mut registry.operators[1..] {
+        operator.api_url = start_server(axum::Router::new()).await;
+    }
+    write_json(&workspace.get_path("partial.json"), &registry).unwrap();
+    let lookup = "request --registry partial.json --timeout-seconds 8 --output request.json --id";
+    let id = written["request_id"].as_str().unwrap();
+    assert_eq!(
+        workspace.check_command(&format!("{lookup} {id}"), 3)["outcome"],
+        "committed"
+    );
 }

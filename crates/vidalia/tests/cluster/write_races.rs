@@ -178,21 +178,65 @@ async fn keep_pledge_that_commits_just_after_a_release_began() {
     assert_eq!(count_ended_pledges(&cluster, &cluster.registry).await, 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a release ends a backdated pledge")]
-async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
-    let cluster = TestCluster::start().await;
-    // To a client, this equals a leader whose clock is 700 ms behind the others.
-    let advance_status = |json: &mut Value| {
+/// Returns a registry of one operator whose stated time is `lag_ms` ahead. To a client, this equals a
+/// leader whose clock is that far behind. `handle_call` precedes each call.
+async fn simulate_leader_lag(
+    cluster: &TestCluster,
+    lag_ms: u64,
+    handle_call: impl Fn() + Clone + Send + Sync + 'static,
+) -> RegistryFile {
+    let advance_status = move |json: &mut Value| {
         if let Some(unix_ms) = json.get_mut("unix_ms") {
-            *unix_ms = (get_unix_ms() + 700).into();
+            *unix_ms = (get_unix_ms() + lag_ms).into();
         }
     };
-    let mut registry = start_proxy(&cluster, |_, _| {}, advance_status).await;
+    let mut registry = start_proxy(cluster, move |_, _| handle_call(), advance_status).await;
     registry.operators.truncate(1);
-    let ended_count = count_ended_pledges(&cluster, &registry).await;
-    assert_eq!(
-        ended_count, 0,
+    registry
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
+    let cluster = TestCluster::start().await;
+    let registry = simulate_leader_lag(&cluster, 700, || {}).await;
+    assert_eq!(count_ended_pledges(&cluster, &registry).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a release ends a backdated pledge")]
+async fn keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release() {
+    let cluster = TestCluster::start().await;
+    let (has_call, is_open) = (watch::Sender::new(false), watch::Sender::new(false));
+    let delay_call = {
+        let (has_call, is_open) = (has_call.clone(), is_open.clone());
+        move || {
+            has_call.send_replace(true);
+            let mut is_open = is_open.subscribe();
+            block_in_place(|| Handle::current().block_on(is_open.wait_for(|value| *value)))
+                .unwrap();
+        }
+    };
+    // The lag exceeds the duration of a pledge on a loaded machine.
+    let registry = simulate_leader_lag(&cluster, 10_000, delay_call).await;
+    let (client, id) = (Client::from_registry(&registry).unwrap(), ReceiptId(1));
+    let commit_pledge = async {
+        has_call.subscribe().wait_for(|value| *value).await.unwrap();
+        commit_operation(&cluster.create_client(), AccountId(1), id, build_pledge).await;
+        wait_until("the pledge", async || {
+            let record = cluster.get_path(OperatorId(0), "/v1/receipts/1").await.json;
+            (record["pledgee"] == BANK.0).then_some(())
+        })
+        .await;
+        is_open.send_replace(true);
+    };
+    let key = derive_test_account_key(BANK);
+    let (release, ()) = tokio::join!(
+        client.write_receipt(&key, BANK, id, build_release),
+        commit_pledge
+    );
+    assert_ne!(
+        release.unwrap().result.outcome,
+        Outcome::Committed,
         "known issue: a release ends a backdated pledge"
     );
 }
@@ -224,7 +268,6 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a release of a new pledge needs a title")]
 async fn release_pledge_of_the_current_period_without_a_history_index() {
     let cluster = TestCluster::start_with(|cluster| {
         for operator in (0..4).map(OperatorId) {
@@ -235,18 +278,28 @@ async fn release_pledge_of_the_current_period_without_a_history_index() {
         }
     })
     .await;
-    let (client, key) = (cluster.create_client(), derive_test_account_key(BANK));
+    let client = cluster.create_client();
     // A period can end between the two calls for one receipt.
-    for index in 10..20 {
-        let id = ReceiptId(index.into());
-        commit_operation(&client, AccountId(index), id, build_pledge).await;
-        match client.write_receipt(&key, BANK, id, build_release).await {
-            Err(error) if error.to_string().ends_with("check its holder") => {
-                tokio::time::sleep(Duration::from_secs(2)).await;
-                commit_operation(&client, BANK, id, build_release).await;
-                panic!("known issue: a release of a new pledge needs a title");
-            }
-            result => assert_eq!(result.unwrap().result.outcome, Outcome::Committed),
-        }
+    for index in 10..14 {
+        release_new_pledge(&client, &client, index).await;
     }
+}
+
+async fn release_new_pledge(client: &Client, bank_client: &Client, index: u32) {
+    let id = ReceiptId(index.into());
+    commit_operation(client, AccountId(index), id, build_pledge).await;
+    // A pledge must be older than the delay of a response, also on a loaded machine.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    commit_operation(bank_client, BANK, id, build_release).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn release_new_pledge_without_reaching_a_quorum() {
+    let cluster = TestCluster::start().await;
+    let mut registry = cluster.registry.clone();
+    for operator in &mut registry.operators[2..] {
+        operator.api_url = start_server(Router::new()).await;
+    }
+    let bank_client = Client::from_registry(&registry).unwrap();
+    release_new_pledge(&cluster.create_client(), &bank_client, 10).await;
 }

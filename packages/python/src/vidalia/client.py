@@ -44,6 +44,7 @@ from vidalia.json_text import get_field
 from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
+from vidalia.pledges import PledgeCall, PledgeReader
 from vidalia.portfolio import check_collateral
 from vidalia.registry import parse_registry
 from vidalia.roster import Roster
@@ -58,7 +59,7 @@ from vidalia.submission import OutageDetector, PageResult, Submission
 from vidalia.title import Title
 from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
-from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader, fetch_earlier_version
+from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
@@ -102,6 +103,9 @@ class Client:
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
         self._roster = Roster(self._pool, self.registry.operator_ids)
+        self._pledges = PledgeReader(
+            self._pool, self.verifier, self._clock, self._documents, self._roster
+        )
         self._finder = RequestFinder(self._pool, self._roster, self.verifier)
         self._registry_id = self.registry.registry_id
         self._record_request = record_request
@@ -396,22 +400,22 @@ class Client:
         def submit_operation(operation: Operation) -> Acknowledgment:
             return self.submit_request(self.sign_operations(key, [operation]))
 
-        started_at_ms, max_lead_ms = get_monotonic_ms(), MAX_CLOCK_LEAD_MS
+        started_at_ms = get_monotonic_ms()
         version = self._versions.fetch_version(U64_CODEC.parse_value(receipt, "receipt"))
         operation = build_operation(VersionedReceipt(receipt, version))
+        find_version = partial(self._find_unchanged_version, receipt, started_at_ms)
         if isinstance(operation, Release | Enforce):
-            earlier = fetch_earlier_version(self._pool, self.verifier, receipt, started_at_ms)
-            if earlier != version:
-                operation = build_operation(VersionedReceipt(receipt, earlier))
-            max_lead_ms = 0
+            call = PledgeCall(receipt, key.account, started_at_ms, version)
+            versions = self._pledges.fetch_range(call)
+            if versions.version != version:
+                operation = build_operation(VersionedReceipt(receipt, versions.version))
+            find_version = partial(self._pledges.find_unchanged_version, call, versions)
         try:
             return submit_operation(operation)
         except RejectedError as error:
             if error.acknowledgment.result.outcome != "version_conflict":
                 raise
-            proved = self._find_unchanged_version(
-                receipt, started_at_ms, error.acknowledgment, max_lead_ms
-            )
+            proved = find_version(error.acknowledgment)
             if proved is None:
                 raise
         return submit_operation(build_operation(VersionedReceipt(receipt, proved)))
@@ -461,12 +465,12 @@ class Client:
         return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
 
     def _find_unchanged_version(
-        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment, max_lead_ms: int
+        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
     ) -> int | None:
         """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
         # Unlike the operators' time, this one includes a constant lead of the leader's clock.
         leader_ms = conflict.block.record.timestamp_ms - (get_monotonic_ms() - monotonic_ms)
-        try:
+        with suppress(RefusedError, UnavailableError):
             unix_ms = max(self._clock.fetch_operator_time(monotonic_ms), leader_ms)
             period = get_period(conflict.block.record.timestamp_ms)
             version = self.fetch_proof(receipt, period=period).receipt.version
@@ -474,16 +478,9 @@ class Client:
                 earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
                 if earlier.receipt.version == version:
                     return version
-            times_ms = self._documents.fetch_change_times(
-                receipt, period, needs_previous=max_lead_ms > 0
-            )
-            if is_unchanged_since(times_ms, unix_ms, max_lead_ms):
+            times_ms = self._documents.fetch_change_times(receipt, period, needs_previous=True)
+            if is_unchanged_since(times_ms, unix_ms, MAX_CLOCK_LEAD_MS):
                 return version
-        except (RefusedError, UnavailableError) as error:
-            # A release first names an earlier version on purpose, so its conflict shows no change.
-            if max_lead_ms == 0:
-                message = "nothing changed: the pledge may be newer than the call; check its holder"
-                raise UnavailableError(message) from error
         return None
 
     def _build_results(

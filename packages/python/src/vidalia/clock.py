@@ -20,6 +20,8 @@ _MAX_SPREAD_MS = 1_000
 """Largest difference between the offsets of operators that agree."""
 _OFFSET_LIFETIME_MS = 10_000
 """Time after which an offset must be confirmed again."""
+_SAMPLE_LIFETIME_MS = 60_000
+"""Time for which an operator's reported time is extrapolated with the monotonic clock."""
 _STATUS_PATH = "/v1/status"
 _STATUS_TIMEOUT_S = 3
 
@@ -41,6 +43,8 @@ class DeviceClock:
         """The device's time minus its monotonic time, at the last measurement."""
         self._measurement_lock = Lock()
         self._measurement_count = 0
+        self._samples: dict[str, tuple[int, int]] = {}
+        """Each operator's least delayed report: its lead over the monotonic time, and an expiry."""
 
     def record_operator_time(self, operator_ms: int) -> None:
         """One operator can confirm a measured offset or cause a measurement, but not set it."""
@@ -60,20 +64,26 @@ class DeviceClock:
                     self._measurement_count += 1
         return self.offset_ms
 
-    def fetch_operator_time(self, monotonic_ms: int) -> int:
+    def fetch_operator_time(self, monotonic_ms: int, timeout_s: float | None = None) -> int:
         """Returns a Unix time that an honest operator's clock had reached at `monotonic_ms`."""
         samples: dict[str, int] = {}
 
         def accept_response(status: object, api_url: str) -> int:
-            unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
+            unix_ms = self._record_status(status, api_url)
             samples[api_url] = unix_ms - (get_monotonic_ms() - monotonic_ms)
             if len(samples) < self._pool.quorum:
                 raise UnconfirmedError("the time is unconfirmed")
             return sorted(samples.values())[-self._pool.agreement_count]
 
         return self._pool.run_exchange(
-            Exchange(_STATUS_PATH, accept_response, needs_agreement=True)
+            Exchange(_STATUS_PATH, accept_response, needs_agreement=True, timeout_s=timeout_s)
         )
+
+    def get_reached_time_ms(self, monotonic_ms: int) -> int:
+        """Like `fetch_operator_time`, from the recent reports. Returns 0 if there are too few."""
+        samples, count = self._samples.copy().values(), self._pool.agreement_count
+        leads_ms = sorted(lead_ms for lead_ms, expiry_ms in samples if monotonic_ms < expiry_ms)
+        return monotonic_ms + leads_ms[-count] if len(leads_ms) >= count else 0
 
     def _update_offset(self) -> None:
         # After a failure the last offset holds, or else each signature would wait for another.
@@ -83,14 +93,19 @@ class DeviceClock:
         self._confirmed_at_ms = self.get_time_ms()
         self._origin_ms = self._confirmed_at_ms - get_monotonic_ms()
 
-    def _take_sample(self, status: object) -> int:
-        return U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms") - self.get_time_ms()
+    def _record_status(self, status: object, api_url: str) -> int:
+        """Returns the time in `status`."""
+        unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
+        now_ms, (lead_ms, expiry_ms) = get_monotonic_ms(), self._samples.get(api_url, (0, 0))
+        if expiry_ms <= now_ms or lead_ms <= unix_ms - now_ms:
+            self._samples[api_url] = unix_ms - now_ms, now_ms + _SAMPLE_LIFETIME_MS
+        return unix_ms
 
     def _fetch_agreed_offset(self) -> int:
         samples: dict[str, int] = {}
 
         def accept_response(status: object, api_url: str) -> int:
-            samples[api_url] = self._take_sample(status)
+            samples[api_url] = self._record_status(status, api_url) - self.get_time_ms()
             for largest in samples.values():
                 count = sum(0 <= largest - other <= _MAX_SPREAD_MS for other in samples.values())
                 if count >= self._pool.agreement_count:

@@ -109,6 +109,12 @@ class DocumentReader:
             requests = earlier.requests + requests
         return [entry.request.block.timestamp_ms for entry in requests]
 
+    def fetch_height(self, period: int) -> int:
+        """Returns the proved height at `period`. Account 0 exists before any receipt."""
+        verify_proof = partial(self._verifier.verify_account_proof, account=0)
+        proof = self._reader.read_proof(ProofRoute("/v1/accounts/0/proof"), verify_proof, period)
+        return proof.state.height
+
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})
         first = self._fetch_batch_page(ids[:_MAX_PAGE_RECEIPTS], period)

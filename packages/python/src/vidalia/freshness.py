@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import U64_CODEC, require_object
-from vidalia.errors import UnavailableError
+from vidalia.errors import UnavailableError, VerifyError
 from vidalia.expectation import (
     MAX_CHECKPOINT_AGE_MS,
     MAX_CLOCK_SKEW_MS,
@@ -83,8 +83,20 @@ class FreshReader:
             return self._read_exact(
                 ProofRoute(path, traffic="checkpoint"), path, verify_document, period
             )
+        was_slow = self._clock.offset_ms > 0
+        try:
+            value = self._read_latest_checkpoint(verify_document)
+            if was_slow or self._clock.offset_ms <= 0:
+                return value
+        except VerifyError as error:
+            if error.code != "stale_checkpoint":
+                raise
+        # The answer has shown that the clock is slow, so the required period was too early.
+        return self._read_latest_checkpoint(verify_document)
+
+    def _read_latest_checkpoint(self, verify_document: Callable[..., T]) -> T:
         on_time_period = get_period(self._get_later_time_ms()) - _MAX_LATEST_AGE_PERIODS
-        min_period = max(on_time_period, self._known_period)
+        min_period = max(on_time_period, self._check_known_period())
         return self._read_live(
             _LATEST_CHECKPOINT, _LATEST_CHECKPOINT.path, verify_document, min_period
         )
@@ -110,7 +122,7 @@ class FreshReader:
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
-        min_period = max(min_period, get_period(timestamp_ms), self._known_period)
+        min_period = max(min_period, get_period(timestamp_ms), self._check_known_period())
         path = f"{route.path}?min_period={min_period}&wait_ms={WAIT_MS}{route.query}"
 
         def build_path() -> str:
@@ -125,6 +137,18 @@ class FreshReader:
             lead_ms,
             time.monotonic() - started_at,
         )
+
+    def _check_known_period(self) -> int:
+        """Returns the newest known period, unless the registry has since reset its time."""
+
+        def is_future(offset_ms: int) -> bool:
+            now_ms = self._clock.get_time_ms() + max(offset_ms, 0)
+            return -get_age_ms(self._known_period, now_ms) > MAX_CHECKPOINT_AGE_MS
+
+        if is_future(0) and is_future(self._clock.check_offset()):
+            with self._known_period_lock:
+                self._known_period = 0
+        return self._known_period
 
     def _get_later_time_ms(self) -> int:
         """Returns the device's time, or the operators' if it is known to be later."""

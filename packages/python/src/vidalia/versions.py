@@ -1,36 +1,42 @@
 """The versions of receipts, as one operator states them or as they were before a call."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from vidalia.batcher import Batcher
 from vidalia.codec import U32_CODEC, parse_struct, raise_malformed, require_object
 from vidalia.errors import RefusedError, UnavailableError
 from vidalia.expectation import get_period
-from vidalia.failover.driver import Exchange, OperatorPool, get_monotonic_ms
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
 from vidalia.formats import Checkpoint, Receipt
 from vidalia.freshness import MAX_CLOCK_LEAD_MS, MAX_LIVE_READ_S
+from vidalia.history_formats import BatchProof
 from vidalia.json_text import get_field, parse_bulk_json
+from vidalia.portfolio import list_receipts
 from vidalia.verifier import Verifier
 
 MAX_PAGE_RECEIPTS = 1_000
-_UNPLEDGED_VERSION = 2**32 - 1
-"""No pledge gives a receipt this version, so the ledger rejects a release that names it."""
+_QUORUM_READ_TIMEOUT_S = 3
 
 
-def fetch_earlier_version(
-    pool: OperatorPool, verifier: Verifier, receipt: int, monotonic_ms: int
-) -> int:
-    """Returns the proved version of some seconds before `monotonic_ms`, or `_UNPLEDGED_VERSION`."""
+def index_receipts(proof: BatchProof) -> dict[int, Receipt]:
+    return {receipt.id: receipt for receipt in list_receipts(proof)}
+
+
+def fetch_earlier_records(
+    pool: OperatorPool, verifier: Verifier, receipts: Sequence[int], monotonic_ms: int
+) -> dict[int, Receipt]:
+    """Returns one page of proved records of some seconds before `monotonic_ms`, or none."""
 
     def accept_checkpoint(response: object, _: str) -> int:
         stated = parse_struct(Checkpoint, require_object(response), "checkpoint").period
         return verifier.verify_checkpoint(require_object(response), period=stated).period
 
-    def accept_proof(response: object, _: str) -> int:
+    def accept_proof(response: object, _: str) -> dict[int, Receipt]:
         document = require_object(response)
-        proof = verifier.verify_receipt_proof(document, receipt=receipt, period=period)
-        return proof.receipt.version
+        return index_receipts(verifier.verify_batch_proof(document, receipts=ids, period=period))
 
+    ids = sorted(set(receipts))
     timeout_s = min(pool.timeout_s, MAX_LIVE_READ_S)
     try:
         path = "/v1/checkpoints/latest"
@@ -38,12 +44,57 @@ def fetch_earlier_version(
             Exchange(path, accept_checkpoint, traffic="checkpoint", timeout_s=timeout_s)
         )
         period = latest - get_period(get_monotonic_ms() - monotonic_ms + MAX_CLOCK_LEAD_MS) - 1
-        path = f"/v1/receipts/{receipt}/proof?period={period}"
         return pool.run_exchange(
-            Exchange(path, accept_proof, traffic="proof", period=period, timeout_s=timeout_s)
+            Exchange(
+                f"/v1/proofs/batch?period={period}",
+                accept_proof,
+                lambda _: {"receipts": ids},
+                traffic="proof",
+                period=period,
+                # A whole page may need longer, and its failure costs a request for each receipt.
+                timeout_s=pool.timeout_s if len(ids) > 1 else timeout_s,
+            )
         )
     except (RefusedError, UnavailableError):
-        return _UNPLEDGED_VERSION
+        return {}
+
+
+def fetch_max_versions(pool: OperatorPool, ids: Sequence[int]) -> dict[int, int]:
+    """Returns the highest versions that a quorum states, or none.
+
+    They include every acknowledged request.
+    """
+    max_versions, api_urls = dict.fromkeys(ids, 0), set[str]()
+
+    def accept_response(response: object, api_url: str) -> dict[int, int]:
+        for receipt, version in zip(ids, _parse_versions(response, len(ids)), strict=True):
+            max_versions[receipt] = max(max_versions[receipt], version or 0)
+        api_urls.add(api_url)
+        if len(api_urls) < pool.quorum:
+            raise UnconfirmedError("the versions are unconfirmed")
+        return max_versions
+
+    exchange = Exchange(
+        "/v1/receipts",
+        accept_response,
+        lambda _: {"receipts": ids},
+        needs_agreement=True,
+        timeout_s=min(pool.timeout_s, _QUORUM_READ_TIMEOUT_S),
+        parse_body=parse_bulk_json,
+    )
+    with suppress(RefusedError, UnavailableError):
+        return pool.run_exchange(exchange) if ids else {}
+    return {}
+
+
+def _parse_versions(response: object, count: int) -> list[int | None]:
+    records = get_field(response, "receipts")
+    if not isinstance(records, list) or len(records) != count:
+        raise_malformed("receipts", f"{count} records")
+    return [
+        None if record is None else U32_CODEC.parse_value(get_field(record, "version"), "version")
+        for record in records
+    ]
 
 
 class VersionReader:
@@ -66,22 +117,10 @@ class VersionReader:
 
     def fetch_page(self, ids: Sequence[int], deadline_ms: int | None = None) -> list[int | None]:
         """Returns None for an unknown receipt."""
-
-        def accept_response(response: object, _: str) -> list[int | None]:
-            records = get_field(response, "receipts")
-            if not isinstance(records, list) or len(records) != len(ids):
-                raise_malformed("receipts", f"{len(ids)} records")
-            return [
-                None
-                if record is None
-                else U32_CODEC.parse_value(get_field(record, "version"), "version")
-                for record in records
-            ]
-
         return self._pool.run_exchange(
             Exchange(
                 "/v1/receipts",
-                accept_response,
+                lambda response, _: _parse_versions(response, len(ids)),
                 lambda _: {"receipts": ids},
                 parse_body=parse_bulk_json,
                 deadline_ms=deadline_ms,

@@ -8,7 +8,7 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name, print_diagnostic},
 };
-use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup, escape_server_text};
+use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
 use vidalia_types::{
     AccountId, Height, Outcome, ReceiptId, RequestId,
     api::ErrorCode,
@@ -196,19 +196,18 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
     let Some(path) = &arguments.output else {
         return Ok(report_lookup(arguments.id, find_request.await?, output));
     };
-    let refusal = match client
+    let error = match client
         .fetch_request_proof(&arguments.id, ProofTarget::Current)
         .await
     {
-        Err(ReadError::Refused(refusal)) => refusal,
-        result => {
-            let proof = result?;
+        Err(error) => error,
+        Ok(proof) => {
             save_request_proof(path, proof.clone())?;
             build_request_report(&proof.request).print_after_write(Some(path), output);
             return Ok(get_exit_status(proof.request.result.outcome));
         }
     };
-    // The refusal of a proof says nothing about the outcome.
+    // A missing proof says nothing about the outcome.
     let lookup = find_request.await?;
     let has_executed = matches!(
         lookup,
@@ -219,10 +218,10 @@ pub async fn show_request(arguments: RequestArguments, output: Output) -> Comman
         return Ok(status);
     }
     print_diagnostic(format_args!(
-        "error: the request executed, but its proof was not saved: {}{}",
-        escape_server_text(&refusal),
-        match refusal.code {
-            ErrorCode::NotFound => "; run the command again",
+        "error: the request executed, but its proof was not saved: {error}{}",
+        match &error {
+            ReadError::Refused(refusal) if refusal.code == ErrorCode::NotFound =>
+                "; run the command again",
             _ => "",
         }
     ));

@@ -1,0 +1,238 @@
+//! The version of the pledge that existed when a release or an enforcement began
+//! (`docs/protocol/clients.md`).
+
+use std::collections::BTreeSet;
+
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
+use vidalia_types::{
+    Acknowledgment, Period, Receipt, ReceiptId, ReceiptProof,
+    api::{ReceiptsRequest, ReceiptsResponse},
+    encode, get_quorum,
+    limits::{MAX_CLOCK_LEAD_MS, PERIOD_MS},
+    queries::{ChangeFilter, PageQuery, get_first_cursor},
+};
+
+use crate::{
+    Client, ProofTarget, ReadError,
+    account_feed::PAGE_LENGTH,
+    clock::MEASUREMENT_TIMEOUT,
+    failover::driver::Verdict,
+    freshness::MAX_LIVE_READ_DURATION,
+    read_exchange::Read,
+    signing::compute_start_time,
+    transport::{Call, parse_binary},
+};
+
+/// No pledge gives a receipt this version, so the ledger rejects a release or enforcement that names it.
+const UNPLEDGED_VERSION: u32 = u32::MAX;
+
+#[derive(Clone, Copy)]
+pub(crate) struct VersionRange {
+    /// The version of the first request.
+    pub version: u32,
+    /// Every later version is newer than the call.
+    max_version: Option<u32>,
+}
+
+pub(crate) fn build_undated_error() -> ReadError {
+    let last_error =
+        "nothing changed: the pledge may be newer than the call; check its holder".to_owned();
+    ReadError::Unavailable { last_error }
+}
+
+impl Client {
+    /// Returns the versions for a call at `started_at`, to which one operator has stated `stated_version`.
+    pub(crate) async fn fetch_version_range(
+        &self,
+        id: ReceiptId,
+        stated_version: u32,
+        started_at: Instant,
+    ) -> VersionRange {
+        let earlier = self.fetch_earlier_records(&[id], started_at).await.pop();
+        let max_version = match earlier {
+            Some(record) if record.version == stated_version && record.pledgee.is_some() => {
+                Some(stated_version)
+            }
+            _ => self.fetch_max_versions(&[id]).await.pop(),
+        };
+        VersionRange {
+            version: earlier.map_or(UNPLEDGED_VERSION, |record| record.version),
+            max_version,
+        }
+    }
+
+    /// Returns the version to sign after `conflict`, or `None` if the receipt has changed since `started_at`.
+    pub(crate) async fn find_unchanged_pledge(
+        &self,
+        id: ReceiptId,
+        started_at: Instant,
+        conflict: &Acknowledgment,
+        range: VersionRange,
+    ) -> Result<Option<u32>, ReadError> {
+        if range.max_version == Some(range.version) {
+            return Ok(None);
+        }
+        let elapsed_ms = started_at.elapsed().as_millis() as u64;
+        let (has_quorum, current) = tokio::join!(
+            self.measure_operator_clocks(),
+            self.fetch_proof(id, ProofTarget::from_acknowledgment(conflict)),
+        );
+        let current = current?;
+        let version = current.receipt.version;
+        if range.max_version.is_some_and(|maximum| version > maximum) {
+            return Ok(None);
+        }
+        let conflict_ms = conflict.block.record.timestamp_ms;
+        let started_at_ms =
+            compute_start_time(self.get_reached_ms(started_at), conflict_ms, elapsed_ms);
+        match self.is_pledged_since(&current, started_at_ms).await? {
+            false if !has_quorum => Err(build_undated_error()),
+            is_unchanged => Ok(is_unchanged.then_some(version)),
+        }
+    }
+
+    /// Returns the version to sign for each of the verified `proofs` in one request that ends their
+    /// pledges. Unless all provably existed at `started_at`, the ledger rejects that request.
+    /// `max_versions` is what [`Client::fetch_max_versions`] returned just after `started_at`.
+    pub async fn select_pledge_versions(
+        &self,
+        proofs: &[&ReceiptProof],
+        max_versions: &[u32],
+        started_at: Instant,
+    ) -> Result<Vec<u32>, ReadError> {
+        let ids = Vec::from_iter(proofs.iter().map(|proof| proof.receipt.id));
+        let earlier = self.fetch_earlier_records(&ids, started_at).await;
+        let mut versions = Vec::from_iter(earlier.iter().map(|record| record.version));
+        versions.resize(ids.len(), UNPLEDGED_VERSION);
+        let measurement = OnceCell::new();
+        for (index, proof) in proofs.iter().enumerate() {
+            let version = proof.receipt.version;
+            if versions[index] == version {
+                continue;
+            }
+            if max_versions
+                .get(index)
+                .is_some_and(|maximum| version > *maximum)
+            {
+                break;
+            }
+            let has_quorum = *measurement
+                .get_or_init(|| self.measure_operator_clocks())
+                .await;
+            match self
+                .is_pledged_since(proof, self.get_reached_ms(started_at))
+                .await?
+            {
+                true => versions[index] = version,
+                false if has_quorum => break,
+                false => return Err(build_undated_error()),
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Returns the highest version that a quorum states for each of `ids`, or else none. It includes
+    /// every acknowledged request, and a faulty operator can only raise it.
+    pub async fn fetch_max_versions(&self, ids: &[ReceiptId]) -> Vec<u32> {
+        let (mut versions, mut operators) = (vec![0; ids.len()], BTreeSet::new());
+        if ids.is_empty() {
+            return versions;
+        }
+        let body = encode(&ReceiptsRequest {
+            receipts: ids.to_vec(),
+        });
+        let read = Read::new(Call::build_post("/v1/receipts".to_owned(), body)).with_agreement();
+        let read = self.run_read(read, |operator, body| {
+            let ReceiptsResponse { receipts } = parse_binary(body).map_err(Verdict::Invalid)?;
+            for (version, record) in versions.iter_mut().zip(receipts) {
+                *version = record.map_or(0, |record| record.version).max(*version);
+            }
+            operators.insert(operator);
+            (operators.len() >= get_quorum(self.get_operator_count()))
+                .then(|| versions.clone())
+                .ok_or(Verdict::Unconfirmed(
+                    "the versions are unconfirmed".to_owned(),
+                ))
+        });
+        match timeout(MEASUREMENT_TIMEOUT, read).await {
+            Ok(Ok(versions)) => versions,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the records that the receipts `ids` provably had some seconds before `started_at`, or
+    /// else none. It needs no wall clock and only one operator.
+    async fn fetch_earlier_records(&self, ids: &[ReceiptId], started_at: Instant) -> Vec<Receipt> {
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        let client = self.without_mirrors();
+        let fetch_proofs = async {
+            let latest = client
+                .fetch_newest_checkpoint(ProofTarget::NotBefore(Period(0)))
+                .await?;
+            let age_ms = started_at.elapsed().as_millis() as u64 + MAX_CLOCK_LEAD_MS;
+            let period = Period(latest.period.0.saturating_sub(age_ms.div_ceil(PERIOD_MS)));
+            client.fetch_proofs(ids, ProofTarget::Period(period)).await
+        };
+        match timeout(MAX_LIVE_READ_DURATION, fetch_proofs).await {
+            Ok(Ok(proofs)) => proofs.iter().map(|proof| proof.receipt).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Updates the reports behind `get_reached_ms`, and returns whether a quorum has answered.
+    async fn measure_operator_clocks(&self) -> bool {
+        let measurement = self.fetch_operator_time(Instant::now(), 0);
+        matches!(
+            timeout(MAX_LIVE_READ_DURATION, measurement).await,
+            Ok(Ok(_))
+        )
+    }
+
+    /// Returns a time that an honest operator's clock had reached at `instant`, or 0.
+    fn get_reached_ms(&self, instant: Instant) -> u64 {
+        self.shared
+            .time_reports
+            .get_reached_ms(instant, self.get_agreement_count())
+    }
+
+    /// Returns whether the pledge of `current` existed at block time `started_at_ms`.
+    async fn is_pledged_since(
+        &self,
+        current: &ReceiptProof,
+        started_at_ms: u64,
+    ) -> Result<bool, ReadError> {
+        let Receipt { id, pledgee, .. } = current.receipt;
+        match self.is_unchanged_since(current, started_at_ms, 0).await {
+            // Unlike a title, the feed needs no index, but it needs a quorum.
+            Err(_) if pledgee.is_some() => {}
+            result => return result,
+        }
+        let period = Period(Period::from_timestamp(started_at_ms).0.saturating_sub(1));
+        let height = self.fetch_height(ProofTarget::Period(period)).await?;
+        let mut cursor = get_first_cursor(height.get_next());
+        loop {
+            let query = PageQuery {
+                cursor: Some(cursor),
+                limit: Some(PAGE_LENGTH),
+            };
+            let filter = ChangeFilter {
+                account: pledgee,
+                ..ChangeFilter::default()
+            };
+            let page = self
+                .fetch_changes(query, filter, current.state.height)
+                .await?;
+            let has_later_change = (page.changes.iter())
+                .any(|change| change.receipt == Some(id) && change.timestamp_ms > started_at_ms);
+            if has_later_change || !page.has_more {
+                return Ok(!has_later_change);
+            }
+            cursor = page.next_cursor;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+/**
+ * The version of the pledge that existed when a release or an enforcement began; see
+ * `docs/protocol/clients.md`. Concurrent calls share every read.
+ */
+
+import { Batcher } from "./batcher.js";
+import { getFirstCursor } from "./changes.js";
+import type { DeviceClock } from "./clock.js";
+import { type DocumentReader, MAX_PAGE_RECEIPTS } from "./document-reader.js";
+import { UnavailableError, ignoreFailedRead } from "./errors.js";
+import { getPeriod } from "./expectation.js";
+import { type OperatorPool, getMonotonicMs } from "./failover/driver.js";
+import { fetchChangePage } from "./feed.js";
+import type { Acknowledgment, Receipt } from "./formats.js";
+import { MAX_LIVE_READ_MS } from "./freshness.js";
+import type { BatchProof } from "./history-formats.js";
+import type { Roster } from "./roster.js";
+import type { Verifier } from "./verifier.js";
+import { fetchEarlierRecords, fetchMaxVersions, indexReceipts } from "./versions.js";
+
+/** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
+const UNPLEDGED_VERSION = 2 ** 32 - 1;
+const UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder";
+
+export interface PledgeCall {
+  readonly id: bigint;
+  readonly account: number;
+  /** A time of `getMonotonicMs`. */
+  readonly startedAtMs: number;
+  readonly statedVersion: number;
+}
+
+export interface VersionRange {
+  /** The version of the first request. */
+  readonly version: number;
+  /** Every later version is newer than the call. */
+  readonly maxVersion: number;
+}
+
+interface Conflict extends PledgeCall, VersionRange {
+  readonly period: bigint;
+  /** The start of the call by the leader's clock, or earlier. */
+  readonly leaderMs: number;
+}
+
+function findMinimum(values: readonly number[]): number {
+  return values.reduce((left, right) => Math.min(left, right));
+}
+
+export class PledgeReader {
+  readonly #calls: Batcher<PledgeCall, VersionRange>;
+  readonly #conflicts: Batcher<Conflict, number | "changed" | "undated">;
+
+  constructor(
+    private readonly pool: OperatorPool,
+    private readonly verifier: Verifier,
+    private readonly clock: DeviceClock,
+    private readonly documents: DocumentReader,
+    private readonly roster: Roster,
+  ) {
+    this.#calls = new Batcher(
+      (calls) => calls.slice(0, MAX_PAGE_RECEIPTS),
+      (calls) => this.#fetchRanges(calls),
+      pool.timeoutMs,
+    );
+    this.#conflicts = new Batcher(
+      (conflicts) => [...conflicts],
+      (conflicts) => this.#resolveConflicts(conflicts),
+      pool.timeoutMs + MAX_LIVE_READ_MS,
+    );
+  }
+
+  async fetchRange(call: PledgeCall): Promise<VersionRange> {
+    const range = await this.#calls.runItem(call).catch(ignoreFailedRead);
+    return range ?? { version: UNPLEDGED_VERSION, maxVersion: Infinity };
+  }
+
+  /** Returns the version to sign after `conflict`, or `undefined` if the receipt has changed. */
+  async findUnchangedVersion(
+    call: PledgeCall & VersionRange,
+    conflict: Acknowledgment,
+  ): Promise<number | undefined> {
+    if (call.version === call.maxVersion) return undefined;
+    const { timestamp_ms } = conflict.block.record;
+    const leaderMs = Number(timestamp_ms) - (getMonotonicMs() - call.startedAtMs);
+    const result = await this.#conflicts
+      .runItem({ ...call, period: getPeriod(timestamp_ms), leaderMs })
+      .catch(ignoreFailedRead);
+    // The first request named an earlier version, so its conflict proves no change.
+    if (result === undefined || result === "undated") throw new UnavailableError(UNDATED_MESSAGE);
+    return result === "changed" ? undefined : result;
+  }
+
+  async #fetchRanges(calls: PledgeCall[]): Promise<VersionRange[]> {
+    const startedAtMs = findMinimum(calls.map((call) => call.startedAtMs));
+    const ids = calls.map(({ id }) => id);
+    const earlier = await fetchEarlierRecords(this.pool, this.verifier, ids, startedAtMs).catch(
+      ignoreFailedRead,
+    );
+    const isOldPledge = ({ id, statedVersion }: PledgeCall) => {
+      const record = earlier?.get(id);
+      return record?.version === statedVersion && record.pledgee !== null;
+    };
+    const otherIds = calls.filter((call) => !isOldPledge(call)).map(({ id }) => id);
+    const maxVersions = await fetchMaxVersions(this.pool, otherIds).catch(ignoreFailedRead);
+    return calls.map((call) => ({
+      version: earlier?.get(call.id)?.version ?? UNPLEDGED_VERSION,
+      maxVersion: isOldPledge(call) ? call.statedVersion : (maxVersions?.get(call.id) ?? Infinity),
+    }));
+  }
+
+  async #resolveConflicts(conflicts: Conflict[]): Promise<(number | "changed" | "undated")[]> {
+    const { clock, documents } = this;
+    const ids = conflicts.map(({ id }) => id);
+    const { period } = conflicts.reduce((left, right) =>
+      left.period > right.period ? left : right,
+    );
+    const [operatorMs, current] = await Promise.all([
+      clock
+        .fetchOperatorTime(0, Math.min(this.pool.timeoutMs, MAX_LIVE_READ_MS))
+        .catch(ignoreFailedRead),
+      documents.fetchBatchProof(ids, { period }),
+    ]);
+    const getStartMs = ({ startedAtMs, leaderMs }: Conflict) =>
+      Math.max(clock.getReachedTimeMs(startedAtMs), leaderMs);
+    const startTimesMs = conflicts.map(getStartMs);
+    const timesMs = await this.#fetchPledgeTimes(
+      conflicts,
+      getPeriod(findMinimum(startTimesMs)) - 1n,
+      current,
+    );
+    const records = indexReceipts(current);
+    return conflicts.map(({ id, account, maxVersion }, index) => {
+      const { version, pledgee } = records.get(id) as Receipt;
+      if (version > maxVersion || pledgee !== account) return "changed";
+      if ((timesMs.get(id) ?? 0n) <= (startTimesMs[index] as number)) return version;
+      return operatorMs === undefined ? "undated" : "changed";
+    });
+  }
+
+  /** Returns the block time of each pledge in `current` that may be later than `period`. */
+  async #fetchPledgeTimes(
+    conflicts: Conflict[],
+    period: bigint,
+    current: BatchProof,
+  ): Promise<Map<bigint, bigint>> {
+    const [{ documents }, timesMs] = [this, new Map<bigint, bigint>()];
+    if (conflicts.length === 1) {
+      const [{ id }] = conflicts as [Conflict];
+      const getVersion = (proof: BatchProof) => indexReceipts(proof).get(id)?.version;
+      const earlier = await documents.fetchBatchProof([id], { period }).catch(ignoreFailedRead);
+      if (earlier && getVersion(earlier) === getVersion(current)) return timesMs;
+      const title = documents.fetchChangeTimes(id, current.checkpoint.period, false);
+      const timeMs = (await title.catch(ignoreFailedRead))?.at(-1);
+      if (timeMs !== undefined) return timesMs.set(id, timeMs);
+    }
+    // Unlike a title, the feed needs no index and dates many pledges, but it needs a quorum.
+    const height = await documents.fetchHeight(period);
+    for (const account of new Set(conflicts.map((conflict) => conflict.account)))
+      for (let [cursor, hasMore] = [getFirstCursor(height + 1n), true]; hasMore;) {
+        const page = await fetchChangePage(
+          this.pool,
+          this.roster,
+          { cursor, account },
+          current.state.height,
+        );
+        for (const { receipt, pledgee, timestamp_ms } of page.changes)
+          if (
+            receipt !== undefined &&
+            pledgee === account &&
+            timestamp_ms > (timesMs.get(receipt) ?? 0n)
+          )
+            timesMs.set(receipt, timestamp_ms);
+        [cursor, hasMore] = [page.next_cursor, page.has_more];
+      }
+    return timesMs;
+  }
+}

@@ -1,0 +1,184 @@
+"""The version of the pledge that existed when a release or an enforcement began.
+
+Concurrent calls share every read; see `docs/protocol/clients.md`.
+"""
+
+import math
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Literal
+
+from vidalia.batcher import Batcher
+from vidalia.changes import get_first_cursor
+from vidalia.clock import DeviceClock
+from vidalia.document_reader import DocumentReader
+from vidalia.errors import RefusedError, UnavailableError
+from vidalia.expectation import get_period
+from vidalia.failover.driver import OperatorPool, get_monotonic_ms
+from vidalia.feed import DEFAULT_PAGE_LENGTH, build_feed_path, fetch_change_page
+from vidalia.formats import Acknowledgment
+from vidalia.freshness import MAX_LIVE_READ_S
+from vidalia.history_formats import BatchProof
+from vidalia.roster import Roster
+from vidalia.verifier import Verifier
+from vidalia.versions import fetch_earlier_records, fetch_max_versions, index_receipts
+
+_MAX_PAGE_CALLS = 256
+"""Most receipts of one batch proof."""
+_UNPLEDGED_VERSION = 2**32 - 1
+"""No pledge gives a receipt this version, so the ledger rejects a release that names it."""
+_UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder"
+
+_Resolution = int | Literal["changed", "undated"]
+
+
+@dataclass(frozen=True)
+class PledgeCall:
+    id: int
+    account: int
+    started_at_ms: int
+    """A time of `get_monotonic_ms`."""
+    stated_version: int
+
+
+@dataclass(frozen=True)
+class VersionRange:
+    version: int = _UNPLEDGED_VERSION
+    """The version of the first request."""
+    max_version: float = math.inf
+    """Every later version is newer than the call."""
+
+
+@dataclass(frozen=True)
+class _Conflict:
+    call: PledgeCall
+    max_version: float
+    period: int
+    leader_ms: int
+    """The start of the call by the leader's clock, or earlier."""
+
+
+class PledgeReader:
+    def __init__(
+        self,
+        pool: OperatorPool,
+        verifier: Verifier,
+        clock: DeviceClock,
+        documents: DocumentReader,
+        roster: Roster,
+    ) -> None:
+        self._pool, self._verifier, self._clock = pool, verifier, clock
+        self._documents, self._roster = documents, roster
+        self._calls = Batcher[PledgeCall, VersionRange](
+            lambda calls: calls[:_MAX_PAGE_CALLS],
+            lambda calls, _: self._fetch_ranges(calls),
+            pool.timeout_s,
+        )
+        self._conflicts = Batcher[_Conflict, _Resolution](
+            list,
+            lambda conflicts, _: self._resolve_conflicts(conflicts),
+            pool.timeout_s + MAX_LIVE_READ_S,
+        )
+
+    def fetch_range(self, call: PledgeCall) -> VersionRange:
+        with suppress(UnavailableError):
+            return self._calls.run_item(call)
+        return VersionRange()
+
+    def find_unchanged_version(
+        self, call: PledgeCall, versions: VersionRange, conflict: Acknowledgment
+    ) -> int | None:
+        """Returns the version to sign after `conflict`, or None if the receipt has changed."""
+        if versions.version == versions.max_version:
+            return None
+        timestamp_ms = conflict.block.record.timestamp_ms
+        leader_ms = timestamp_ms - (get_monotonic_ms() - call.started_at_ms)
+        try:
+            result = self._conflicts.run_item(
+                _Conflict(call, versions.max_version, get_period(timestamp_ms), leader_ms)
+            )
+        except (RefusedError, UnavailableError) as error:
+            # The first request named an earlier version, so its conflict proves no change.
+            raise UnavailableError(_UNDATED_MESSAGE) from error
+        if result == "undated":
+            raise UnavailableError(_UNDATED_MESSAGE)
+        return None if result == "changed" else result
+
+    def _fetch_ranges(self, calls: list[PledgeCall]) -> list[VersionRange]:
+        ids, started_at_ms = [call.id for call in calls], min(call.started_at_ms for call in calls)
+        earlier = fetch_earlier_records(self._pool, self._verifier, ids, started_at_ms)
+
+        def is_old_pledge(call: PledgeCall) -> bool:
+            record = earlier.get(call.id)
+            return bool(
+                record and record.version == call.stated_version and record.pledgee is not None
+            )
+
+        other_ids = [call.id for call in calls if not is_old_pledge(call)]
+        max_versions = fetch_max_versions(self._pool, other_ids)
+        return [
+            VersionRange(
+                earlier[call.id].version if call.id in earlier else _UNPLEDGED_VERSION,
+                call.stated_version if is_old_pledge(call) else max_versions.get(call.id, math.inf),
+            )
+            for call in calls
+        ]
+
+    def _resolve_conflicts(self, conflicts: list[_Conflict]) -> list[_Resolution]:
+        calls, has_quorum = [conflict.call for conflict in conflicts], False
+        with suppress(RefusedError, UnavailableError):
+            self._clock.fetch_operator_time(0, min(self._pool.timeout_s, MAX_LIVE_READ_S))
+            has_quorum = True
+        period = max(conflict.period for conflict in conflicts)
+        current = self._documents.fetch_batch_proof([call.id for call in calls], period)
+        start_times_ms = [
+            max(self._clock.get_reached_time_ms(conflict.call.started_at_ms), conflict.leader_ms)
+            for conflict in conflicts
+        ]
+        times_ms = self._fetch_pledge_times(calls, get_period(min(start_times_ms)) - 1, current)
+        records = index_receipts(current)
+
+        def resolve_conflict(conflict: _Conflict, start_ms: int) -> _Resolution:
+            record = records[conflict.call.id]
+            if record.version > conflict.max_version or record.pledgee != conflict.call.account:
+                return "changed"
+            if times_ms.get(record.id, 0) <= start_ms:
+                return record.version
+            return "changed" if has_quorum else "undated"
+
+        return list(map(resolve_conflict, conflicts, start_times_ms))
+
+    def _fetch_pledge_times(
+        self, calls: list[PledgeCall], period: int, current: BatchProof
+    ) -> dict[int, int]:
+        """Returns the block time of each pledge in `current` that may be later than `period`."""
+        documents, times_ms = self._documents, dict[int, int]()
+        if len(calls) == 1:
+            receipt = calls[0].id
+            with suppress(RefusedError, UnavailableError):
+                if index_receipts(documents.fetch_batch_proof([receipt], period)) == index_receipts(
+                    current
+                ):
+                    return times_ms
+            with suppress(RefusedError, UnavailableError):
+                title_times_ms = documents.fetch_change_times(
+                    receipt, current.checkpoint.period, needs_previous=False
+                )
+                if title_times_ms:
+                    return {receipt: title_times_ms[-1]}
+        # Unlike a title, the feed needs no index and dates many pledges, but it needs a quorum.
+        first_cursor = get_first_cursor(documents.fetch_height(period) + 1)
+        for account in {call.account for call in calls}:
+            cursor, has_more = first_cursor, True
+            while has_more:
+                path = build_feed_path(cursor, DEFAULT_PAGE_LENGTH, account, ())
+                page = fetch_change_page(
+                    self._pool, self._roster, path, cursor, current.state.height
+                )
+                for change in page.changes:
+                    if change.receipt is not None and change.pledgee == account:
+                        times_ms[change.receipt] = max(
+                            change.timestamp_ms, times_ms.get(change.receipt, 0)
+                        )
+                cursor, has_more = page.next_cursor, page.has_more
+        return times_ms
