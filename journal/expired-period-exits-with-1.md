@@ -6,6 +6,6 @@
 
 **Cause.** Every refusal of a read counted as a rejection.
 
-**Fix.** `period_expired` and `disabled` give status 3 in every command.
+**Fix.** `period_expired` gives status 3 in every command.
 
 **Test.** `report_missing_history_as_unavailable` in crates/cli/src/failure.rs.

@@ -14,7 +14,7 @@ An answer without a proof rests on the list of the file, and the documents advis
 ## State
 
 `docs/cli.md` now requires a trusted list, or a comparison between operators. That does not protect a user
-who skips it. These designs were considered, and none was built:
+who skips it. These designs were considered:
 
 | Design | Why not |
 |---|---|
@@ -45,6 +45,25 @@ For an id alone, no client can do better with today's routes. Every proved answe
 can relay it, and no HTTP answer has an operator's own signature, so its four URLs look like four operators. The absence
 of a result is proved only by all results of 60 s of blocks, and no route lists the rejected ones. The members are in the
 first governance leaf, which no route serves. A fix needs one of the last two designs above.
+
+## Attempt: signed answers and a proved committee
+
+A second prototype, in the node and the Rust client, built the last design for the lookup of a request. A new route proved the
+first governance leaf, which starts with the committee. Each operator signed its history answer with its identity key, and the
+client required `f + 1` members' signatures. Four operator processes of `d8fc6ec` were upgraded to it one at a time.
+
+| List and operators | Request | Today | Prototype |
+|---|---|---|---|
+| Forged | committed | **`expired`** | no answer |
+| True | committed | `committed` | `committed` |
+| True, also through proxies | unsent | `expired` | `expired` |
+| True, with two or three operators upgraded | unsent | `expired` | `expired` |
+| True, with none or one upgraded | unsent | `expired` | **no answer** |
+
+So a fix is possible, but not one that works with the released operators: a fallback for them is also open to the forger, who
+can claim to be one. It was not ported to the packages, and not kept. Every user with a true list would lose these answers until
+over a third of the operators have upgraded, to protect those who ignore the documented source of the list. It also adds a public
+route and a signed format, and closes only the lookup. Listings, the feed, the time and refusals would each need the same.
 
 ## Test
 

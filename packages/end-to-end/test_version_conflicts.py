@@ -297,6 +297,8 @@ def test_release_new_pledge_with_pruned_or_absent_title(
     receipt: int,
     refused_paths: str,
 ) -> None:
+    has_submitted, proof_paths = False, dict[str, str]()
+
     def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
         nonlocal has_submitted
         has_submitted = has_submitted or path.startswith("/v1/requests")
@@ -311,7 +313,6 @@ def test_release_new_pledge_with_pruned_or_absent_title(
             return httpx.Response(200, json=title | {"requests": title["requests"][-1:]})
         return response
 
-    has_submitted, proof_paths = False, dict[str, str]()
     key_text = devnet.write_key_file(BANK).read_text()
     devnet.run_as_account(81, "transfer", "--receipt", receipt, "--to", 81)
     commit_pledge(devnet, receipt)

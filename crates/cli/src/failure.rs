@@ -90,9 +90,7 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
     }
     match (error.downcast_ref(), error.downcast_ref()) {
         // The operators lack the data, which says nothing about the subject of the command.
-        (_, Some(ReadError::Refused(refusal)))
-            if matches!(refusal.code, ErrorCode::PeriodExpired | ErrorCode::Disabled) =>
-        {
+        (_, Some(ReadError::Refused(refusal))) if refusal.code == ErrorCode::PeriodExpired => {
             ExitStatus::Unavailable
         }
         (Some(SubmitError::Refused(_)), _) | (_, Some(ReadError::Refused(_))) => {
@@ -146,10 +144,7 @@ mod tests {
             let refusal = vidalia_types::api::ErrorResponse::new(code, "");
             classify_error(&ReadError::Refused(refusal).into()) as u8
         };
-        assert_eq!(
-            [PeriodExpired, Disabled, NotFound].map(classify_code),
-            [3, 3, 1]
-        );
+        assert_eq!([PeriodExpired, NotFound].map(classify_code), [3, 1]);
     }
 
     #[test]
