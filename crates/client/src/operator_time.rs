@@ -16,6 +16,12 @@ pub(crate) fn has_clock_stepped((instant, earlier_ms): (Instant, u64), device_ms
     (earlier_ms + instant.elapsed().as_millis() as u64).abs_diff(device_ms) > MAX_DRIFT_MS
 }
 
+/// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
+/// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
+pub(crate) fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
+    operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
+}
+
 /// The times that the clocks of some operators had reached at one instant.
 pub(crate) struct TimeSamples {
     operator_count: usize,

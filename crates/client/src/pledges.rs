@@ -21,8 +21,8 @@ use crate::{
     clock::MEASUREMENT_TIMEOUT,
     failover::driver::Verdict,
     freshness::MAX_LIVE_READ_DURATION,
+    operator_time::compute_start_time,
     read_exchange::Read,
-    signing::compute_start_time,
     transport::{Call, parse_binary},
 };
 

@@ -15,15 +15,10 @@ use vidalia_types::{
 use crate::{
     Client, ProofTarget, ReadError, SubmitError,
     freshness::MAX_LIVE_READ_DURATION,
+    operator_time::compute_start_time,
     pledges::build_undated_error,
     request::{SignedRequest, UnsignedRequest},
 };
-
-/// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
-/// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
-pub(crate) fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
-    operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
-}
 
 /// Returns whether `operation` ends a pledge. Its signer does not consent to becoming the pledgee, so
 /// the receipt can be collateral of another loan at any time.
