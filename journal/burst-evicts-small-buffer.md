@@ -19,3 +19,7 @@ the only candidate.
 **Not fixed.** Faulty peers can still hold the whole budget while honest ones need none of it:
 `leave_half_of_the_memory_budget_to_the_honest_peers` is expected to fail. A limit for each peer must admit one largest
 frame, and 33 of those exceed the budget. Smaller frames need a new peer protocol.
+
+**Attempt.** Links that had held a buffer for 1 s shared half of the budget. That test passed. But 23 modelled links that completed a frame every 0.95 s
+still held at least 84 of 96 MiB without any eviction, and one of two honest bulk links with full queues lost its connection after 2 s. Three other tests failed.
+An unfinished frame looks the same from a faulty peer as from a slow honest one.

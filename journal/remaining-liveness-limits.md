@@ -38,6 +38,9 @@ Both would pass the test, and neither is a fix. The first depends on the faulty 
 a late period into a halt. Until its deadline, a voter sees the same from a stalling leader on a healed network as from an honest one whose
 votes are still on their way. A fix needs a measurement of the votes' path that no leader controls, which is a new peer message.
 
+While votes stay at 800 ms and three of ten members only complain, leave and return, the longest gap in signing is 18 s in one seed and 23 s in the next.
+`keep_signing_with_slow_votes_in_every_seed` is expected to fail for its bound of 20 s. That gap was not traced, and no fix was attempted.
+
 ## The omitted lane
 
 **Attempt.** 1.4 s for reports instead of 5 s, and 2 s of queueing instead of 4 s. The longest omission fell from 11.4 to

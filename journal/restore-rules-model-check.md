@@ -32,3 +32,12 @@ each fail without their half. In `crates/consensus/tests/model/restore.rs`, the 
 
 One more synced write at the start of a copy. A restarted operator whose lock is below its signed block is not authoritative
 until a peer has sent it a later certificate.
+
+## Not fixed: a Byzantine signer
+
+The only signer among the `f + 1` repliers can be Byzantine, and deny the block. With one copy, one such member, one that was absent and one that is down, four operators
+fork: `confirm_no_copied_secrets_on_the_reply_of_a_byzantine_signer` is expected to fail. That takes more than `f` faults.
+
+**Attempt.** A copy needed a quorum of authoritative replies. That test passed. But with one member of four down, an operator that had only moved its secrets
+directory then halted the registry, which signs on without the change. Both operators see the same files and the same two replies, so no rule
+can halt beyond the fault limit there and keep signing within it here.

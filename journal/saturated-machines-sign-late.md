@@ -37,3 +37,10 @@ The six cases committed between 11% less and 12% more. More requests expired in 
 
 With a tenth of a core, periods are still late: `sign_on_time_with_a_tenth_of_a_core` is expected to fail.
 Overload still replaces honest leaders.
+With 0.3 cores, 2 of 48 further runs had a lag of up to 3.3 s: `sign_on_time_in_every_seed_with_half_of_the_cpu_time` is expected to fail too.
+
+| Attempt, with a tenth of a core | Longest lag in four seeds | Cost |
+|---|---|---|
+| Unchanged | 4.6 to 9.6 s | |
+| The window shrinks to a hundredth | 2.9 to 9.4 s | |
+| It also starts there | 2.7 to 3.4 s | On healthy machines, the proof p99 of a load just after the start rose from 2.4 to 9 s |

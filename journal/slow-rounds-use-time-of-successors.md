@@ -34,4 +34,6 @@ leaders were replaced instead of one, and that run's proof p99 rose from 4.5 to 
 Seven faulty leaders in a row still make a period late: `sign_on_time_despite_seven_stalling_leaders_in_a_row`
 is expected to fail. A stalling leader looks like a slow honest one until its deadline, so skipping several leaders
 in one complaint does not help, and 34 turns in 3 s would leave 88 ms for the four message delays of each.
+Giving a successor 45% or 10% of the timeout instead of 55% passed that test, but ten stalling leaders among 31 still gave lags of 6.3 and 3.04 s
+instead of 7.1 s. Honest successors [already miss 55%](slow-successors.md) on real machines, although none did in nine simulated runs.
 With 1% packet loss, six stalling leaders gave 3,043 and 3,051 ms, where one of the two runs had given 3,988 ms before.

@@ -69,10 +69,11 @@ fn refuse_old_state_but_prove_named_periods_on_a_slow_network() -> Result<(), Vi
 /// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain, and
 /// every 5 s another pair of a faulty and an honest member has 2.2 s of silence.
 fn measure_signing_gap_ms(
+    seed: u64,
     operator_count: u16,
     compute_delay_ms: fn(&Message) -> u64,
 ) -> Result<u64, Violation> {
-    let mut scenario = Scenario::new(0, Setup::new(operator_count));
+    let mut scenario = Scenario::new(seed, Setup::new(operator_count));
     // The version is part of the registry id, which seeds the order of the leaders.
     scenario.setup.protocol_version = vidalia_types::ProtocolVersion::V2;
     scenario.load_ms = 0;
@@ -120,20 +121,37 @@ fn measure_signing_gap_ms(
 
 #[test]
 fn keep_signing_on_a_slow_network_while_faulty_members_leave_and_return() {
-    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, |_| 400).unwrap());
+    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(0, count, |_| 400).unwrap());
     assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
 }
 
-#[test]
-fn keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return() {
-    let compute_delay_ms = |message: &Message| match message {
+fn compute_vote_delay_ms(message: &Message) -> u64 {
+    match message {
         Message::Consensus(message)
             if matches!(message.body, Body::Vote { .. } | Body::NewView { .. }) =>
         {
             800
         }
         _ => 0,
-    };
-    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(count, compute_delay_ms).unwrap());
+    }
+}
+
+#[test]
+fn keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return() {
+    let gaps_ms =
+        [4, 7, 10].map(|count| measure_signing_gap_ms(0, count, compute_vote_delay_ms).unwrap());
     assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow votes interrupt signing")]
+fn keep_signing_with_slow_votes_in_every_seed() {
+    for seed in 0..20 {
+        let gap_ms = measure_signing_gap_ms(seed, 10, compute_vote_delay_ms).unwrap();
+        println!("seed {seed}: {gap_ms} ms");
+        assert!(
+            gap_ms < 20_000,
+            "known issue: slow votes interrupt signing: {gap_ms} ms"
+        );
+    }
 }

@@ -315,6 +315,30 @@ fn count_no_operator_behind_its_signed_block_as_intact() -> Result<(), Violation
     Ok(())
 }
 
+/// Operator 0 restores a copy, 1 is down, 2 lies by running from its earlier disks, and 3 was absent.
+#[test]
+#[should_panic(expected = "known issue: a Byzantine signer confirms copied secrets")]
+fn confirm_no_copied_secrets_on_the_reply_of_a_byzantine_signer() {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let [copied, byzantine, absent] = [0, 2, 3].map(OperatorId);
+    cluster.mark_byzantine(byzantine);
+    cluster.run_for(3_000).unwrap();
+    cluster.stop_operator(absent);
+    let backups = [copied, byzantine].map(|id| cluster.get_disks(id).copy_files());
+    cluster.run_for(8_000).unwrap();
+    stop_operators(&mut cluster, &list_operators(0..3));
+    mark_secrets_copied(&backups[0]);
+    for (id, backup) in [copied, byzantine].into_iter().zip(backups) {
+        *cluster.get_disks(id) = backup;
+    }
+    start_operators(&mut cluster, &[copied, byzantine, absent].into()).unwrap();
+    if let Err(violation) = cluster.run_for(20_000) {
+        assert_eq!(violation.property, vidalia_simulator::Property::Consistency);
+        panic!("known issue: a Byzantine signer confirms copied secrets: {violation}");
+    }
+}
+
 #[test]
 fn halt_quorum_that_restores_no_guard_files() -> Result<(), Violation> {
     for kept_name in ["identity.secret", "committee.public"] {
