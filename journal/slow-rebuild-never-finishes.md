@@ -12,11 +12,15 @@ until a quorum has denied a chunk, or nothing has arrived for 20 s. A denial by 
 peer that was not asked in time has closed the file. No message changes.
 
 **Cost.** One more snapshot of disk space, taken only while twice its size is free. A faulty client, or a second slow one,
-can occupy that file with another snapshot, which restores the old limit. A link that is slower than the log grows never
+could occupy that file with another snapshot, which restored the old limit. A link that is slower than the log grows never
 catches up.
 
 **Test.** `finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived` in crates/sync/tests/sync/rebuild.rs was an
 expected failure before. `serve_one_removed_snapshot_while_it_is_read_and_space_is_free` checks the bounds. Neither runs real
 processes.
 
-**Open.** `finish_slow_rebuild_while_another_client_reads_an_older_snapshot` is an expected failure.
+## A second client
+
+The server now records who reads each file, and keeps one removed file for each client, while twice their total size is free. Faulty
+clients can thus hold a third of the free space, which they lose as the disk fills; only then do they restore the old limit.
+`finish_slow_rebuild_while_another_client_reads_an_older_snapshot` was an expected failure.

@@ -67,7 +67,11 @@ pub fn build_history_target() -> Target {
     let mut server = SyncServer::new(source.disk.context.clone());
     server.set_log(original.clone());
     let (Some(Message::Response { bytes, .. }), _) = server
-        .build_job(0, Message::Request(Item::History { start, end }))
+        .build_job(
+            0,
+            vidalia_types::OperatorId(0),
+            Message::Request(Item::History { start, end }),
+        )
         .run()
     else {
         unreachable!("a request gets a response");

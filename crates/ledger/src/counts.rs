@@ -5,13 +5,13 @@
 
 use std::sync::Arc;
 
-use vidalia_merkle::{PackedTree, Record, RecordTree, TreeView};
+use vidalia_merkle::{PackedTree, Record, TreeView};
 use vidalia_types::{
     ACCOUNTS_PER_COUNTS_LEAF, AccountId, CountsLeaf, PortfolioCounts, ReceiptId, ReceiptStatus,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned, little_endian::U32};
 
-use crate::records::ReceiptRecord;
+use crate::records::{ReceiptRecord, ReceiptTree};
 
 /// The indexes in an encoded `PortfolioCounts`.
 const HELD: usize = 0;
@@ -98,7 +98,7 @@ pub(crate) struct PendingCounts(Vec<CountChange>);
 
 impl PendingCounts {
     /// Takes in the uncommitted changes of `receipts`.
-    pub(crate) fn update(&mut self, receipts: &RecordTree<ReceiptRecord>) {
+    pub(crate) fn update(&mut self, receipts: &ReceiptTree) {
         let mut add_changes = |record, difference| {
             visit_counts(record, |account, index| {
                 self.0.push(CountChange {

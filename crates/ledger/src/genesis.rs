@@ -4,7 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use vidalia_governance::{Governance, SiteTable};
 use vidalia_merkle::{
-    Frontier, Levels, LogTree, Record, RecordTree, hash_groups, hash_leaves, try_map_tasks,
+    Frontier, Levels, LogTree, Record, RecordTree, UndoValue, hash_groups, hash_leaves,
+    try_map_tasks,
 };
 use vidalia_storage::{SEGMENT_TERMS, TermsChunk, TermsStore, write_terms_segment};
 use vidalia_types::{
@@ -123,12 +124,12 @@ pub fn write_generated_state(
     write_snapshot(context, system, tables, terms_store)
 }
 
-fn build_tree<R: Record>(
+fn build_tree<R: Record, U: UndoValue<R>>(
     source: &impl GenesisRecords,
     record_count: u64,
     task_level: u32,
     build_record: impl Fn(u64) -> R + Sync,
-) -> LedgerResult<RecordTree<R>> {
+) -> LedgerResult<RecordTree<R, U>> {
     let record_count = record_count as usize;
     RecordTree::build(record_count, record_count, task_level, |task, records| {
         for (record, index) in records.iter_mut().zip((task as u64) << task_level..) {

@@ -1,6 +1,6 @@
 //! Leaves in the fixed-size form in which memory and snapshots hold them.
 
-use vidalia_merkle::Record;
+use vidalia_merkle::{Record, RecordTree, UndoValue};
 use vidalia_types::{
     Account, AccountId, CommodityId, NO_PLEDGEE, PublicKey, Receipt, ReceiptId, ReceiptStatus,
     RequestId, RequestResult, ResultDetail, SiteId, Unit, decode, encode,
@@ -74,6 +74,37 @@ impl Record for ReceiptRecord {
         message[1..9].copy_from_slice(&(index as u64).to_le_bytes());
         message[9..].copy_from_slice(self.as_bytes());
         message
+    }
+}
+
+/// The fields that an operation changes in a `ReceiptRecord`, which was therefore active.
+#[derive(Clone, Copy)]
+pub(crate) struct PreviousReceipt {
+    holder: U32,
+    pledgee: U32,
+    version: U32,
+}
+
+pub(crate) type ReceiptTree = RecordTree<ReceiptRecord, PreviousReceipt>;
+
+impl UndoValue<ReceiptRecord> for PreviousReceipt {
+    fn from_record(previous: &ReceiptRecord) -> Self {
+        assert_eq!(previous.status, ReceiptStatus::Active as u8, "status");
+        Self {
+            holder: previous.holder,
+            pledgee: previous.pledgee,
+            version: previous.version,
+        }
+    }
+
+    fn restore_record(self, later: &ReceiptRecord) -> ReceiptRecord {
+        ReceiptRecord {
+            holder: self.holder,
+            pledgee: self.pledgee,
+            version: self.version,
+            status: ReceiptStatus::Active as u8,
+            ..*later
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
     keys::check_account_keys,
     queries::{Holdings, SiteIndex},
     quotas::{ActiveIndex, is_within_lifetime_limit},
-    records::{AccountRecord, ReceiptRecord},
+    records::{AccountRecord, ReceiptTree},
     sites::SiteTree,
     splits::SplitIndex,
 };
@@ -35,7 +35,7 @@ pub(crate) struct Tables {
     pub(crate) genesis: Arc<Genesis>,
     /// The rules of the block in execution.
     pub(crate) rules: Rules,
-    pub(crate) receipts: RecordTree<ReceiptRecord>,
+    pub(crate) receipts: ReceiptTree,
     pub(crate) accounts: RecordTree<AccountRecord>,
     pub(crate) sites: SiteTree,
     pub(crate) terms: LogTree,
@@ -54,7 +54,7 @@ impl Tables {
         terms: LogTree,
         sites: Vec<Site>,
         accounts: RecordTree<AccountRecord>,
-        receipts: RecordTree<ReceiptRecord>,
+        receipts: ReceiptTree,
     ) -> Self {
         let mut active = ActiveIndex::default();
         let splits = SplitIndex::from_receipts(receipts.get_records(), |receipt, is_part| {

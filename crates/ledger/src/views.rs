@@ -2,14 +2,14 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use vidalia_merkle::{LogView, RecordTree, TreeView};
+use vidalia_merkle::{LogView, TreeView};
 use vidalia_types::{
     Checkpoint, CountsCommitment, Hash, Parameters, StateRoot, StateSummary,
     limits::{PERIOD_MS, PROOF_PERIOD_COUNT},
 };
 
 use crate::{
-    LedgerError, LedgerResult, counts::CountsView, records::ReceiptRecord, sites::SiteList,
+    LedgerError, LedgerResult, counts::CountsView, records::ReceiptTree, sites::SiteList,
     state::SystemState, window::RecentBlocks,
 };
 
@@ -17,8 +17,9 @@ use crate::{
 /// `PROOF_PERIOD_COUNT`, and any of them can be written as a snapshot.
 const NEWEST_VIEW_COUNT: usize = 3;
 const MAX_VIEWS: usize = PROOF_PERIOD_COUNT as usize + NEWEST_VIEW_COUNT;
-/// All views are kept while requests at the ordering rate change at most this many receipts each.
-const MAX_CHANGES_PER_REQUEST: u64 = 4;
+/// The ordering rate allows 139 bytes for each request, and the shortest change of a receipt takes
+/// 13. Views are therefore evicted only if blocks exceed that rate.
+const MAX_CHANGES_PER_REQUEST: u64 = 11;
 
 /// What proofs need of a past state.
 pub(crate) struct StateView {
@@ -74,11 +75,7 @@ impl ViewList {
     }
 
     /// Evicts the oldest views while they keep too many previous `receipts` in memory.
-    pub(crate) fn evict_excess_views(
-        &mut self,
-        receipts: &RecordTree<ReceiptRecord>,
-        parameters: &Parameters,
-    ) {
+    pub(crate) fn evict_excess_views(&mut self, receipts: &ReceiptTree, parameters: &Parameters) {
         let max_change_count = (parameters.max_requests_per_second)
             .saturating_mul(MAX_CHANGES_PER_REQUEST * MAX_VIEWS as u64 * PERIOD_MS / 1_000);
         while self.entries.len() > NEWEST_VIEW_COUNT

@@ -31,4 +31,5 @@ pub use log_tree::{LogTree, LogView};
 pub use packed_tree::PackedTree;
 pub use parallel::{join_tasks, try_map_tasks, try_pipeline_tasks};
 pub use record_tree::{RecordTree, Savepoint};
+pub use undo::UndoValue;
 pub use view::{Page, TreeView};

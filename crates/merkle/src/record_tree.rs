@@ -11,7 +11,7 @@ use crate::{
     large_array::LargeArray,
     levels::store_hashes,
     try_map_tasks,
-    undo::{UndoLog, sort_first_entries},
+    undo::{UndoLog, UndoValue, sort_first_entries},
     view::REUSE_LEVEL,
 };
 
@@ -35,19 +35,19 @@ pub struct Savepoint {
 
 /// At most `2^32` records and their tree. Changes are visible at once, and enter the tree at
 /// `commit`. Views are created and read only while no change is uncommitted.
-pub struct RecordTree<R> {
+pub struct RecordTree<R, U = R> {
     records: LargeArray<R>,
     levels: Levels,
     max_base_nodes: usize,
     committed_count: usize,
     /// The index and previous value of each uncommitted overwrite, in order.
     journal: Vec<(u32, R)>,
-    undo_log: UndoLog<R>,
+    undo_log: UndoLog<U>,
     /// The allocation of the next view.
     view_buffer: Vec<[u8; 32]>,
 }
 
-impl<R: Record> RecordTree<R> {
+impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Builds a tree of `record_count` records, with address space for `max_record_count`.
     /// `fill_chunk(i, records)` writes the records from `i << chunk_level`, possibly in parallel.
     pub fn build<E: Send>(
@@ -178,7 +178,7 @@ impl<R: Record> RecordTree<R> {
         let mut run = Vec::with_capacity(self.journal.len());
         let mut groups = Vec::with_capacity(self.journal.len());
         for (index, previous) in self.iterate_changes() {
-            run.extend(previous.map(|previous| (index as u32, *previous)));
+            run.extend(previous.map(|previous| (index as u32, U::from_record(previous))));
             groups.push(index >> base_level);
         }
         groups.dedup();
@@ -233,9 +233,16 @@ impl<R: Record> RecordTree<R> {
     }
 
     /// Calls `visit` with the index and the previous value of each change in `range` since `view`.
-    pub fn visit_changes(&self, view: &TreeView, range: Range<usize>, visit: impl FnMut(usize, R)) {
+    pub fn visit_changes(
+        &self,
+        view: &TreeView,
+        range: Range<usize>,
+        mut visit: impl FnMut(usize, R),
+    ) {
         self.assert_committed();
-        self.undo_log.visit_changes(view, range, visit);
+        self.undo_log.visit_changes(view, range, |index, previous| {
+            visit(index, previous.restore_record(&self.records[index]))
+        });
     }
 
     /// Returns the number of previous records that `view` keeps in memory.
@@ -272,9 +279,8 @@ impl<R: Record> RecordTree<R> {
         range: Range<usize>,
         mut report_change: impl FnMut(usize),
     ) -> Vec<R> {
-        self.assert_committed();
         let mut records = self.records[..view.size][range.clone()].to_vec();
-        (self.undo_log).visit_changes(view, range.clone(), |index, previous| {
+        self.visit_changes(view, range.clone(), |index, previous| {
             records[index - range.start] = previous;
             report_change(index);
         });

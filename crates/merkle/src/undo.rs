@@ -12,6 +12,24 @@ use crate::TreeView;
 /// delay keeps the merge out of the interval in which the view's checkpoint is signed.
 const MERGE_DELAY_COMMITS: usize = 6;
 
+/// What a view keeps of an overwritten record `R`: at least the fields that can change.
+pub trait UndoValue<R>: Copy {
+    fn from_record(previous: &R) -> Self;
+
+    /// Returns the overwritten record, given any `later` record at the same index.
+    fn restore_record(self, later: &R) -> R;
+}
+
+impl<R: Copy> UndoValue<R> for R {
+    fn from_record(previous: &R) -> Self {
+        *previous
+    }
+
+    fn restore_record(self, _: &R) -> R {
+        self
+    }
+}
+
 /// Indexes and previous values, sorted by index, without duplicates.
 type Run<R> = Vec<(u32, R)>;
 

@@ -177,7 +177,7 @@ impl PeerServer {
                             result.map(|(reply, bytes)| (Some(Message::CatchUp(reply)), bytes))
                         })
                     }
-                    Request::Sync(request) => (self.sync.build_job(now_ms, request))
+                    Request::Sync(request) => (self.sync.build_job(now_ms, peer, request))
                         .map(|(reply, bytes)| Ok((reply.map(Message::Sync), bytes))),
                 };
                 if needs_archive {

@@ -262,7 +262,7 @@ impl RepairClient {
             }
             Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
             Item::HistoryStart(_) => {
-                self.blocks.handle_claim(from, item, &bytes);
+                self.blocks.handle_claim(now_ms, from, item, &bytes);
                 self.checkpoints.handle_claim(from, item, &bytes)
             }
             Item::RetainedHeights(_) | Item::RetainedPeriods(_) => {

@@ -8,7 +8,7 @@ use vidalia_storage::{
     LogReader, SEGMENT_TERMS, StorageResult, TermsChunk, TermsReader, ignore_corruption,
     salvage_terms_segment,
 };
-use vidalia_types::{Job, OperatorIdentity, Queue, encode};
+use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue, encode};
 
 use crate::{
     Item, Message, Offer,
@@ -34,8 +34,9 @@ pub struct SyncServer {
     pub is_pruning: bool,
     peers: Arc<[OperatorIdentity]>,
     snapshots: Arc<Mutex<ServedSnapshots>>,
-    /// The time of the last `build_job`.
+    /// The time and the client of the last `build_job`.
     request_ms: u64,
+    client: OperatorId,
     idle_deadline_ms: Option<u64>,
 }
 
@@ -49,6 +50,7 @@ impl SyncServer {
             peers: Arc::default(),
             snapshots: Arc::default(),
             request_ms: 0,
+            client: OperatorId(0),
             idle_deadline_ms: None,
         }
     }
@@ -85,8 +87,13 @@ impl SyncServer {
 
     /// Returns the job that answers `request`, for which `Message::is_request` holds. Its result
     /// is the reply, if any, and the number of bytes that it read.
-    pub fn build_job(&mut self, now_ms: u64, request: Message) -> Job<(Option<Message>, usize)> {
-        self.request_ms = now_ms;
+    pub fn build_job(
+        &mut self,
+        now_ms: u64,
+        client: OperatorId,
+        request: Message,
+    ) -> Job<(Option<Message>, usize)> {
+        (self.request_ms, self.client) = (now_ms, client);
         self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         let item = match request {
             Message::Request(item) => Some(item),
@@ -150,7 +157,10 @@ impl SyncServer {
             Item::Terms { start, end } => Ok(self
                 .read_terms(start..end, hashed_bytes)?
                 .map(TermsChunk::into_bytes)),
-            Item::Chunk(id) => self.open_snapshots(false)?.read_chunk(self.request_ms, &id),
+            Item::Chunk(id) => {
+                self.open_snapshots(false)?
+                    .read_chunk(self.request_ms, self.client, &id)
+            }
             Item::History { start, end } => self.read_log(|log| read_page(log, start..end)),
             Item::ExecutionHashes { start, end } => {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
@@ -205,7 +215,7 @@ impl SyncServer {
     /// Returns the open snapshots. With `should_refresh`, reopens them if the files have changed.
     fn open_snapshots(&self, should_refresh: bool) -> LedgerResult<ServedSnapshots> {
         let mut snapshots = self.snapshots.lock();
-        if should_refresh || !snapshots.is_open() {
+        if should_refresh || snapshots.needs_refresh(self.request_ms) {
             snapshots.refresh_files(&self.context, self.request_ms)?;
         }
         Ok(snapshots.clone())

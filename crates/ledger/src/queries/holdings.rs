@@ -3,11 +3,10 @@
 //! It is built beside execution, so that it adds nothing to the time of a restart. See
 //! `journal/query-indexes.md`.
 
-use vidalia_merkle::RecordTree;
 use vidalia_types::{AccountId, ReceiptId, ReceiptStatus};
 
 use super::shard::{SHARD_ACCOUNTS, Shard};
-use crate::records::ReceiptRecord;
+use crate::records::{ReceiptRecord, ReceiptTree};
 
 /// Receipt `id` enters or leaves the set of `account`.
 pub(crate) struct Change {
@@ -48,7 +47,7 @@ pub(super) fn apply_changes(shards: &mut Vec<Shard>, changes: impl IntoIterator<
     });
 }
 
-fn iterate_changes(receipts: &RecordTree<ReceiptRecord>) -> impl Iterator<Item = Change> {
+fn iterate_changes(receipts: &ReceiptTree) -> impl Iterator<Item = Change> {
     receipts.iterate_changes().flat_map(|(index, previous)| {
         let removals = previous
             .into_iter()
@@ -66,7 +65,7 @@ fn iterate_changes(receipts: &RecordTree<ReceiptRecord>) -> impl Iterator<Item =
 
 impl Holdings {
     /// Takes in the uncommitted changes of `receipts`.
-    pub(crate) fn update(&mut self, receipts: &RecordTree<ReceiptRecord>) {
+    pub(crate) fn update(&mut self, receipts: &ReceiptTree) {
         match self {
             Self::Absent => {}
             Self::Building(changes) => changes.extend(iterate_changes(receipts)),

@@ -1,6 +1,6 @@
 //! Rebuilding a ledger from a snapshot and verifying it against the state root.
 
-use vidalia_merkle::{Frontier, Levels, Record, RecordTree, try_pipeline_tasks};
+use vidalia_merkle::{Frontier, Levels, Record, RecordTree, UndoValue, try_pipeline_tasks};
 use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
 use vidalia_types::{
     BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, decode,
@@ -205,12 +205,12 @@ impl<'a> Loader<'a> {
         ))
     }
 
-    fn load_records<R: Record>(
+    fn load_records<R: Record, U: UndoValue<R>>(
         &self,
         section: Section,
         head: &TreeHead,
         capacity: usize,
-    ) -> LedgerResult<RecordTree<R>> {
+    ) -> LedgerResult<RecordTree<R, U>> {
         let chunks = self.manifest.list_section(section);
         RecordTree::fill_records(
             head.size as usize,

@@ -152,11 +152,10 @@ fn verify_site_and_account_proofs_only_for_their_id_content_and_period() {
     }
 }
 
-/// Returns the checkpoints of 30 periods that each change 10,200 receipts. At 1,000 requests a
-/// second, views keep 280,000 previous receipts: those of 27 such periods.
-fn change_many_receipts() -> (Harness, Vec<Checkpoint>) {
+/// Returns the checkpoints of 30 periods that each change 10,200 receipts.
+fn change_many_receipts(max_requests_per_second: u64) -> (Harness, Vec<Checkpoint>) {
     let mut genesis = crate::blocks::build_test_genesis(10_200, 1, 0);
-    genesis.parameters.max_requests_per_second = 1_000;
+    genesis.parameters.max_requests_per_second = max_requests_per_second;
     let mut harness = Harness::from_genesis(genesis);
     let mut checkpoints = Vec::new();
     for version in 0..30 {
@@ -172,19 +171,23 @@ fn change_many_receipts() -> (Harness, Vec<Checkpoint>) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a flood shortens the proof window")]
 fn prove_each_recent_period_when_requests_change_many_receipts() {
-    let (harness, checkpoints) = change_many_receipts();
-    let oldest = harness.reader.prove_receipt(&checkpoints[0], ReceiptId(0));
-    assert!(
-        !matches!(oldest, Err(LedgerError::ViewUnavailable(_))),
-        "known issue: a flood shortens the proof window"
-    );
+    // The 17 bytes of 5,100 transfers a second fill the lower of these rates.
+    for max_requests_per_second in [1_000, 624] {
+        let (harness, checkpoints) = change_many_receipts(max_requests_per_second);
+        for (checkpoint, expected) in checkpoints.iter().zip(1..) {
+            assert_eq!(
+                harness.prove_receipt(checkpoint, 0).receipt.version,
+                expected
+            );
+        }
+    }
 }
 
 #[test]
 fn evict_oldest_views_when_requests_change_many_receipts() {
-    let (harness, checkpoints) = change_many_receipts();
+    // The blocks exceed this rate. Views keep 280,280 previous receipts: those of 27 periods.
+    let (harness, checkpoints) = change_many_receipts(364);
     assert_eq!(harness.prove_receipt(&checkpoints[2], 0).receipt.version, 3);
     let evicted = harness.reader.prove_receipt(&checkpoints[1], ReceiptId(0));
     assert!(matches!(evicted, Err(LedgerError::ViewUnavailable(_))));

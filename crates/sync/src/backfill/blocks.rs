@@ -16,10 +16,11 @@ use super::{
     ancestry::{ExpectedBlocks, Mismatch, compare_blocks},
     blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
+    pacing::{PagePacer, PageTransfer},
     page::{Anchor, Page, verify_page},
     requirement::{Requirement, is_claim},
     selection::{Selection, find_due_gap},
-    source::{MAX_LIST_LENGTH, decode_list},
+    source::decode_list,
     survey::{Context, Survey},
 };
 use crate::{Item, action::Event};
@@ -32,8 +33,6 @@ const RETRY_INTERVAL_MS: u64 = 5_000;
 const DENIED_RETRY_INTERVAL_MS: u64 = 30_000;
 /// Time after a request in which turns on the pruned blocks start.
 const PRUNED_REQUEST_MS: u64 = 10_000;
-/// Limits the backfill to 16 MB/s.
-const MAX_BYTES_PER_MS: u64 = 16_000;
 /// A turn ends with the page that reaches this total size or this duration.
 const TURN_BYTES: usize = 32 << 20;
 const TURN_MS: u64 = 10_000;
@@ -96,11 +95,13 @@ struct Turn {
     started_ms: u64,
     byte_count: usize,
     has_full_page: bool,
+    /// Most heights of the next page.
+    height_count: u64,
 }
 
 impl Turn {
     fn get_next_heights(&self) -> Range<Height> {
-        let lowest = Height(self.anchor.height.0.saturating_sub(MAX_LIST_LENGTH as u64));
+        let lowest = Height(self.anchor.height.0.saturating_sub(self.height_count));
         self.lowest.max(lowest)..self.anchor.height
     }
 }
@@ -115,6 +116,9 @@ pub(crate) struct BlockBackfill {
     /// By lowest height; `None` before the first listing.
     gaps: Option<BTreeMap<Height, Gap>>,
     turn: Option<Turn>,
+    pacer: PagePacer,
+    /// The end of the pause after the last page. It delays no write.
+    next_request_ms: u64,
     has_required_history: bool,
     is_complete: bool,
     /// Set by `Mismatch::Abandoned`. That page is not stored, so the next process finds it again.
@@ -138,6 +142,8 @@ impl BlockBackfill {
             step: Step::Paused(0),
             gaps: None,
             turn: None,
+            pacer: PagePacer::new(),
+            next_request_ms: 0,
             has_required_history: false,
             is_complete: false,
             has_conflict: false,
@@ -224,7 +230,9 @@ impl BlockBackfill {
     }
 
     fn start_step(&mut self, context: &mut Context) {
-        if let Some(Range { start, end }) = self.turn.as_ref().map(Turn::get_next_heights) {
+        if self.turn.is_some() && context.now_ms < self.next_request_ms {
+            self.step = Step::Paused(self.next_request_ms);
+        } else if let Some(Range { start, end }) = self.turn.as_ref().map(Turn::get_next_heights) {
             let (item, requested_ms) = (Item::History { start, end }, context.now_ms);
             context.worker.fetcher.add_item(item);
             self.step = Step::Fetching { item, requested_ms };
@@ -313,8 +321,11 @@ impl BlockBackfill {
     }
 
     /// Handles the response `bytes` of `peer` for `Item::HistoryStart`.
-    pub(crate) fn handle_claim(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+    pub(crate) fn handle_claim(&mut self, now_ms: u64, peer: OperatorId, item: Item, bytes: &[u8]) {
         if let Some(turn) = &mut self.turn {
+            if turn.holders.is_awaiting_response(peer, item) {
+                (self.pacer).record_round_trip(peer, now_ms - turn.started_ms);
+            }
             (turn.holders).record_response(peer, item, decode_list(bytes).unwrap_or_default());
         }
     }
@@ -429,9 +440,10 @@ impl BlockBackfill {
             lower_block,
             anchor,
             holders: Survey::new(context, Item::HistoryStart(end)),
-            started_ms: context.now_ms,
+            started_ms: context.now_ms.max(self.next_request_ms),
             byte_count: 0,
             has_full_page: false,
+            height_count: self.pacer.get_height_count(),
         });
         let (turn, gap) = self.edit_turn();
         if !gap.requirement.is_pending(context.now_ms) {
@@ -544,7 +556,16 @@ impl BlockBackfill {
         };
         fetcher.record_verdict(now_ms, provider, &item, verdict);
         fetcher.remove_item(&item);
+        let transfer = PageTransfer {
+            provider,
+            height_count: self.edit_turn().0.anchor.height.0 - page.anchor.height.0,
+            byte_count: page.byte_count as u64,
+            latency_ms: now_ms - requested_ms,
+        };
+        self.next_request_ms = self.pacer.record_page(now_ms, transfer);
+        let height_count = self.pacer.get_height_count();
         let (turn, gap) = self.edit_turn();
+        turn.height_count = height_count;
         (gap.requirement).record_page(context, turn.anchor.height);
         gap.deniers.clear();
         gap.has_former_provider |= context.former_source == Some(provider);
@@ -558,6 +579,6 @@ impl BlockBackfill {
             self.end_turn(context);
         }
         self.records.extend(page.records);
-        self.step = Step::Paused(requested_ms + page.byte_count as u64 / MAX_BYTES_PER_MS);
+        self.step = Step::Paused(now_ms);
     }
 }

@@ -8,6 +8,7 @@ mod checkpoints;
 mod event;
 mod former_sources;
 mod lost_checkpoints;
+mod pacing;
 mod page;
 mod requirement;
 mod selection;

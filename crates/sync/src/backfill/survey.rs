@@ -95,6 +95,10 @@ impl<T> Survey<T> {
         (self.former.as_ref()).and_then(|(peer, response)| response.is_none().then_some(*peer))
     }
 
+    pub(super) fn is_awaiting_response(&self, peer: OperatorId, item: Item) -> bool {
+        item == self.item && self.iterate_responses().all(|(other, _)| other != peer)
+    }
+
     pub(crate) fn record_response(&mut self, peer: OperatorId, item: Item, values: Vec<T>) {
         if item != self.item {
             return;

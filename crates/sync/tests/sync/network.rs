@@ -305,7 +305,7 @@ pub fn run_server(server: &mut QueuedServer, now: Now) -> Vec<(Recipient, Messag
         .requests
         .try_start_request(now.monotonic_ms, |_| true)
     {
-        let (reply, read_bytes) = server.sync.build_job(now.monotonic_ms, request).run();
+        let (reply, read_bytes) = server.sync.build_job(now.monotonic_ms, from, request).run();
         server.requests.finish_request(from, read_bytes);
         replies.extend(reply.map(|reply| (Recipient::Operator(from), reply)));
     }

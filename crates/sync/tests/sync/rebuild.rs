@@ -291,12 +291,8 @@ fn finish_rebuild_although_each_snapshot_is_replaced_before_it_has_arrived() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another client occupies the retained snapshot")]
 fn finish_slow_rebuild_while_another_client_reads_an_older_snapshot() {
-    assert!(
-        run_slow_rebuild(true),
-        "known issue: another client occupies the retained snapshot"
-    );
+    assert!(run_slow_rebuild(true));
 }
 
 /// Returns whether a rebuild finishes although each snapshot is replaced before it has arrived. If
@@ -323,7 +319,7 @@ fn run_slow_rebuild(has_second_client: bool) -> bool {
             for request in [Message::ListOffers, Message::Request(Item::Chunk(old_id))] {
                 server
                     .sync
-                    .build_job(network.now.monotonic_ms, request)
+                    .build_job(network.now.monotonic_ms, OperatorId(2), request)
                     .run();
             }
         }

@@ -104,7 +104,7 @@ fn serve_any_terms_range_without_a_ledger_correctly_or_not_at_all() {
             let (start, end) = (boundary.wrapping_sub(before), boundary.wrapping_add(after));
             let [expected, actual] = servers.each_mut().map(|server| {
                 let request = Message::Request(Item::Terms { start, end });
-                server.build_job(0, request).run().0.unwrap()
+                server.build_job(0, CLIENT, request).run().0.unwrap()
             });
             if actual.get_item_bytes() > 0 {
                 assert_eq!(actual, expected, "terms {start}..{end}");
@@ -130,7 +130,7 @@ fn claim_to_retain_neither_future_blocks_nor_those_that_will_be_pruned() {
         server.is_pruning = is_pruning;
         let item = Item::RetainedHeights(end);
         let bytes = is_claimed.then(|| encode(&vec![Height(1)]));
-        let (reply, _) = server.build_job(0, Message::Request(item)).run();
+        let (reply, _) = server.build_job(0, CLIENT, Message::Request(item)).run();
         assert_eq!(reply, Some(Message::Response { item, bytes }));
     }
 }
@@ -204,7 +204,7 @@ fn charge_execution_records_that_are_only_hashed() {
     });
     let (reply, read_bytes) = create_server(&source, u64::MAX)
         .sync
-        .build_job(0, request)
+        .build_job(0, CLIENT, request)
         .run();
     let record = source
         .log
@@ -222,8 +222,8 @@ fn serve_one_removed_snapshot_while_it_is_read_and_space_is_free() {
         let mut source = Source::create_with_snapshot();
         let mut server = create_server(&source, u64::MAX).sync;
         let mut has_chunk = |now_ms, id| {
-            server.build_job(now_ms, Message::ListOffers).run();
-            let job = server.build_job(now_ms, Message::Request(Item::Chunk(id)));
+            server.build_job(now_ms, CLIENT, Message::ListOffers).run();
+            let job = server.build_job(now_ms, CLIENT, Message::Request(Item::Chunk(id)));
             job.run().1 > 0
         };
         let ids = [(); 4].map(|()| {

@@ -148,7 +148,6 @@ fn wait_for_sole_holder_until_the_switch_deadline_as_a_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backfill fills a slow link")]
 fn leave_half_of_a_slow_link_to_live_blocks_during_a_backfill() {
     const BYTES_PER_MS: u64 = 500;
     let (disk, log) = copy_source_disk(&SOURCE, |height, record| {
@@ -160,6 +159,6 @@ fn leave_half_of_a_slow_link_to_live_blocks_during_a_backfill() {
     let byte_count: u64 = network.received_bytes.values().sum();
     assert!(
         byte_count <= 10_000 * BYTES_PER_MS / 2,
-        "known issue: the backfill fills a slow link: byte_count {byte_count}"
+        "byte_count {byte_count}"
     );
 }

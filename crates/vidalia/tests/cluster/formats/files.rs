@@ -244,7 +244,11 @@ fn serve_expected_sync_responses() {
         ("ExecutionHashes", Item::ExecutionHashes { start, end }),
     ];
     let samples = items.map(|(label, item)| {
-        let response = server.build_job(0, Message::Request(item)).run().0.unwrap();
+        let response = server
+            .build_job(0, vidalia_types::OperatorId(0), Message::Request(item))
+            .run()
+            .0
+            .unwrap();
         assert!(response.get_item_bytes() > 0, "{label}");
         (label.to_owned(), encode(&hash_parts(&[&encode(&response)])))
     });
