@@ -23,3 +23,13 @@ version, and for good if all have pruned the blocks after the holder's last one.
 `keep_history_of_newcomers_whose_catch_up_stalls_for_over_a_minute` and `keep_history_of_stalled_newcomers_if_one_member_claims_the_blocks`
 were expected failures, and pass with the same steps. On five processes, three members served the blocks 3 s after a holder
 that had been removed while offline was started; without the fix they still answered 404 after 25 s.
+
+## Open
+
+A model that attacked this fix found two cases. In both, the holder keeps its restriction, so nobody is told to delete its data.
+No fix was built for either, and both tests are expected to fail.
+
+- The backfill follows parent hashes down, so it cannot reach the holder's blocks once all have pruned the next one. It would need a
+  second anchor, from a checkpoint: `fetch_blocks_of_sole_holder_below_those_that_all_have_pruned`.
+- The holder's state ends at its removal, so it knows no later member, and those do not accept its connections:
+  `finish_handover_once_members_of_a_later_change_keep_the_history`.

@@ -43,7 +43,7 @@ impl PeerMessage for Message {
     fn get_peer_versions(&self) -> RangeInclusive<u16> {
         match self {
             Self::Halt(_) => 3..=*PEER_VERSIONS.end(),
-            Self::Sync(message) if message.is_for_handover() => 3..=*PEER_VERSIONS.end(),
+            Self::Sync(message) if message.needs_peer_version_3() => 3..=*PEER_VERSIONS.end(),
             _ => PEER_VERSIONS,
         }
     }

@@ -317,6 +317,47 @@ fn fetch_history_of_sole_holder_that_was_offline_during_its_removal() -> Result<
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "known issue: a handover ignores later members")]
+fn finish_handover_once_members_of_a_later_change_keep_the_history() {
+    let scenario = Scenario::new(0, Setup::new(5));
+    let (mut cluster, holder) = (Cluster::open(&scenario).unwrap(), OperatorId(4));
+    // The other founders answer as operators that prune.
+    cluster.set_filter(move |envelope| match *envelope.message {
+        Message::Sync(Response {
+            item: item @ Item::RetainedHeights(_),
+            ..
+        }) if envelope.from < holder => {
+            Delivery::Replace(Box::new(Message::Sync(Response { item, bytes: None })))
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&OperatorSet::new(), &[holder].into());
+    let is_pending = |cluster: &Cluster| {
+        get_signing_error(cluster, holder) == Some(Restriction::HistoryHandoverPending)
+    };
+    cluster
+        .run_until(60_000, |cluster| is_pending(cluster))
+        .unwrap();
+    let newcomers = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &build_set(2..4));
+    let has_history = |cluster: &Cluster| {
+        newcomers.iter().all(|&id| {
+            cluster.get_frontend(id).is_some_and(|frontend| {
+                frontend.get_status().signing && frontend.get_log().list_gaps().is_empty()
+            })
+        })
+    };
+    cluster
+        .run_until(120_000, |cluster| has_history(cluster))
+        .unwrap();
+    cluster.run_for(60_000).unwrap();
+    assert!(
+        !is_pending(&cluster),
+        "known issue: a handover ignores later members"
+    );
+}
+
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.
 fn check_removal_with_two_gaps(
     filter: impl FnMut(&Envelope) -> Delivery + 'static,

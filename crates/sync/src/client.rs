@@ -382,6 +382,18 @@ impl SyncClient {
             self.set_committee(governance.get_committee(), governance.get_group_key());
             self.connect_peers(governance.get_peers());
             (self.is_agreement_suspect, self.has_new_peers) = (false, false);
+            // Only faulty peers accept a newcomer before its approval, and a restart may have
+            // declared their snapshot lost.
+            let is_approved = governance.find_identity(self.operator).is_some()
+                || governance.is_retired(self.operator)
+                || (self.offers.get_committee().find_index(self.operator)).is_some();
+            if let Some(target) = self.target.filter(|_| !is_approved) {
+                self.offers.mark_unapproved(&target);
+                if !self.offers.has_enough_holders(&target) {
+                    self.abandon_target();
+                    return Ok(());
+                }
+            }
             self.start_terms(manifest);
         }
         Ok(())

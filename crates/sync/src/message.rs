@@ -65,6 +65,8 @@ pub enum Message {
     Peers(Vec<OperatorIdentity>),
     /// The sender was removed, and holds history that too few members retain.
     OfferHistory,
+    /// The sender's next page of history ends with the block that reaches this number of bytes.
+    LimitNextPage(u32),
 }
 
 impl Message {
@@ -78,13 +80,13 @@ impl Message {
         }
     }
 
-    /// Returns whether only a handover of history uses this message, which peer version 2 lacks.
-    pub fn is_for_handover(&self) -> bool {
+    /// Returns whether peer version 2 lacks this message.
+    pub fn needs_peer_version_3(&self) -> bool {
         match self {
             Self::Request(item) | Self::Response { item, .. } => {
                 matches!(item, Item::RetainedHeights(_) | Item::RetainedPeriods(_))
             }
-            _ => matches!(self, Self::OfferHistory),
+            _ => matches!(self, Self::OfferHistory | Self::LimitNextPage(_)),
         }
     }
 
@@ -92,7 +94,7 @@ impl Message {
     pub fn is_request(&self) -> bool {
         matches!(
             self,
-            Self::ListOffers | Self::Request(_) | Self::ListPeers(_)
+            Self::ListOffers | Self::Request(_) | Self::ListPeers(_) | Self::LimitNextPage(_)
         )
     }
 }

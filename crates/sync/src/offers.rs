@@ -71,6 +71,8 @@ pub(crate) struct OfferTable {
     verifier: Option<CheckpointVerifier>,
     peers: BTreeMap<OperatorId, PeerOffers>,
     score: PeerScore,
+    /// The roots of the authentic offers whose state precedes the approval of this operator.
+    unapproved_roots: BTreeSet<vidalia_types::StateRoot>,
 }
 
 impl OfferTable {
@@ -93,6 +95,7 @@ impl OfferTable {
             verifier: None,
             peers: BTreeMap::new(),
             score: PeerScore::default(),
+            unapproved_roots: BTreeSet::new(),
         }
     }
 
@@ -149,11 +152,14 @@ impl OfferTable {
         }
     }
 
-    /// One holder suffices for an `offer` that can be verified. A generated test state needs
-    /// `f + 1` peers, which need not be members of the known committee.
-    fn has_enough_holders(&self, offer: &Offer) -> bool {
+    /// One holder suffices for an `offer` that can be verified. A generated test state, or one of
+    /// `unapproved_roots`, needs `f + 1` peers, which need not be members of the known committee.
+    pub(crate) fn has_enough_holders(&self, offer: &Offer) -> bool {
         let is_verifiable = offer.checkpoint.is_some() || self.genesis.test_state.is_none();
-        is_verifiable
+        (is_verifiable
+            && !self
+                .unapproved_roots
+                .contains(&offer.summary.compute_root()))
             || self.iterate_holders(offer).count() > get_fault_limit(self.committee.members.len())
     }
 
@@ -192,6 +198,10 @@ impl OfferTable {
         for peer in self.peers.values_mut() {
             peer.failure_count += u32::from(peer.offers.contains(offer));
         }
+    }
+
+    pub(crate) fn mark_unapproved(&mut self, offer: &Offer) {
+        self.unapproved_roots.insert(offer.summary.compute_root());
     }
 
     /// Returns the highest agreed offer.

@@ -338,12 +338,28 @@ impl RepairClient {
                 self.checkpoints.advance_step(context);
             }
         }
+        self.poll_worker(now.monotonic_ms)
+    }
+
+    fn poll_worker(&mut self, now_ms: u64) -> Vec<Action> {
         let former_source = self.get_former_source();
-        self.worker
-            .poll_actions(now.monotonic_ms, |peer, item| match item {
-                Item::History { .. } => self.blocks.is_source(peer),
-                _ => Some(peer) != former_source,
-            })
+        let is_source = |peer, item: &Item| match item {
+            Item::History { .. } => self.blocks.is_source(peer),
+            _ => Some(peer) != former_source,
+        };
+        let mut actions = Vec::new();
+        for action in self.worker.poll_actions(now_ms, is_source) {
+            if let Action::Send {
+                to,
+                message: Message::Request(Item::History { .. }),
+            } = action
+            {
+                let limit = self.blocks.get_page_limit().map(Message::LimitNextPage);
+                actions.extend(limit.map(|message| Action::Send { to, message }));
+            }
+            actions.push(action);
+        }
+        actions
     }
 
     fn start_terms_repair(&mut self, segment: u64) {

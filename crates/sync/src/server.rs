@@ -1,6 +1,6 @@
 //! The server: reads the items that peers request.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, TERMS_PER_CHUNK};
@@ -37,6 +37,9 @@ pub struct SyncServer {
     /// The time and the client of the last `build_job`.
     request_ms: u64,
     client: OperatorId,
+    page_limits: BTreeMap<OperatorId, u32>,
+    /// The limit for the request of the last `build_job`.
+    page_limit: Option<u32>,
     idle_deadline_ms: Option<u64>,
 }
 
@@ -51,6 +54,8 @@ impl SyncServer {
             snapshots: Arc::default(),
             request_ms: 0,
             client: OperatorId(0),
+            page_limits: BTreeMap::new(),
+            page_limit: None,
             idle_deadline_ms: None,
         }
     }
@@ -96,6 +101,14 @@ impl SyncServer {
         (self.request_ms, self.client) = (now_ms, client);
         self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         let item = match request {
+            Message::LimitNextPage(byte_count) => {
+                self.page_limits.insert(client, byte_count);
+                return Job::new(Queue::Transfer, "serve_sync", || (None, 0));
+            }
+            Message::Request(item @ Item::History { .. }) => {
+                self.page_limit = self.page_limits.remove(&client);
+                Some(item)
+            }
             Message::Request(item) => Some(item),
             Message::ListPeers(known) => {
                 let peers = self.peers.clone();
@@ -161,7 +174,9 @@ impl SyncServer {
                 self.open_snapshots(false)?
                     .read_chunk(self.request_ms, self.client, &id)
             }
-            Item::History { start, end } => self.read_log(|log| read_page(log, start..end)),
+            Item::History { start, end } => {
+                self.read_log(|log| read_page(log, start..end, self.page_limit))
+            }
             Item::ExecutionHashes { start, end } => {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
             }

@@ -178,6 +178,10 @@ impl BlockBackfill {
         })
     }
 
+    pub(crate) fn get_page_limit(&self) -> Option<u32> {
+        self.pacer.byte_limit
+    }
+
     /// Ends the pause of each gap, because another source is available.
     pub(crate) fn schedule_all_turns(&mut self, now_ms: u64) {
         for gap in self.gaps.iter_mut().flat_map(BTreeMap::values_mut) {
@@ -549,7 +553,9 @@ impl BlockBackfill {
         requested_ms: u64,
     ) {
         let (now_ms, fetcher) = (context.now_ms, &mut context.worker.fetcher);
-        let verdict = if page.is_full {
+        let is_full = page.is_full
+            || (self.pacer.byte_limit).is_some_and(|limit| page.byte_count >= limit as usize);
+        let verdict = if is_full {
             Verdict::Complete
         } else {
             Verdict::Incomplete
@@ -571,7 +577,7 @@ impl BlockBackfill {
         gap.has_former_provider |= context.former_source == Some(provider);
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;
-        turn.has_full_page |= page.is_full;
+        turn.has_full_page |= is_full;
         if turn.anchor.height == turn.lowest
             || turn.byte_count >= TURN_BYTES
             || now_ms >= turn.started_ms + TURN_MS

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vidalia_types::OperatorId;
 
-use super::source::MAX_LIST_LENGTH;
+use super::source::{MAX_LIST_LENGTH, MAX_PAGE_BYTES};
 
 /// Limits the backfill to 16 MB/s.
 const MAX_BYTES_PER_MS: u64 = 16_000;
@@ -42,6 +42,8 @@ pub(super) struct PageTransfer {
 
 pub(super) struct PagePacer {
     height_count: u64,
+    /// Ends the next page if its blocks are larger than expected; `None` on a fast link.
+    pub(super) byte_limit: Option<u32>,
     /// The latency of the last claim of each peer.
     round_trips_ms: BTreeMap<OperatorId, u64>,
     samples: BTreeMap<OperatorId, RateSample>,
@@ -51,6 +53,7 @@ impl PagePacer {
     pub(super) fn new() -> Self {
         Self {
             height_count: INITIAL_HEIGHT_COUNT,
+            byte_limit: None,
             round_trips_ms: BTreeMap::new(),
             samples: BTreeMap::new(),
         }
@@ -79,6 +82,7 @@ impl PagePacer {
         let rates = self.samples.values().map(|sample| sample.bytes_per_ms);
         let bytes_per_ms = rates.fold(MIN_BYTES_PER_MS, u64::max);
         let target_bytes = MIN_TARGET_BYTES.max(bytes_per_ms * TARGET_TRANSFER_MS);
+        self.byte_limit = (target_bytes < MAX_PAGE_BYTES as u64).then_some(target_bytes as u32);
         let max_count = (MAX_GROWTH_FACTOR * self.height_count).min(MAX_LIST_LENGTH as u64);
         self.height_count =
             (target_bytes * page.height_count / page.byte_count.max(1)).clamp(1, max_count);

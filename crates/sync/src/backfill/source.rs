@@ -16,7 +16,7 @@ pub(super) const MAX_LIST_LENGTH: usize = 256;
 /// A page is full at this size, and below it takes a further block of any size.
 pub(super) const MIN_PAGE_BYTES: usize = 1 << 20;
 /// The size up to which a full page takes further blocks.
-const MAX_PAGE_BYTES: usize = 4 << 20;
+pub(super) const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// Most signed periods that one `read_retained_periods` lists, and the bytes charged for each.
 const MAX_LISTED_PERIODS: usize = 8_192;
@@ -57,7 +57,11 @@ fn read_entry(log: &LogReader, height: Height) -> StorageResult<Option<HistoryEn
 }
 
 /// Returns an encoded page with the highest of `heights`, or `None` if `log` lacks the last one.
-pub(crate) fn read_page(log: &LogReader, heights: Range<Height>) -> StorageResult<Option<Vec<u8>>> {
+pub(crate) fn read_page(
+    log: &LogReader,
+    heights: Range<Height>,
+    byte_limit: Option<u32>,
+) -> StorageResult<Option<Vec<u8>>> {
     let (mut entries, mut byte_count) = (Vec::new(), 0);
     for height in iterate_descending(&heights) {
         let Some(entry) = ignore_corruption(read_entry(log, height))?.flatten() else {
@@ -69,6 +73,9 @@ pub(crate) fn read_page(log: &LogReader, heights: Range<Height>) -> StorageResul
             break;
         }
         entries.push(entry);
+        if byte_limit.is_some_and(|limit| byte_count >= limit as usize) {
+            break;
+        }
     }
     let Some(lowest) = entries.last_mut() else {
         return Ok(None);

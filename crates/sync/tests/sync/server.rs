@@ -136,6 +136,27 @@ fn claim_to_retain_neither_future_blocks_nor_those_that_will_be_pruned() {
 }
 
 #[test]
+fn end_only_the_next_page_at_the_limit_of_its_client() {
+    let source = Source::create_with_snapshot();
+    let mut server = create_server(&source, u64::MAX).sync;
+    server.build_job(0, CLIENT, Message::LimitNextPage(1)).run();
+    let (start, end) = (Height(1), Height(4));
+    let block_counts = [OperatorId(77), CLIENT, CLIENT].map(|client| {
+        match server
+            .build_job(0, client, Message::Request(Item::History { start, end }))
+            .run()
+            .0
+        {
+            Some(Message::Response {
+                bytes: Some(bytes), ..
+            }) => bytes[0],
+            reply => panic!("{reply:?}"),
+        }
+    });
+    assert_eq!(block_counts, [3, 1, 3]);
+}
+
+#[test]
 fn survive_mutated_messages() {
     let source = Source::create_with_snapshot();
     let manifest = read_manifests(&source.disk.context).unwrap().remove(0);

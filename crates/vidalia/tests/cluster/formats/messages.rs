@@ -244,6 +244,7 @@ fn encode_recovery_messages() -> Samples {
         sync::Message::ListPeers(vec![OperatorId(3)]),
         sync::Message::Peers(Vec::new()),
         sync::Message::OfferHistory,
+        sync::Message::LimitNextPage(32),
     ];
     let history_messages = [
         catch_up::Message::Request(catch_up::Request::Blocks {
