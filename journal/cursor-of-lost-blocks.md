@@ -17,6 +17,11 @@ the lost height, which halts the registry for the age of the backup.
 
 **Cost.** None in plain use. A poll that another one has overtaken reads one empty page.
 
+**Attack.** A model that tested the fix found two faults. The packages' reconciliation waited for a proof at the cursor and reported
+an outage; it now sends the cursor first, and the packages' tests failed for that too. And a future `--from-height` is refused after a loss
+(`accept_future_height_after_a_declared_loss`). That stays: the state has no lost height, and the document's omits blocks that were
+committed but not signed, so a bound from it would let a lost cursor pass.
+
 **Test.** The finder's script now ends with that refusal, which it counts as a failed set-up.
 `refuse_cursor_above_the_chain_after_a_declared_loss`, and one test of each package's tracker; all three failed before the fix.
 `refuse_lost_cursor_after_the_chain_has_passed_it` is the expected failure.

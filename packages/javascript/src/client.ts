@@ -235,7 +235,12 @@ export class Client {
     };
     return getTrackerLock(tracker).runTask(async () => {
       const path = `/v1/accounts/${tracker.account}/proof`;
-      const proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
+      let proof = await this.fetchAccountProof(tracker.account);
+      if (getFirstCursor(proof.state.height + 1n) < tracker.cursor) {
+        // This only checks the cursor.
+        await advanceTracker(this.#pool, this.#roster, tracker, proof.state.height);
+        proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
+      }
       const portfolio = await this.#documents.fetchPortfolio(proof);
       const changes = await advanceTracker(this.#pool, this.#roster, tracker, proof.state.height);
       return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };

@@ -43,7 +43,7 @@ test("return a change once from overlapping polls", async (context) => {
 });
 
 test("refuse a portfolio from before the cursor", async (context) => {
-  const client = await createClient(context, [routeByPath(PROOF_ROUTE)], 2_000);
+  const client = await createClient(context, [buildFeedOperator(() => undefined)], 2_000);
   const tracker = new AccountTracker(1, END_CURSOR + 1n, []);
   await assert.rejects(client.reconcileAccount(tracker), new RegExp(`cursor ${END_CURSOR + 1n}`));
   assert.equal(tracker.cursor, END_CURSOR + 1n);
@@ -68,7 +68,9 @@ function buildFeedOperator(refuseQuery: (query: URLSearchParams) => string | und
     const query = new URLSearchParams(url.split("?")[1]);
     const code = refuseQuery(query);
     if (code) return refuseWith(code)(url);
-    const next_cursor = (BigInt(query.get("last_height") ?? 0) + 1n) << 20n;
+    const cursor = BigInt(query.get("cursor") ?? 0);
+    const endCursor = (BigInt(query.get("last_height") ?? 0) + 1n) << 20n;
+    const next_cursor = cursor > endCursor ? cursor : endCursor;
     const page = formatJson({ changes: [], next_cursor, has_more: false });
     const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
     return [200, query.has("digest") ? digest : page];
@@ -116,4 +118,6 @@ test("throw the refusal of a cursor above the checkpoint", async (context) => {
   const client = await createClient(context, [buildFeedOperator(() => "malformed_request")]);
   const poll = client.pollAccountChanges(new AccountTracker(1, 2n * END_CURSOR, []));
   await assert.rejects(poll, { code: "malformed_request" });
+  const reconciliation = client.reconcileAccount(new AccountTracker(1, 2n * END_CURSOR, []));
+  await assert.rejects(reconciliation, { code: "malformed_request" });
 });

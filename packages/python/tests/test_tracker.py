@@ -52,7 +52,7 @@ def test_return_change_once_from_overlapping_polls(create_client: ClientFactory)
 def test_refuse_portfolio_from_before_cursor(create_client: ClientFactory) -> None:
     tracker = AccountTracker(1, END_CURSOR + 1, [])
     with pytest.raises(UnavailableError, match=f"cursor {END_CURSOR + 1}"):
-        create_client(dict(PROOF_ROUTES), timeout_s=2).reconcile_account(tracker)
+        create_client(build_feed_operator(lambda _: None), timeout_s=2).reconcile_account(tracker)
     assert tracker.cursor == END_CURSOR + 1
 
 
@@ -65,7 +65,7 @@ def build_feed_operator(refuse_query: Callable[[dict[str, list[str]]], str | Non
         query = {"last_height": ["0"]} | parse_qs(url.partition("?")[2])
         if code := refuse_query(query):
             return build_refusal(code)
-        next_cursor = (int(query["last_height"][0]) + 1) << 20
+        next_cursor = max((int(query["last_height"][0]) + 1) << 20, int(query["cursor"][0]))
         page = json.dumps({"changes": [], "next_cursor": next_cursor, "has_more": False})
         digest = json.dumps({"digest": sha256(page.encode()).hexdigest()})
         return 200, digest if "digest" in query else page
@@ -98,3 +98,5 @@ def test_raise_refusal_of_cursor_above_the_checkpoint(create_client: ClientFacto
     client = create_client(build_feed_operator(lambda _: "malformed_request"))
     with pytest.raises(RefusedError):
         client.poll_account_changes(AccountTracker(1, 2 * END_CURSOR, []))
+    with pytest.raises(RefusedError):
+        client.reconcile_account(AccountTracker(1, 2 * END_CURSOR, []))

@@ -220,7 +220,11 @@ class Client:
             f"/v1/accounts/{U32_CODEC.parse_value(tracker.account, 'account')}/proof"
         )
         with get_tracker_lock(tracker):
-            proof = self._reader.read_proof(route, verify_proof, None)
+            proof = self.fetch_account_proof(tracker.account)
+            if get_first_cursor(proof.state.height + 1) < tracker.cursor:
+                # This only checks the cursor.
+                advance_tracker(self._pool, self._roster, tracker, proof.state.height)
+                proof = self._reader.read_proof(route, verify_proof, None)
             portfolio = self._documents.fetch_portfolio(proof)
             changes = advance_tracker(self._pool, self._roster, tracker, proof.state.height)
             return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))

@@ -63,3 +63,15 @@ async fn refuse_lost_cursor_after_the_chain_has_passed_it() {
         "known issue: the cursor of a lost block is valid again"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a future height counts as lost")]
+async fn accept_future_height_after_a_declared_loss() {
+    let (cluster, _) = declare_transfer_lost().await;
+    let command = "changes --registry net/registry.json --from-height 36000";
+    let output = cluster.workspace.run_command(command);
+    assert!(
+        !String::from_utf8_lossy(&output.stderr).contains("declared lost"),
+        "known issue: a future height counts as lost"
+    );
+}
