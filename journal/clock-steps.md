@@ -37,3 +37,6 @@ tests would have passed without a fault. A Byzantine core therefore forces the a
 system clock step forward, and hears that time from restarted peers while the other members are silent. It has the same inputs
 when one bad time source steps every clock and those peers reboot. Adopting the time then signs future periods, which cannot be
 undone, and no other operator is left to prevent it. No rule can tell the two apart, so the halt stays until SIGUSR2.
+
+**Attempt.** After 30 s without a current block, an operator also counted unconfirmed times. The suspended operator resumed, but
+`ignore_future_clocks_of_peers_that_restart_during_a_halt`, which gives it the same inputs from a bad time source, then signed a future period. It was undone.

@@ -12,3 +12,6 @@ The voting rule is unchanged.
 **Cost.** Format version 2. A copy-on-write file system needs free space for any write, also for `signed-block.public`.
 
 **Test.** `replace_stopped_member_while_the_secrets_volume_of_another_is_full`.
+
+**Still open.** A model that attacked this fix filled the volume before the first start of this release, which then cannot allocate the file. No fix was
+attempted. `replace_stopped_member_if_a_secrets_volume_is_full_since_the_upgrade` is expected to fail.

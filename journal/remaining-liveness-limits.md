@@ -59,5 +59,7 @@ faulty owner, so every tolerated fork is also one that each faulty lane gets.
 
 ## The member whose peers were all replaced
 
-Not attempted. The successors would have to prove their membership under the group key within the handshake, which now
+**Experiment.** With the simulator's network changed to admit any operator that dials, the member rejoined and the removed one erased its share, so only
+the admission is missing. That change is no fix: a real stranger could claim any id. No handshake was built.
+The successors would have to prove their membership under the group key within the handshake, which now
 refuses every unknown key before it reads a message.

@@ -34,6 +34,6 @@ The restart model has no file times and no earlier release, so it does not cover
 
 ## Cost
 
-An operator shows `secrets_copied` if it applies a document during a rollback and is upgraded before it signs, or if its file system has
+An operator shows `secrets_copied` after a document during a rollback if its file system has
 no creation times. The previous release keeps no record of its last write. A restore before the next upgrade is therefore unnoticed, as it is
 under that release, if it overwrites only the guard file in place and sets no modification time.

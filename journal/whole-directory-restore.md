@@ -56,5 +56,5 @@ first. It now applies the document there, as the runbook requires; [the race](fo
 ## Cost
 
 After an outage of all operators from which one does not return, signing resumes up to 5 s later. If two thirds of the
-operators move or `chown` their secrets directory at once, administrators must empty `origin.public`; so must the
+operators move or `chown` their secrets directory at once, administrators must [accept the copy](backup-of-accepted-secrets.md); so must the
 only operator of a copied registry. Each write of the signed block reads three files' metadata or content more.

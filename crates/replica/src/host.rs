@@ -36,6 +36,7 @@ pub(crate) struct Host {
     pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
+    pub exclusion_file: ValueFile<Exclusions>,
     pub halt_file: ValueFile<HaltProofs>,
     /// Limits the requests of each peer for a proof from `halt_file`.
     pub halt_requests: RateLimiter<OperatorId>,
@@ -64,12 +65,16 @@ impl Host {
             .or(known.map(|known| known.group_key))
     }
 
-    /// Returns the exclusions of the latest state, and that of an applied document.
+    /// Stores `exclusions`, those of an executed state, unless a later state has had more.
+    pub fn record_exclusions(&mut self, exclusions: &Exclusions) {
+        if !self.exclusion_file.get_value().0.starts_with(&exclusions.0) {
+            self.exclusion_file.edit_value().clone_from(exclusions);
+        }
+    }
+
+    /// Returns the exclusions of the latest state that this operator had, and that of an applied document.
     pub fn collect_exclusions(&self) -> Exclusions {
-        let governance = self.frontend.get_governance();
-        let mut exclusions = governance
-            .map(|governance| governance.get_exclusions().clone())
-            .unwrap_or_default();
+        let mut exclusions = self.exclusion_file.get_value().clone();
         let signed_id = self.signed_block_file.get_block().get_restart_id();
         let applied = self
             .restart_record
@@ -88,6 +93,7 @@ impl Host {
             &self.signed_block_file.retry,
             &self.signed_block_file.origin_retry,
             &self.committee_file.retry,
+            &self.exclusion_file.retry,
             &self.halt_file.retry,
             &self.successor_file.retry,
         ];

@@ -69,6 +69,7 @@ pub(crate) enum CompletionKind {
     SignaturesWritten(StorageResult<()>),
     CommitteeWritten(StorageResult<()>),
     HaltsWritten(StorageResult<()>),
+    ExclusionsWritten(StorageResult<()>),
     SuccessorWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),

@@ -2,9 +2,16 @@
 //! valid, so one peer could otherwise make every operator distrust its state or install theirs.
 
 use vidalia_checkpoint::{Message as SigningMessage, Statement};
-use vidalia_types::{Exclusions, Period};
+use vidalia_types::{Exclusions, Period, Queue};
 
-use crate::Message;
+use crate::{Message, value_file::StoredValue};
+
+/// An operator that has lost its state still needs them to choose a snapshot.
+impl StoredValue for Exclusions {
+    const FILE_NAME: &'static str = "exclusions.public";
+    const FORMAT_VERSION: u32 = 1;
+    const QUEUE: Queue = Queue::Transfer;
+}
 
 /// Removes from `message` the signatures and snapshots that `get_exclusions` rules out.
 pub(crate) fn remove_lost_states(
@@ -31,5 +38,23 @@ pub(crate) fn remove_lost_states(
             });
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::{Exclusion, Height};
+
+    use super::*;
+
+    #[test]
+    fn write_and_read_file_of_format_version_1() -> vidalia_storage::StorageResult<()> {
+        let expected = include_bytes!("../../vidalia/tests/fixtures/exclusions.public");
+        let exclusion = Exclusion {
+            height: Height(1),
+            timestamp_ms: 2,
+            periods: Period(3)..Period(4),
+        };
+        crate::value_file::check_format(Exclusions(vec![exclusion]), expected)
     }
 }

@@ -262,6 +262,9 @@ impl Replica {
             (CompletionKind::CommitteeWritten(result), _) => {
                 (self.host.committee_file).finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::ExclusionsWritten(result), _) => {
+                (self.host.exclusion_file).finish_write(now.monotonic_ms, result)
+            }
             (CompletionKind::HaltsWritten(result), _) => {
                 self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
@@ -366,11 +369,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         mut entropy,
     } = environment;
     let registry_id = genesis.compute_registry_id();
-    let OperatorSecrets {
-        identity_key,
-        vote_key,
-        ..
-    } = OperatorSecrets::load(&*secrets)?;
+    let keys = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     signed_block_file.sync_block()?;
@@ -403,8 +402,8 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
             limits: settings.limits.chain,
             parameters: genesis.parameters,
             scheme,
-            identity_key,
-            vote_key,
+            identity_key: keys.identity_key,
+            vote_key: keys.vote_key,
         }),
         frontend: Frontend::new(registry_id, log.get_reader(), entropy.draw_seed()),
         log: LogWriter::new(log, &recovered),
@@ -417,6 +416,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         settings,
         ceremony,
         committee_file,
+        exclusion_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         successor_file: Successor::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
@@ -516,6 +516,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::SignaturesWritten);
+        }
+        if let Some(job) = self.host.exclusion_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::ExclusionsWritten);
         }
         if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HaltsWritten);

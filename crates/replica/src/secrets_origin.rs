@@ -7,8 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::IDENTITY_FILE;
 use vidalia_storage::{
-    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, replace_file,
-    write_atomic_file,
+    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
 use vidalia_types::{
     Period, Round,
@@ -16,6 +15,7 @@ use vidalia_types::{
 };
 
 const FILE_NAME: &str = "origin.public";
+pub(crate) const RESTART_FILE: &str = "restart.public";
 const FORMAT_VERSION: u32 = 1;
 /// `Origin::write_lag_ms` varies by less than this while periods are signed on time.
 const LAG_TOLERANCE_MS: u128 = MAX_CHECKPOINT_LAG_MS as u128;
@@ -44,17 +44,23 @@ pub(crate) struct Origin {
     pub changed_period: Period,
     /// Whether the guard file was created after the last write of this release, and before the period
     /// of its block. An earlier release has then written that block; a restore follows its block.
+    /// It also holds if an earlier release has just applied a restart document.
     #[borsh(skip)]
     should_ignore_creation_time: bool,
+    /// The same for the change of `IDENTITY_FILE`.
+    #[borsh(skip)]
+    should_ignore_identity_time: bool,
 }
 
 impl Origin {
     /// Reads the times in `directory`, whose file `guard_name` has a block of `period` and `round`.
+    /// `is_restart_unrecorded` says that the record of the last write precedes that block.
     pub fn observe_files(
         directory: &dyn FileSystem,
         guard_name: &str,
         period: Period,
         round: Round,
+        is_restart_unrecorded: bool,
     ) -> StorageResult<Self> {
         let read_times = |name| -> StorageResult<Option<FileTimes>> {
             let file = directory.open_file(name)?;
@@ -68,8 +74,19 @@ impl Origin {
         let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
         let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
         let period_start_ns = period_end_ns - u128::from(PERIOD_MS) * 1_000_000;
-        // Applying a restart document creates the file with an old block.
-        let is_created_late = !round.is_restart()
+        // Applying a restart document writes its record, and then creates the file with an old block.
+        let is_just_applied = round.is_restart()
+            && guard
+                .zip(read_times(RESTART_FILE)?)
+                .is_some_and(|(guard, record)| {
+                    record.changed_ns <= guard.created_ns
+                        && !is_later(guard.created_ns, record.changed_ns)
+                });
+        let precedes_unrecorded_write = |time_ns: u128| {
+            last_write
+                .is_some_and(|record| record.modified_ns < time_ns && time_ns < period_start_ns)
+        };
+        let is_created_late = !is_just_applied
             && guard.is_some_and(|times| is_later(times.created_ns, period_end_ns));
         let changes_ns = [guard, read_times(FILE_NAME)?, last_write]
             .map(|times| times.map(|times| times.changed_ns));
@@ -85,9 +102,9 @@ impl Origin {
                 || is_created_late
                 || restored.is_some(),
             guard_created_ns: guard.map(|times| times.created_ns),
-            should_ignore_creation_time: guard.zip(last_write).is_some_and(|(guard, record)| {
-                record.changed_ns < guard.created_ns && guard.created_ns < period_start_ns
-            }),
+            should_ignore_creation_time: (is_just_applied && is_restart_unrecorded)
+                || guard.is_some_and(|times| precedes_unrecorded_write(times.created_ns)),
+            should_ignore_identity_time: identity_changed_ns.is_some_and(precedes_unrecorded_write),
             identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
                 .map(|ms| ms - i128::from(period.get_end_ms())),
@@ -95,31 +112,37 @@ impl Origin {
     }
 
     fn matches_record(self, other: Self) -> bool {
-        (self.should_ignore_creation_time || self.guard_created_ns == other.guard_created_ns)
+        self.guard_created_ns == other.guard_created_ns
             && self.identity_changed_ns == other.identity_changed_ns
             && (self.guard_restored_ns).is_none_or(|ns| other.guard_restored_ns == Some(ns))
     }
 
-    /// Returns whether `origin.public` is corrupt or describes other files. An administrator empties
-    /// it to accept a copy. Earlier releases have no such file, and wrote the guard late only in a halt.
+    /// Returns whether only a node has changed the files since `recorded`. The default matches no files.
+    fn follows_record(self, mut recorded: Self) -> bool {
+        let has_no_share =
+            recorded.guard_created_ns.is_none() && recorded.identity_changed_ns.is_some();
+        if self.should_ignore_creation_time || has_no_share {
+            recorded.guard_created_ns = self.guard_created_ns;
+        }
+        if self.should_ignore_identity_time {
+            recorded.identity_changed_ns = self.identity_changed_ns;
+        }
+        self.matches_record(recorded)
+    }
+
+    /// Returns whether `origin.public` is corrupt or describes other files. Earlier releases have no
+    /// such file, and wrote the guard late only in a halt.
     pub fn is_copied(self, directory: &dyn FileSystem) -> StorageResult<bool> {
         if directory.open_file(FILE_NAME)?.is_none() {
             return Ok(
                 self.has_restore_evidence && self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128)
             );
         }
-        Ok(!Self::is_accepted(directory)? && !self.is_recorded(directory)?)
+        Ok(!Self::read_record(directory)?.is_some_and(|recorded| self.follows_record(recorded)))
     }
 
-    /// Returns whether `origin.public` is empty.
-    pub fn is_accepted(directory: &dyn FileSystem) -> StorageResult<bool> {
-        let file = directory.open_file(FILE_NAME)?;
-        Ok(file.map(|file| file.get_length()).transpose()? == Some(0))
-    }
-
-    fn is_recorded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
-        let recorded = ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?;
-        Ok((recorded.flatten()).is_some_and(|recorded| self.matches_record(recorded)))
+    fn read_record(directory: &dyn FileSystem) -> StorageResult<Option<Self>> {
+        Ok(ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?.flatten())
     }
 
     /// Durably removes `origin.public` before the guard file is replaced, which is then no copy.
@@ -133,14 +156,9 @@ impl Origin {
         Ok(self.guard_created_ns.is_none() && directory.open_file(FILE_NAME)?.is_none())
     }
 
-    /// Durably accepts the files until the first share, as an administrator can.
-    pub fn store_empty_file(directory: &dyn FileSystem) -> StorageResult<()> {
-        replace_file(directory, FILE_NAME, |_| Ok(()))
-    }
-
     /// Makes `origin.public` describe these files, unless it does.
     pub fn store_file(self, directory: &dyn FileSystem) -> StorageResult<()> {
-        if self.is_recorded(directory)? {
+        if Self::read_record(directory)?.is_some_and(|recorded| self.matches_record(recorded)) {
             return Ok(());
         }
         write_atomic_file(directory, FILE_NAME, FORMAT_VERSION, &self)
@@ -156,6 +174,7 @@ mod tests {
     fn build_origin(write_lag_ms: i128) -> Origin {
         Origin {
             should_ignore_creation_time: false,
+            should_ignore_identity_time: false,
             guard_created_ns: Some(1),
             identity_changed_ns: Some(2),
             guard_restored_ns: None,
@@ -203,7 +222,7 @@ mod tests {
         };
         assert!(restored.is_copied(&directory)?);
         directory.create_file(FILE_NAME)?;
-        assert_eq!(check_lags([0, 64_000]), [Some(false); 2]);
+        assert_eq!(check_lags([0, 64_000]), [Some(true); 2]);
         Ok(())
     }
 }

@@ -96,7 +96,7 @@ pub enum Restriction {
     )]
     BlocksUnconfirmed,
     #[error(
-        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and truncate origin.public there to 0 bytes"
+        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and run `vidalia restart accept-secrets`, which rewrites origin.public"
     )]
     SecretsCopied,
     #[error("the operator abstains until its peers show that it has forgotten no vote")]

@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    last_write::{Position, detect_rollback, record_write},
+    last_write::{Position, detect_rollback, is_record_behind, record_write},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -120,6 +120,22 @@ fn write_slot(
     }
 }
 
+fn observe_origin(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: SignedBlock,
+) -> StorageResult<Origin> {
+    let is_unrecorded =
+        block.round.is_restart() && is_record_behind(directory, registry_id, block.get_position())?;
+    Origin::observe_files(
+        directory,
+        FILE_NAME,
+        block.period,
+        block.round,
+        is_unrecorded,
+    )
+}
+
 /// Records the durable `block` and the file times. See `record_write` for `should_recreate`.
 fn record_origin(
     directory: &dyn FileSystem,
@@ -133,8 +149,7 @@ fn record_origin(
         block.get_position(),
         should_recreate,
     );
-    Origin::observe_files(directory, FILE_NAME, block.period, block.round)?
-        .store_file(directory)?;
+    observe_origin(directory, registry_id, block)?.store_file(directory)?;
     result
 }
 
@@ -157,10 +172,10 @@ impl SignedBlockFile {
         }
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
-        let origin = Origin::observe_files(&*directory, FILE_NAME, block.period, block.round)?;
+        let origin = observe_origin(&*directory, registry_id, block)?;
         let is_replaced = origin.is_copied(&*directory)?;
         Ok(Self {
-            is_copied: is_replaced || (is_rolled_back && !Origin::is_accepted(&*directory)?),
+            is_copied: is_replaced || is_rolled_back,
             directory,
             registry_id,
             block,
@@ -190,24 +205,26 @@ impl SignedBlockFile {
     }
 
     fn observe_origin(&self) -> StorageResult<Origin> {
-        Origin::observe_files(
-            &*self.directory,
-            FILE_NAME,
-            self.block.period,
-            self.block.round,
-        )
+        observe_origin(&*self.directory, self.registry_id, self.block)
     }
 
     /// Classifies a directory that has neither this file nor its origin. If `are_files_expected`, it is
-    /// a partial restore. Otherwise it stays accepted until the first share.
+    /// a partial restore. Otherwise its origin is recorded.
     pub(crate) fn check_missing_files(&mut self, are_files_expected: bool) -> StorageResult<()> {
-        if self.observe_origin()?.is_unguarded(&*self.directory)? {
+        let origin = self.observe_origin()?;
+        if origin.is_unguarded(&*self.directory)? {
             self.is_copied |= are_files_expected;
             if !self.is_copied {
-                (self.origin_retry).record_result(0, Origin::store_empty_file(&*self.directory));
+                (self.origin_retry).record_result(0, origin.store_file(&*self.directory));
             }
         }
         Ok(())
+    }
+
+    /// Records the present files as the original ones, on an administrator's word.
+    pub fn accept_copy(&self) -> StorageResult<()> {
+        record_origin(&*self.directory, self.registry_id, self.block, true)?;
+        self.directory.sync_directory()
     }
 
     /// Returns the last period that the files which a copy has replaced can have signed.
@@ -356,6 +373,18 @@ mod tests {
         let has_creation_times = root.path().metadata().unwrap().created().is_ok();
         let file = replace_guard_after_restart(&directory, 600_000)?;
         assert_eq!(file.is_copied(), !has_creation_times);
+        let guard = directory.open_file(FILE_NAME)?.expect("the file exists");
+        let now_ms = (guard.get_times()?.changed_ns / 1_000_000) as u64;
+        let mut block = file.get_block();
+        block.period = Period::from_timestamp(now_ms).get_next();
+        write_slot(
+            &*directory,
+            0,
+            &encode_slot(RegistryId::default(), block),
+            false,
+        )?;
+        assert_eq!(open_guard(&directory)?.is_copied(), !has_creation_times);
+        std::thread::sleep(std::time::Duration::from_millis(2_100));
         directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
         let file = SignedBlockFile::open(directory, RegistryId::default())?;
         assert!(file.is_copied(), "the identity file has changed");
@@ -370,13 +399,129 @@ mod tests {
         Ok(())
     }
 
+    /// Returns a directory with an identity file, in which this release has stored a block.
+    fn create_signed_directory(root: &tempfile::TempDir) -> StorageResult<Arc<DiskFileSystem>> {
+        let directory = Arc::new(DiskFileSystem::open(root.path())?);
+        directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
+        let block = SignedBlock {
+            height: Height(1),
+            ..SignedBlock::default()
+        };
+        open_guard(&directory)?.start_write(block).run()?;
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        Ok(directory)
+    }
+
+    fn open_guard(directory: &Arc<DiskFileSystem>) -> StorageResult<SignedBlockFile> {
+        SignedBlockFile::open(directory.clone(), RegistryId::default())
+    }
+
+    #[test]
+    fn accept_restart_block_that_an_earlier_release_has_just_applied() -> StorageResult<()> {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_signed_directory(&root)?;
+        let mut block = open_guard(&directory)?.get_block();
+        block.round.view = View(1 << 48);
+        directory.create_file("restart.public")?;
+        write_slot(
+            &*directory,
+            0,
+            &encode_slot(RegistryId::default(), block),
+            true,
+        )?;
+        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
+        assert_eq!(open_guard(&directory)?.is_copied(), !has_creation_times);
+        Ok(())
+    }
+
+    #[test]
+    fn accept_changed_identity_file_after_which_an_earlier_release_has_signed() -> StorageResult<()>
+    {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_signed_directory(&root)?;
+        let times = directory
+            .create_file(vidalia_ceremony::IDENTITY_FILE)?
+            .get_times()?;
+        // A recursive `chown` also changes the record.
+        let path = root.path().join(crate::last_write::FILE_NAME);
+        std::fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+        assert!(open_guard(&directory)?.is_copied());
+        let block = SignedBlock {
+            height: Height(2),
+            period: Period::from_timestamp((times.changed_ns / 1_000_000) as u64).get_next(),
+            ..SignedBlock::default()
+        };
+        write_slot(
+            &*directory,
+            0,
+            &encode_slot(RegistryId::default(), block),
+            false,
+        )?;
+        assert!(!open_guard(&directory)?.is_copied());
+        Ok(())
+    }
+
+    #[test]
+    fn detect_copy_of_a_directory_from_before_the_first_share() -> StorageResult<()> {
+        let roots = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let directory = Arc::new(DiskFileSystem::open(roots[0].path())?);
+        directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
+        open_guard(&directory)?.check_missing_files(false)?;
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        for name in directory.list_files()? {
+            std::fs::copy(roots[0].path().join(&name), roots[1].path().join(&name)).unwrap();
+        }
+        assert!(open_guard(&Arc::new(DiskFileSystem::open(roots[1].path())?))?.is_copied());
+        // A kill between the first write and its record leaves no copy.
+        write_slot(
+            &*directory,
+            0,
+            &encode_slot(RegistryId::default(), SignedBlock::default()),
+            false,
+        )?;
+        assert!(!open_guard(&directory)?.is_copied());
+        Ok(())
+    }
+
+    #[test]
+    #[should_panic(
+        expected = "known issue: a restore in place without records looks like a late write"
+    )]
+    fn detect_backup_of_an_earlier_release_that_is_restored_in_place() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DiskFileSystem::open(root.path()).unwrap());
+        let file = directory.create_file(FILE_NAME).unwrap();
+        let now_ms = (file.get_times().unwrap().changed_ns / 1_000_000) as u64;
+        let block = SignedBlock {
+            height: Height(1),
+            period: Period::from_timestamp(now_ms),
+            ..SignedBlock::default()
+        };
+        std::thread::sleep(std::time::Duration::from_millis(5_500));
+        for offset in SLOT_OFFSETS {
+            file.write_at(offset, &encode_slot(RegistryId::default(), block))
+                .unwrap();
+        }
+        assert!(
+            open_guard(&directory).unwrap().is_copied(),
+            "known issue: a restore in place without records looks like a late write"
+        );
+    }
+
     #[test]
     fn detect_replaced_guard_without_records() -> StorageResult<()> {
         let root = tempfile::tempdir().unwrap();
         let directory = Arc::new(DiskFileSystem::open(root.path())?);
         let has_creation_times = root.path().metadata().unwrap().created().is_ok();
-        // `restart apply` creates the file with the restart block, whose index is 0.
-        for (index, expected) in [(0, false), (1, has_creation_times)] {
+        // `restart apply` creates its record, and then the file with the restart block, whose index is 0.
+        for (index, has_record, expected) in [
+            (0, false, has_creation_times),
+            (0, true, false),
+            (1, true, has_creation_times),
+        ] {
+            if has_record {
+                directory.create_file("restart.public")?;
+            }
             let view = View(1 << 48);
             let block = SignedBlock {
                 height: Height(1),

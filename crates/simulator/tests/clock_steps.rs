@@ -266,3 +266,20 @@ fn resume_with_a_suspended_operator_after_its_peers_have_restarted() {
         "known issue: a suspended operator keeps its old time"
     );
 }
+
+/// Operator 0 has the same inputs as in the test of a suspended operator.
+#[test]
+fn ignore_future_clocks_of_peers_that_restart_during_a_halt() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.deliver_input(0, Input::AdoptWallClock)?;
+    (1..4).for_each(|id| cluster.stop_operator(OperatorId(id)));
+    cluster.run_for(60_000)?;
+    (1..3).try_for_each(|id| cluster.start_operator(OperatorId(id)))?;
+    (0..3).for_each(|id| cluster.set_clock_error(OperatorId(id), 60_000));
+    (1..3).try_for_each(|id| cluster.restart_with_clock_error(OperatorId(id)))?;
+    cluster.run_for(20_000)?;
+    let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+    assert!(status.block_timestamp_ms <= cluster.get_unix_ms());
+    Ok(())
+}

@@ -5,7 +5,8 @@ use vidalia_storage::{
 };
 use vidalia_types::{RegistryId, RestartDocument};
 
-const FILE_NAME: &str = "restart.public";
+use crate::secrets_origin::RESTART_FILE as FILE_NAME;
+
 const FORMAT_VERSION: u32 = 1;
 
 /// A file of another registry counts as absent. A corrupt one is an error, because an operator that

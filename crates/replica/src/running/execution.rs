@@ -123,6 +123,7 @@ impl Running {
         }
         if is_new_governance || has_replay_ended {
             host.update_peers(&self.governance);
+            host.record_exclusions(self.governance.get_exclusions());
             host.frontend.publish_governance(self.governance.clone());
             host.log
                 .defer_effect(Effect::ApplyGovernance(self.governance.clone()));

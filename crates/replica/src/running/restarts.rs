@@ -36,15 +36,16 @@ impl Running {
             self.signed_chain.restart_id,
             &self.signed_chain.restart_claims,
         );
-        // Lost blocks may have made a switch ready. A later block shows that a quorum has ruled it out.
-        let recorded = Some(host.successor_file.get_value()).filter(|successor| {
-            successor.epoch > id.epoch && self.signed_chain.latest.round.is_restart()
-        });
+        // Lost blocks may have made a switch ready.
+        let recorded =
+            Some(host.successor_file.get_value()).filter(|successor| successor.epoch > id.epoch);
         let lacks_quorum = |successor: &Successor| {
             let followers = claims.iterate_followers(id, Height(0));
             !successor.has_quorum(&followers.chain([host.local.id]).collect())
         };
+        // A later block shows that a quorum has ruled out a takeover.
         id.number > 0
+            && self.signed_chain.latest.round.is_restart()
             && (recorded.is_some_and(lacks_quorum)
                 || (self.find_ready_successor()).is_some_and(|ready| lacks_quorum(&ready.into())))
     }

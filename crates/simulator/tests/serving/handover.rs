@@ -18,7 +18,7 @@ fn crosses_committees(envelope: &Envelope) -> bool {
 
 /// Proposes the replacement of all members, and runs until the switch waits only for the last
 /// newcomer, whose report is dropped. Returns the newcomers.
-fn prepare_switch(cluster: &mut Cluster) -> Result<OperatorSet, Violation> {
+pub(crate) fn prepare_switch(cluster: &mut Cluster) -> Result<OperatorSet, Violation> {
     let newcomers = OperatorSet::from_iter((0..MEMBER_COUNT).map(|_| cluster.create_newcomer()));
     let late_newcomer = *newcomers.last().unwrap();
     cluster.set_filter(move |envelope| match envelope.message {

@@ -16,12 +16,14 @@ use vidalia_client::get_unix_ms;
 use vidalia_crypto::Bls;
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
+    config::Config,
     directories::Directories,
     files::{FileError, read_json, read_limited_text},
     load_secrets, prepare_storage,
 };
 use vidalia_replica::{
-    OperatorReport, RestartError, RestartFile, StoppedOperator, UNKNOWN_HEIGHT, draft_restart,
+    OperatorReport, RestartError, RestartFile, SignedBlockFile, StoppedOperator, UNKNOWN_HEIGHT,
+    draft_restart,
 };
 use vidalia_types::{Genesis, Height, Period, RestartDocument, limits::PERIOD_MS};
 
@@ -75,6 +77,8 @@ pub enum RestartCommand {
         #[arg(required = true, value_name = "ENDORSEMENT")]
         endorsements: Vec<PathBuf>,
     },
+    /// Confirm that the copied secrets directory of a stopped operator is the newest one, and no backup
+    AcceptSecrets(ConfigArguments),
 }
 
 fn read_file<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
@@ -102,11 +106,9 @@ fn check_file_owner(path: &Path, user_id: u32) -> anyhow::Result<()> {
     }
 }
 
-/// Calls `run_step` while the directories of the operator are locked.
-fn run_on_operator<T>(
+fn lock_directories(
     arguments: &ConfigArguments,
-    run_step: impl FnOnce(StoppedOperator) -> Result<T, RestartError>,
-) -> anyhow::Result<T> {
+) -> anyhow::Result<(Config, Arc<Genesis>, Directories)> {
     let config = arguments.load_config()?;
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     check_file_owner(
@@ -115,6 +117,28 @@ fn run_on_operator<T>(
     )?;
     let locked = Directories::open_locked(&config)?;
     load_secrets(&config, &genesis, &*locked.secrets)?;
+    Ok((config, genesis, locked))
+}
+
+fn accept_secrets(arguments: &ConfigArguments, output: Output) -> CommandResult {
+    let (config, genesis, locked) = lock_directories(arguments)?;
+    let file = SignedBlockFile::open(locked.secrets.clone(), genesis.compute_registry_id())?;
+    file.check_integrity()?;
+    file.accept_copy()?;
+    let (operator, height) = (config.operator, file.get_block().height);
+    output.print_result(
+        &json!({"operator": operator, "signed_height": height}),
+        format!("accepted the secrets of operator {operator} with signed height {height}"),
+    );
+    Ok(ExitStatus::Success)
+}
+
+/// Calls `run_step` while the directories of the operator are locked.
+fn run_on_operator<T>(
+    arguments: &ConfigArguments,
+    run_step: impl FnOnce(StoppedOperator) -> Result<T, RestartError>,
+) -> anyhow::Result<T> {
+    let (config, genesis, locked) = lock_directories(arguments)?;
     let archive = prepare_storage(&config, genesis.clone(), &locked)?;
     let context = LedgerContext {
         genesis,
@@ -192,6 +216,7 @@ fn build_result(document: &RestartDocument, conclusion: &str) -> (Value, String)
 
 pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
     let (json, text) = match command {
+        RestartCommand::AcceptSecrets(config) => return accept_secrets(&config, format),
         RestartCommand::Inspect { config, output } => {
             let mut report =
                 run_on_operator(&config, |operator| operator.build_report(get_unix_ms()))?;

@@ -179,3 +179,48 @@ fn follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch() {
         "known issue: a false report leads to an abandoned final block"
     );
 }
+
+/// Loses all newcomers of a ready switch, and applies a restart document before or after that.
+/// Returns whether the members sign after their processes have restarted.
+fn sign_beside_lost_newcomers(is_document_first: bool) -> Result<bool, Violation> {
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 6_000;
+    })?;
+    if is_document_first {
+        halt_by_wiping(&mut cluster, &members, 2)?;
+        cluster.restart_registry(&members)?;
+        start_operators(&mut cluster, &members)?;
+        run_until_signing(&mut cluster, &members)?;
+    }
+    let newcomers = handover::prepare_switch(&mut cluster)?;
+    stop_operators(&mut cluster, &newcomers);
+    cluster.run_for(8_000)?;
+    assert!(cluster.get_governance(OBSERVER).unwrap().is_switch_ready());
+    if is_document_first {
+        stop_operators(&mut cluster, &members);
+    } else {
+        halt_by_wiping(&mut cluster, &members, 2)?;
+        cluster.restart_registry(&members)?;
+    }
+    start_operators(&mut cluster, &members)?;
+    cluster.run_for(15_000)?;
+    if has_restriction(&cluster, OBSERVER, Restriction::RestartUnconfirmed) {
+        return Ok(false);
+    }
+    run_until_signing(&mut cluster, &members).map(|()| true)
+}
+
+#[test]
+fn sign_beside_newcomers_that_are_lost_after_a_restart_document() {
+    assert!(sign_beside_lost_newcomers(true).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart waits for a lost next committee")]
+fn resume_by_a_restart_document_while_the_next_committee_is_lost() {
+    assert!(
+        sign_beside_lost_newcomers(false).unwrap(),
+        "known issue: a restart waits for a lost next committee"
+    );
+}

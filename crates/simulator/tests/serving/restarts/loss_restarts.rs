@@ -461,3 +461,26 @@ fn ignore_halt_proof_of_a_lost_fork_after_applying_the_document() -> Result<(), 
 fn resume_after_halt_proof_of_a_lost_fork_without_the_document() -> Result<(), Violation> {
     check_halt_proof_of_lost_fork(false)
 }
+
+#[test]
+fn install_no_lost_snapshot_on_an_empty_disk_after_a_switch() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (restored, wiped, holder) = (list_operators(0..3), OperatorId(2), OperatorId(3));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.run_for(20_000)?;
+    halt_by_restoring(&mut cluster, backups)?;
+    cluster.restart_registry(&restored)?;
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_for(62_000)?;
+    reshare_key(&mut cluster)?;
+    cluster.run_for(5_000)?;
+    stop_operators(&mut cluster, &restored);
+    cluster.get_disks(wiped).wipe_data();
+    cluster.mark_byzantine(holder);
+    start_operators(&mut cluster, &[wiped, holder].into())?;
+    cluster.run_for(15_000)?;
+    assert!(has_restriction(&cluster, wiped, Restriction::Syncing));
+    start_operators(&mut cluster, &list_operators(0..2))?;
+    cluster.run_until_halted(&restored)
+}

@@ -37,7 +37,13 @@ fn copy_fixture(name: &str) -> Workspace {
 /// Confirms, as an administrator does, that a copied `signed-block.public` in `secrets` is the newest.
 fn accept_secrets_copy(secrets: &Path) {
     if secrets.join("signed-block.public").exists() {
-        fs::write(secrets.join("origin.public"), []).unwrap();
+        let directory =
+            std::sync::Arc::new(vidalia_storage::DiskFileSystem::open_private(secrets).unwrap());
+        let bytes = fs::read(secrets.join("committee.public")).unwrap();
+        let registry_id =
+            vidalia_types::decode(&bytes[vidalia_storage::HEADER_BYTES..][..32]).unwrap();
+        let file = vidalia_replica::SignedBlockFile::open(directory, registry_id).unwrap();
+        file.accept_copy().unwrap();
     }
 }
 

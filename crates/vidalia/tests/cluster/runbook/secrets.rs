@@ -70,9 +70,10 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
             "{finding}"
         );
     }
-    for (id, directory) in operators.into_iter().zip(&directories).take(2) {
+    for id in operators.into_iter().take(2) {
         cluster.processes.kill_operators(&[id]).unwrap();
-        fs::write(directory.join("origin.public"), []).unwrap();
+        let command = format!("restart accept-secrets --config net/operator-{id}/config.toml");
+        cluster.workspace.check_command(&command, 0);
         cluster.processes.start_operator(id).unwrap();
     }
     cluster.wait_until_signing().await;
