@@ -47,6 +47,8 @@ struct BookParser<'a> {
     numbers: &'a NumberParser,
     dates: &'a DateParser,
     included_columns: &'a [String],
+    /// The keys of all numbers that the file states.
+    stated_keys: &'a BTreeSet<String>,
     /// The line of each receipt number's key.
     number_lines: BTreeMap<String, usize>,
     /// The ids of the exported rows.
@@ -112,6 +114,9 @@ pub fn parse_book(
         ),
         dates: &DateParser::new(table.iterate_column("issue_date"), format.date_order),
         included_columns: &included_columns,
+        stated_keys: &(table.iterate_column("receipt_number"))
+            .filter_map(|cell| Some(build_number_key(&parse_receipt_number(cell).ok()?)))
+            .collect(),
         number_lines: BTreeMap::new(),
         part_ids: BTreeMap::new(),
         part_masses: BTreeMap::new(),
@@ -167,7 +172,7 @@ impl BookParser<'_> {
         Some(entry)
     }
 
-    /// Returns `NUMBER/N` if the row is part N > 1 of a split receipt in an export.
+    /// Returns `NUMBER/N` with the next unused N if the row is a further part of a split receipt in an export.
     ///
     /// The first part keeps `number` and the others are counted, so an import into a site that has
     /// the original or another division of it finds a number with another quantity, and stops.
@@ -177,7 +182,11 @@ impl BookParser<'_> {
         let key = build_number_key(number);
         // With a suffix, the leading zeros of an integer would become significant.
         let prefix = if is_digits(&key) { &key } else { number };
-        (ids.insert(id) && ids.len() > 1).then(|| format!("{prefix}/{}", ids.len()))
+        let suffix_index = ids.insert(id).then_some(ids.len())?.checked_sub(2)?;
+        (2_u64..)
+            .map(|suffix| format!("{prefix}/{suffix}"))
+            .filter(|number| !self.stated_keys.contains(&build_number_key(number)))
+            .nth(suffix_index)
     }
 
     /// Refuses a further part of a receipt with which the parts exceed the quantity at issue.

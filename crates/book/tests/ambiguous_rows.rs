@@ -72,3 +72,18 @@ fn refuse_row_whose_included_column_shifts_a_standard_one() {
     assert_eq!(count_errors("bin,value,pledgee", "B,5,401"), 1);
     assert_eq!(count_errors("bin,value", "14,56"), 0);
 }
+
+#[test]
+fn give_no_part_a_number_that_the_file_has() {
+    let rows = [
+        ("A-17", 1, 0),
+        ("A-17", 2, 0),
+        ("A-17", 3, 0),
+        ("a-17/2", 4, 1),
+    ]
+    .map(|(number, id, serial)| format!("\n{number},42,corn,2,5,t,2026-10-14,{id},{serial},{{}}"));
+    let text = format!("{HEADER},receipt_id,serial,terms{}", rows.concat());
+    let book = parse_book(text.as_bytes(), &build_format(), &[]).unwrap();
+    let numbers = Vec::from_iter(book.rows.iter().map(|row| &row.value.receipt_number));
+    assert_eq!(numbers, ["A-17", "A-17/3", "A-17/4", "a-17/2"]);
+}

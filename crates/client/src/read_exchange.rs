@@ -1,6 +1,6 @@
 //! One read, and its exchange with the operators.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tokio::time::Instant;
 use vidalia_types::{
@@ -16,6 +16,9 @@ use crate::{
     tally::Tally,
     transport::{Call, Reply},
 };
+
+/// Wait for the other operators after a quorum lacks history that one of them could prove.
+const HOLDER_WAIT: Duration = Duration::from_secs(1);
 
 /// A call that any operator can answer.
 pub(crate) struct Read {
@@ -108,7 +111,19 @@ pub(crate) struct ReadExchange<T, F> {
     pub lacking_operators: BTreeSet<usize>,
     /// An error that an honest operator gave.
     pub refusal: Option<ErrorResponse>,
+    pub deadline: Option<Instant>,
     pub result: Option<Result<T, ErrorResponse>>,
+}
+
+impl<T, F> ReadExchange<T, F> {
+    /// Returns whether a quorum lacks history of which one remaining operator's proof would suffice.
+    fn may_have_other_holder(&self) -> bool {
+        let code = self.refusal.as_ref().map(|refusal| refusal.code);
+        self.read.needs_optional_data
+            && !self.read.needs_agreement
+            && matches!(code, Some(ErrorCode::PeriodExpired | ErrorCode::Disabled))
+            && (self.quorum..self.operator_count).contains(&self.lacking_operators.len())
+    }
 }
 
 impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<T, F> {
@@ -153,7 +168,9 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
                 if count >= self.agreement_count {
                     self.refusal = Some(error);
                 }
-                if self.lacking_operators.len() >= self.quorum
+                if self.may_have_other_holder() {
+                    self.deadline.get_or_insert(Instant::now() + HOLDER_WAIT);
+                } else if self.lacking_operators.len() >= self.quorum
                     || (count >= self.agreement_count && !is_local)
                 {
                     self.result = self.refusal.clone().map(Err);
@@ -161,6 +178,10 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
                 Verdict::Unconfirmed(description)
             }
         }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
     }
 
     fn is_complete(&self) -> bool {

@@ -62,6 +62,7 @@ impl Client {
             refusals: Tally::new(),
             lacking_operators: BTreeSet::new(),
             refusal: None,
+            deadline: None,
             result: None,
         };
         let last_error = self

@@ -8,7 +8,7 @@ import { UnavailableError } from "../src/errors.js";
 import { type Exchange, OperatorPool } from "../src/failover/driver.js";
 import { FreshReader } from "../src/freshness.js";
 import { NOW_MS, PROOF, createClient, respondNever } from "./mock-client.js";
-import { respondWith, routeByPath, startServer } from "./mock-operators.js";
+import { refuseWith, respondWith, routeByPath, startServer } from "./mock-operators.js";
 
 /** Returns a pool of 4 operators whose exchanges pass their timeout to `recordWait`, and fail. */
 function createSilentPool(timeoutMs: number, recordWait: (waitMs: number) => void): OperatorPool {
@@ -68,5 +68,19 @@ test("read the checkpoint again after finding that the clock is slow", async (co
       select(periods.pop() ?? 900_000_000n),
     );
     assert.equal(period, 900_000_000n);
+  }
+});
+
+test("wait for the sole holder of history after a quorum lacks it", async (context) => {
+  // No timeout passes, however loaded the machine is.
+  context.mock.method(performance, "now", () => 1_000);
+  const pruned = refuseWith("period_expired");
+  const behaviors = [pruned, pruned, pruned, respondWith("true")];
+  const apiUrls = await Promise.all(behaviors.map((behavior) => startServer(context, behavior)));
+  for (let index = 0; index < 40; index++) {
+    const pool = new OperatorPool(apiUrls, 20_000, () => {}, []);
+    assert.ok(
+      await pool.runExchange({ path: "/title", needsOptionalData: true, acceptResponse: Boolean }),
+    );
   }
 });

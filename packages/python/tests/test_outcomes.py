@@ -154,3 +154,15 @@ def test_identify_members_under_other_urls_by_id(first_member: int, expected: st
 )
 def test_allow_one_change_for_clock_lead_of_leader(offsets_ms: list[int], expected: bool) -> None:
     assert is_unchanged_since([NOW_MS + offset for offset in offsets_ms], NOW_MS, 500) == expected
+
+
+def test_wait_for_sole_holder_of_history(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The holder answers a second after the others, or later on a loaded machine.
+    monkeypatch.setattr("vidalia.failover.driver._HOLDER_WAIT_MS", 10_000)
+    pruned = [build_refusal("period_expired")]
+    client = create_client(
+        pruned, pruned, pruned, [NOT_READY, build_acknowledgment(TEXTS["committed"])]
+    )
+    assert client.fetch_acknowledgment(REQUEST.id).result.outcome == "committed"

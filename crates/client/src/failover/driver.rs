@@ -28,6 +28,10 @@ pub(crate) trait Exchange {
     fn build_call(&mut self, operator: usize) -> Call;
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict;
     fn is_complete(&self) -> bool;
+    /// Returns a time that replaces a later timeout.
+    fn get_deadline(&self) -> Option<Instant> {
+        None
+    }
 }
 
 /// Counters of a client's HTTP calls.
@@ -164,7 +168,7 @@ impl Driver {
             last_transfer_at: Mutex::default(),
             max_extension,
         };
-        let (deadline, mut last_error) =
+        let (mut deadline, mut last_error) =
             (Instant::now() + timeout, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
@@ -188,6 +192,7 @@ impl Driver {
                 .filter_map(|reply| reply.date_ms)
                 .for_each(&record_date);
             let (result, description) = self.evaluate_reply(exchange, operator, reply, started_at);
+            deadline = deadline.min(exchange.get_deadline().unwrap_or(deadline));
             state.update_policy(|attempts, pool, now_ms| {
                 attempts.finish_call(pool, now_ms, operator, result)
             });

@@ -24,6 +24,8 @@ export const TRANSIENT_CODES = ["overloaded", "rate_limited", "not_ready"];
 const PENDING_CODES = ["not_signed", "internal"];
 /** Refusals of a period, history or an index that other operators may still keep. */
 const LOCAL_CODES = ["period_expired", "disabled"];
+/** Wait for the other operators after a quorum lacks history that one of them could prove. */
+const HOLDER_WAIT_MS = 1_000;
 
 export interface Exchange<T> {
   readonly path: string | (() => string);
@@ -144,7 +146,7 @@ export class OperatorPool {
 
   async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
     const { traffic = "read", needsAgreement = false, timeoutMs = this.timeoutMs } = exchange;
-    const { deadlineMs = readyAtMs + timeoutMs } = exchange;
+    let { deadlineMs = readyAtMs + timeoutMs } = exchange;
     const messages = new Map<string, string>();
     const attempts = new Attempts(this.#pool, { ...exchange, traffic, needsAgreement, readyAtMs });
     const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
@@ -183,7 +185,13 @@ export class OperatorPool {
             refusals.addAnswer(apiUrl, error.code);
             messages.set(error.code, error.message);
             const code = this.#findAgreedRefusal(exchange, refusals, error.code);
-            if (code !== undefined) throw new RefusedError(code, messages.get(code) ?? "");
+            if (code === undefined) continue;
+            const mayHaveOtherHolder =
+              exchange.needsOptionalData &&
+              LOCAL_CODES.includes(code) &&
+              refusals.countOperators(...messages.keys()) < this.apiUrls.length;
+            if (!mayHaveOtherHolder) throw new RefusedError(code, messages.get(code) ?? "");
+            deadlineMs = Math.min(deadlineMs, getMonotonicMs() + HOLDER_WAIT_MS);
           }
         }
       }

@@ -26,6 +26,8 @@ TRANSIENT_CODES = ("overloaded", "rate_limited", "not_ready")
 _PENDING_CODES = ("not_signed", "internal")
 _LOCAL_CODES = ("period_expired", "disabled")
 """Refusals of a period, history or an index that other operators may still keep."""
+_HOLDER_WAIT_MS = 1_000
+"""Wait for the other operators after a quorum lacks history that one of them could prove."""
 
 
 class PendingError(VidaliaError):
@@ -272,7 +274,14 @@ class OperatorPool:
                     refusals.add_answer(api_url, error.code)
                     messages[error.code] = str(error)
                     if code := self._find_agreed_refusal(exchange, refusals, error.code):
-                        raise RefusedError(code, messages[code]) from None
+                        may_have_other_holder = (
+                            exchange.needs_optional_data
+                            and code in _LOCAL_CODES
+                            and refusals.count_operators(*messages) < len(self.api_urls)
+                        )
+                        if not may_have_other_holder:
+                            raise RefusedError(code, messages[code]) from None
+                        deadline_ms = min(deadline_ms, get_monotonic_ms() + _HOLDER_WAIT_MS)
             else:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
                 self._succeeded_at_ms = get_monotonic_ms()

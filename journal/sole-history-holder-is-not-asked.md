@@ -1,0 +1,13 @@
+# Clients gave up before they asked the only holder of old history
+
+**Finder.** A model that tested the clients.
+
+**Symptom.** With three of four operators pruning, up to a third of the lookups and titles of new clients failed.
+
+**Cause.** A read ended once a quorum lacked the data, although one verified answer suffices.
+
+**Fix.** All three clients ask the remaining operators for 1 s more.
+
+**Cost.** While an operator is silent, such a refusal takes 1 s longer. A holder that needs longer than that counts as silent.
+
+**Test.** `ask_sole_holder_of_history_after_a_quorum_lacks_it` and its twins in the packages.
