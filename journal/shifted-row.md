@@ -26,8 +26,9 @@ Found by a model that tested the clerk's commands.
   quantity: `refuse_row_that_an_ignored_column_shifts`.
 - **False refusal:** The same model saw a time of day absorb the next cell. It now does so only after a comma, which can
   start a fraction of a second: `read_no_pledgee_as_part_of_a_time_of_day`.
-- **Currencies:** Another model that tested the clients moved grain to account 401 with `$5,401`. A sign, currency or unit
-  around the digits no longer hides the number: `refuse_row_that_a_value_with_a_currency_shifts`.
+- **Currencies:** Another model that tested the clients moved grain to account 401 with `$5,401`. A sign or currency
+  before the digits no longer hides the number: `refuse_row_that_a_value_with_a_currency_shifts`. Taking any text for one
+  refused `PO-7731,43`, as a model that attacked the fix found, so only common codes count: `read_code_before_an_account`.
 - **Included columns:** The same model shifted a pledgee with one. It is now joined if a standard value follows, so that
   `14,56` in two final columns stays valid: `refuse_row_whose_included_column_shifts_a_standard_one`.
 - **Open:** The false refusal under "Cost" has no fix, because the valid row and the shifted one are the same bytes.

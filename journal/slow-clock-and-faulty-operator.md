@@ -53,3 +53,16 @@ Tests: `accept_no_old_proof_with_a_slow_clock_if_only_faulty_operators_answer` i
 Cost: a client that reaches at most `f` operators gets no live proof, nor does one that reaches no quorum and whose clock is
 over 200 ms slow. Proofs of a named period or after an acknowledgment still need one server. The web page's check of a file
 must work offline, so without a bound it rests on the device's clock, like `vidalia verify`.
+
+The page blamed this refusal on a missing checkpoint. It now says that the device reaches too few operators
+(packages/web/test/diagnosis.test.ts).
+
+## Still open
+
+A model that attacked this change showed two cases, whose tests are expected to fail. No fix was built for either.
+
+- The floor is too low by the delay of the status responses; with a stall of 8 s, 19 of 60 proofs were old. The refusal raised
+  the largest such delay from 3 s to the timeout. Relating each report to the start of its call would close it, and delay live
+  reads by that time: `require_current_period_with_a_slow_clock_although_the_time_arrives_late`.
+- With a slow clock and operators that answer after 3 s, the page shows an old file as green. It cannot tell that from an
+  offline check without waiting longer: "show no file as current without the operators' time".

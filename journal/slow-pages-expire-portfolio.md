@@ -1,16 +1,14 @@
 # Pages with a high latency make a portfolio download fail
 
-**Finder.** A model that attacked the client fixes.
+**Finder.** A model that attacked the client fixes. It is open.
 
 **Symptom.** With 4.2 s for each page, `holdings --output` of 6,144 receipts failed after 66 s. It had taken 16 s.
 
 **Cause.** The download window widens only after a page of under 4 s, and takes latency for a lack of bandwidth.
 
-**Fix.** In all three clients, a page that is about as fast as the fastest also widens the window. If bandwidth is the limit,
-two pages take twice as long, which narrows it again.
+**Attempt.** In all three clients, a page within 1.25 times the fastest also widened the window. The download then took 30 s.
+But a slow link alternated between one page and two, whose hedges used its bandwidth: a model that attacked the change saw
+6 of 6 downloads at 370 kbit/s expire that had taken 54 to 59 s. It was undone, because slow links are more common.
+Widening by the time from the response head to the end of a page was not tried.
 
-**Cost.** A slow link now alternates between one page and two: in one run at 384 kbit/s, `transfer-file` took 71 s
-instead of 50 s. The reported download now takes 30 s. Pages that take over a third of the timeout stay sequential,
-because two of them and a hedge could all time out; a longer timeout raises that limit.
-
-**Tests.** crates/client/tests/failover/downloads.rs, `test_download_one_page_at_a_time_on_slow_link` and its twins in JavaScript.
+**Test.** `fetch_pages_concurrently_if_only_their_latency_is_high` in crates/client/src/download_window.rs is expected to fail.

@@ -14,6 +14,24 @@ use crate::{
 /// Most field separators in one value.
 const MAX_SEPARATOR_COUNT: usize = 4;
 
+const CURRENCY_CODES: [&str; 12] = [
+    "ARS", "AUD", "BRL", "CAD", "CHF", "CNY", "EUR", "GBP", "INR", "UAH", "USD", "ZAR",
+];
+
+/// Returns the bytes of a sign or currency before the digits of `cell`. Other letters make it a code
+/// such as `PO-7731`.
+fn measure_currency_prefix(cell: &str) -> usize {
+    let length = cell
+        .find(|character: char| character.is_ascii_digit())
+        .unwrap_or(0);
+    let prefix = &cell[..length];
+    let letters = prefix.trim_matches(|character: char| !character.is_alphabetic());
+    let is_currency = letters.is_empty()
+        || prefix.contains('$')
+        || CURRENCY_CODES.contains(&&*letters.to_uppercase());
+    if is_currency { length } else { 0 }
+}
+
 /// A row in which the cells at `indexes` are the one value `text`.
 pub(crate) struct JoinedRow {
     pub(crate) indexes: RangeInclusive<usize>,
@@ -27,7 +45,6 @@ pub(crate) struct JoinedRow {
 pub(crate) struct CellJoiner {
     delimiter: String,
     has_short_row: bool,
-    keeps_empty_cells: bool,
     allows_decimal_comma: bool,
 }
 
@@ -44,22 +61,8 @@ impl CellJoiner {
         Self {
             delimiter: char::from(delimiter).to_string(),
             has_short_row,
-            keeps_empty_cells,
             allows_decimal_comma: decimal_separator
                 .map_or(!keeps_empty_cells, |separator| separator == Comma),
-        }
-    }
-
-    /// Returns `text` without a sign, currency or unit in its first and last cell. Letters may also be
-    /// a code such as `B12`, so they stay in a file that keeps its empty cells.
-    fn strip_affixes<'a>(&self, text: &'a str) -> &'a str {
-        let digits = text.trim_matches(|character: char| {
-            !(character.is_ascii_digit() || (self.keeps_empty_cells && character.is_alphabetic()))
-        });
-        let count_separators = |text: &str| text.matches(&self.delimiter).count();
-        match count_separators(digits) == count_separators(text) {
-            true => digits,
-            false => text,
         }
     }
 
@@ -78,7 +81,7 @@ impl CellJoiner {
         let parts = Vec::from_iter(cells.take_while(|cell| !cell.is_empty()));
         for count in 1..parts.len() {
             let text = parts[..=count].join(&self.delimiter);
-            let digits = self.strip_affixes(&text);
+            let digits = &text[measure_currency_prefix(parts[0])..];
             let is_number = read_decimal(digits, Point).is_some()
                 || (may_be_decimal
                     && self.allows_decimal_comma

@@ -28,6 +28,14 @@ fn refuse_row_that_a_value_with_a_currency_shifts() {
 }
 
 #[test]
+fn read_code_before_an_account() {
+    for code in ["PO-7731,43", "LN-2041,7", "Bin 12,401"] {
+        let text = format!("{HEADER},note,pledgee\nA,7,corn,2,5,t,2026-10-14,{code}");
+        assert!(list_error_lines(&text).is_empty(), "{code}");
+    }
+}
+
+#[test]
 fn refuse_row_with_a_line_break_above_header() {
     let text = b"\"Title\n7,\"Acme Farms\nRoute 9\",42\nreceipt_id,note,to\n8,,43";
     let error = parse_transfers(text, &build_format(), None).unwrap_err();

@@ -77,7 +77,7 @@ impl Client {
         ids: &[ReceiptId],
         period: Period,
     ) -> Result<Vec<ProofPage>, ReadError> {
-        let window = DownloadWindow::new(self);
+        let window = DownloadWindow::default();
         let fetch_page =
             |ids| window.run_page(self.fetch_batch_page(ids, ProofTarget::Period(period)));
         stream::iter(Vec::from_iter(

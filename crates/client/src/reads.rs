@@ -151,7 +151,7 @@ impl Client {
         };
         let proofs = self.fetch_proof_page(first_page, target).await?;
         let target = ProofTarget::Period(proofs[0].checkpoint.period);
-        let window = DownloadWindow::new(self);
+        let window = DownloadWindow::default();
         let fetches: Vec<_> = pages
             .map(|page| window.run_page(self.fetch_proof_page(page, target)))
             .collect();

@@ -25,7 +25,7 @@ impl Client {
         ids: &[ReceiptId],
         target: ProofTarget,
     ) -> Result<Vec<ProvedRecord>, ReadError> {
-        let (window, first_period) = (DownloadWindow::new(self), &OnceLock::new());
+        let (window, first_period) = (DownloadWindow::default(), &OnceLock::new());
         let fetch_page = |ids| async move {
             // Later pages must not each wait for the end of another period.
             let target = match (target, first_period.get()) {

@@ -202,13 +202,7 @@ export class DocumentReader {
       receivedCount += chunk.length;
       return [...pages];
     };
-    // Two pages and a hedge must be able to share the link within the timeout.
-    return mapPages(
-      splitIntoChunks(ids, MAX_PAGE_RECEIPTS),
-      fetchChunk,
-      1,
-      this.pool.timeoutMs / 3,
-    );
+    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), fetchChunk, 1);
   }
 
   #fetchBatchPage(

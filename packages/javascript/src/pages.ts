@@ -12,26 +12,20 @@ export function splitIntoChunks<T>(items: readonly T[], size: number): T[][] {
 
 /**
  * Returns the concatenated results of `runPage`. It takes a page from `pages` only when that page
- * can start, and none after one has thrown. Up to `maxTargetMs`, a page that is about as fast as the
- * fastest also widens the window, because it did not compete with others for the link.
+ * can start, and none after one has thrown.
  */
 export async function mapPages<T, U>(
   pages: Iterable<T> | AsyncIterable<T>,
   runPage: (page: T) => Promise<U[]>,
   windowPages = INITIAL_WINDOW_PAGES,
-  maxTargetMs = 0,
 ): Promise<U[]> {
   const [running, results] = [new Set<Promise<void>>(), new Array<U[]>()];
   const errors: unknown[] = [];
-  let minDurationMs = Infinity;
   for await (const page of pages) {
     if (errors.length > 0) break;
     const [index, startedAtMs] = [results.push([]) - 1, performance.now()];
     const recordResult = (result: U[]) => {
-      const durationMs = performance.now() - startedAtMs;
-      minDurationMs = Math.min(minDurationMs, durationMs);
-      const targetMs = Math.max(TARGET_PAGE_MS, Math.min(1.25 * minDurationMs, maxTargetMs));
-      const step = durationMs < targetMs ? 1 : -1;
+      const step = performance.now() - startedAtMs < TARGET_PAGE_MS ? 1 : -1;
       windowPages = Math.min(Math.max(windowPages + step, 1), MAX_WINDOW_PAGES);
       results[index] = result;
     };

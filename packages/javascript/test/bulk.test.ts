@@ -122,30 +122,18 @@ test("end a bulk call after one timeout without an answer", async (context) => {
   assert.ok(bodies.size <= 8, `${bodies.size} pages`);
 });
 
-async function countConcurrentPages(context: TestContext, pageMs: number): Promise<number> {
+test("download one page at a time on a slow link", async (context) => {
   let [elapsedMs, openCount, maxOpenCount] = [0, 0, 0];
   context.mock.method(performance, "now", () => elapsedMs);
   const readProof = async () => {
     maxOpenCount = Math.max(maxOpenCount, ++openCount);
     await setTimeout(10);
-    [elapsedMs, openCount] = [elapsedMs + pageMs, openCount - 1];
+    [elapsedMs, openCount] = [elapsedMs + 8_000, openCount - 1];
     return { checkpoint: { period: 1n }, pages: [] };
   };
-  const reader = new DocumentReader(
-    { timeoutMs: 20_000 } as never,
-    { readProof } as never,
-    {} as never,
-  );
+  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
   await reader.fetchBatchProof([...Array(5 * 256).keys()], {});
-  return maxOpenCount;
-}
-
-test("download one page at a time on a slow link", async (context) => {
-  assert.equal(await countConcurrentPages(context, 8_000), 1);
-});
-
-test("try concurrent pages if two of them fit the timeout", async (context) => {
-  assert.ok((await countConcurrentPages(context, 4_200)) > 1);
+  assert.equal(maxOpenCount, 1);
 });
 
 test("leave a mirror that is behind schedule", async (context) => {
@@ -155,11 +143,7 @@ test("leave a mirror that is behind schedule", async (context) => {
     if (allowsMirrors) [elapsedMs, mirrorCallCount] = [elapsedMs + 4_500, mirrorCallCount + 1];
     return Promise.resolve({ checkpoint: { period: 1n }, pages: [] });
   };
-  const reader = new DocumentReader(
-    { timeoutMs: 20_000 } as never,
-    { readProof } as never,
-    {} as never,
-  );
+  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
   await reader.fetchBatchProof(
     Array.from({ length: 40 * 256 }, (_, id) => id),
     {},

@@ -166,12 +166,8 @@ def test_end_bulk_call_after_one_timeout_without_answer(create_client: ClientFac
     assert len(bodies) <= 8
 
 
-@pytest.mark.parametrize(("timeout_s", "is_sequential"), [(6, True), (60, False)])
 def test_download_one_page_at_a_time_on_slow_link(
-    create_client: ClientFactory,
-    monkeypatch: pytest.MonkeyPatch,
-    timeout_s: int,
-    is_sequential: bool,
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     document, start_times = HISTORY_VECTORS["documents"]["pledged_part"], []
 
@@ -181,10 +177,8 @@ def test_download_one_page_at_a_time_on_slow_link(
         return 200, document["text"]
 
     monkeypatch.setattr("vidalia.document_reader._MAX_PAGE_RECEIPTS", 1)
-    client = create_client(answer_slowly, timeout_s=timeout_s)
-    client._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
-    min_interval_s = min(right - left for left, right in itertools.pairwise(start_times))
-    assert (min_interval_s > 2) == is_sequential
+    create_client(answer_slowly)._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
+    assert min(right - left for left, right in itertools.pairwise(start_times)) > 2
 
 
 def test_leave_mirror_that_is_behind_schedule(

@@ -91,5 +91,11 @@ export async function diagnoseOutage(client: Client): Promise<Verdict | undefine
       `${lastSignature}Your connection works. Check again later, and do not rely on an older proof.`,
     );
   }
+  if (3 * probes.length < operators.length) {
+    return report(
+      "This device reaches too few operators",
+      "A current proof needs more than a third of them. Check the network connection and its firewall.",
+    );
+  }
   return undefined;
 }

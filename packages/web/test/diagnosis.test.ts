@@ -12,6 +12,11 @@ const FOREIGN_CHECKPOINT = getDocument("checkpoint").text.replace("900000000", "
 
 const OUTAGES: [title: string, behaviors: Behavior[], deviceMs: number][] = [
   ["No connection to the registry", Array<Behavior>(4).fill(() => null), NOW_MS],
+  [
+    "This device reaches too few operators",
+    [...listOperators(HONEST_ROUTES, 1), ...Array<Behavior>(3).fill(() => null)],
+    NOW_MS,
+  ],
   ["This device’s clock is 10 min fast", listOperators(WITHOUT_PROOF), LATER_MS],
   [
     "The registry is not signing",

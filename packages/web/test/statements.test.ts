@@ -224,3 +224,12 @@ test("verify a live title and a new file although the clock is slow", async (con
   assert.match(Holder ?? "", /^ACC-/, verdict);
   assert.equal((await verifyFile(page, PROOF, { receipt: "2" })).Holder, "ACC-42-69");
 });
+
+test("show no file as current without the operators' time", async (context) => {
+  const behaviors = listOperators({ ...HONEST_ROUTES, "/v1/status": () => null });
+  const { page } = await openPage(context, { behaviors });
+  const { tone, Holder } = await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" });
+  assert.equal(Holder, "ACC-42-69");
+  const message = "known issue: a file is green by the device's clock alone";
+  assert.throws(() => assert.notEqual(tone, "valid", message), { message });
+});

@@ -50,6 +50,8 @@ pub enum Behavior {
     Denying,
     /// Reports a time that is 60 s in the past.
     Backdating,
+    /// Its reports of the time arrive 6 s late.
+    DelayedStatus,
 }
 
 pub struct Operator {
@@ -161,10 +163,7 @@ async fn answer_call(
             last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
         })
         .into_response(),
-        (_, ["status"]) => {
-            let error_ms = 60_000 * u64::from(matches!(behavior, Behavior::Backdating));
-            Json(json!({"unix_ms": get_unix_ms() - error_ms})).into_response()
-        }
+        (_, ["status"]) => report_time(behavior).await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
             if receipts.iter().any(|id| id.0 > 1) {
@@ -190,6 +189,14 @@ async fn answer_call(
         }
         _ => Json(operator.build_info(is_genuine)).into_response(),
     }
+}
+
+async fn report_time(behavior: Behavior) -> Response {
+    let unix_ms = get_unix_ms() - 60_000 * u64::from(matches!(behavior, Behavior::Backdating));
+    if matches!(behavior, Behavior::DelayedStatus) {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+    }
+    Json(json!({"unix_ms": unix_ms})).into_response()
 }
 
 fn build_endless_body() -> Body {

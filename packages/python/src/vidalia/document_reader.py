@@ -179,9 +179,7 @@ class DocumentReader:
             received_count += len(chunk)
             return list(proof.pages)
 
-        chunks = split_into_chunks(ids, _MAX_PAGE_RECEIPTS)
-        # Two pages and a hedge must be able to share the link within the timeout.
-        return tuple(map_pages(chunks, fetch_chunk, 1, self._pool.timeout_s / 3))
+        return tuple(map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), fetch_chunk, 1))
 
     def _fetch_batch_page(
         self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True

@@ -1,6 +1,5 @@
 """Bulk work in pages, of which only as many run together as the link and the registry carry."""
 
-import math
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
@@ -20,15 +19,11 @@ def split_into_chunks(items: Sequence[T], size: int) -> list[Sequence[T]]:
 
 
 def map_pages(
-    pages: Iterable[T],
-    run_page: Callable[[T], list[U]],
-    window_pages: int = _INITIAL_WINDOW_PAGES,
-    max_target_s: float = 0,
+    pages: Iterable[T], run_page: Callable[[T], list[U]], window_pages: int = _INITIAL_WINDOW_PAGES
 ) -> list[U]:
     """Returns the concatenated results of `run_page`. No further page starts after an error.
 
-    It takes a page from `pages` only when that page can start. Up to `max_target_s`, a page that is
-    about as fast as the fastest also widens the window, because it did not compete for the link.
+    It takes a page from `pages` only when that page can start.
     """
     if isinstance(pages, list) and len(pages) == 1:
         return run_page(pages[0])
@@ -39,7 +34,6 @@ def map_pages(
 
     futures: list[Future[tuple[list[U], float]]] = []
     running: set[Future[tuple[list[U], float]]] = set()
-    min_duration_s = math.inf
     with ThreadPoolExecutor(_MAX_WINDOW_PAGES) as executor:
         for page in pages:
             futures.append(executor.submit(measure_page, page))
@@ -47,9 +41,6 @@ def map_pages(
             while len(running) >= window_pages:
                 done, running = wait(running, return_when=FIRST_COMPLETED)
                 for future in done:
-                    duration_s = future.result()[1]
-                    min_duration_s = min(min_duration_s, duration_s)
-                    target_s = max(_TARGET_PAGE_S, min(1.25 * min_duration_s, max_target_s))
-                    step = 1 if duration_s < target_s else -1
+                    step = 1 if future.result()[1] < _TARGET_PAGE_S else -1
                     window_pages = min(max(window_pages + step, 1), _MAX_WINDOW_PAGES)
     return [result for future in futures for result in future.result()[0]]

@@ -194,7 +194,7 @@ impl IssuedNumbers {
     ) -> Result<()> {
         let (first, end) = (self.next_serial, site.leaf.next_serial);
         let target = ProofTarget::NotBefore(site.checkpoint.period);
-        let window = DownloadWindow::new(client);
+        let window = DownloadWindow::default();
         let fetch_page = |first_serial: u64| {
             let count = (end - first_serial).min(MAX_PROOF_RECEIPTS as u64) as u32;
             let serials = SerialRange {
