@@ -13,7 +13,8 @@ The earlier fixes only made the timeouts longer.
 do not prune claim each of its blocks and checkpoints. Members backfill from one offering former operator at a time, and only for gaps that
 delay no switch. A false offer therefore costs what one more faulty member would, and fails nobody's `status`.
 
-`HistoryStart` could not serve as the claim: it includes blocks that the server has not reached or will prune.
+`HistoryStart` could not serve as the claim: it includes blocks that the server has not reached or will prune. A member whose
+archive is unavailable claims nothing (`claim_to_retain_no_blocks_of_an_unavailable_archive`).
 
 **Cost.** One message and two items in peer version 3. The restriction stays while at most `f` members both keep history and speak that
 version, and for good if all have pruned the blocks after the holder's last one. A holder that never runs again still takes its only copy with it.
@@ -33,3 +34,6 @@ No fix was built for either, and both tests are expected to fail.
   second anchor, from a checkpoint: `fetch_blocks_of_sole_holder_below_those_that_all_have_pruned`.
 - The holder's state ends at its removal, so it knows no later member, and those do not accept its connections:
   `finish_handover_once_members_of_a_later_change_keep_the_history`.
+
+It also noted that block signatures are neither backfilled nor handed over. If less than a quorum of the members keeps a block, nobody
+can sign it again once its holders have left. No fix was built; `keep_block_signature_whose_holders_are_removed` is expected to fail.

@@ -50,6 +50,7 @@ impl Request {
                 Item::History { start, end } | Item::ExecutionHashes { start, end } => {
                     log.has_archived_height(start..end)
                 }
+                Item::RetainedHeights(end) => log.has_archived_height(Default::default()..end),
                 Item::Checkpoints { start, end } => log.has_archived_period(start..end),
                 _ => false,
             },

@@ -358,6 +358,53 @@ fn finish_handover_once_members_of_a_later_change_keep_the_history() {
     );
 }
 
+#[test]
+#[should_panic(expected = "known issue: a handover omits block signatures")]
+fn keep_block_signature_whose_holders_are_removed() {
+    use vidalia_checkpoint::{Message::Requests, Subject};
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, holders) = (Cluster::open(&scenario).unwrap(), build_set(2..4));
+    let height = get_log(&cluster, OperatorId(2)).get_executed_height();
+    let fetch_signature = |cluster: &mut Cluster, operator: u16| {
+        let request = vidalia_replica::Input::RequestBlockSignature(height);
+        cluster.deliver_input(operator.into(), request).unwrap();
+        cluster.run_for(5_000).unwrap();
+        cluster
+            .get_frontend(OperatorId(operator))
+            .unwrap()
+            .get_block_signature(height)
+    };
+    assert!(fetch_signature(&mut cluster, 2).is_some());
+    cluster.run_for(100_000).unwrap();
+    // Operators 0 and 1 ignore requests for that block, as if they had pruned it.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Signing(Requests(requests))
+            if envelope.to.0 < 2
+                && requests
+                    .iter()
+                    .any(|request| request.subject == Subject::Height(height)) =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    let newcomers = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &holders);
+    for holder in holders {
+        let expected = Some(Restriction::NotMember);
+        cluster
+            .run_until(90_000, |cluster| {
+                get_signing_error(cluster, holder) == expected
+            })
+            .unwrap();
+    }
+    cluster.run_until_checkpoint(&newcomers, 10_000).unwrap();
+    assert!(
+        fetch_signature(&mut cluster, 4).is_some(),
+        "known issue: a handover omits block signatures"
+    );
+}
+
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.
 fn check_removal_with_two_gaps(
     filter: impl FnMut(&Envelope) -> Delivery + 'static,

@@ -182,7 +182,7 @@ impl SyncServer {
             }
             Item::HistoryStart(end) => self.read_log(|log| Ok(read_history_start(log, end))),
             Item::RetainedHeights(_) | Item::RetainedPeriods(_) if self.is_pruning => Ok(None),
-            Item::RetainedHeights(end) => self.read_log(|log| Ok(read_retained_heights(log, end))),
+            Item::RetainedHeights(end) => self.read_log(|log| read_retained_heights(log, end)),
             Item::RetainedPeriods(end) => {
                 self.read_log(|log| read_retained_periods(log, end, hashed_bytes))
             }

@@ -157,6 +157,20 @@ fn end_only_the_next_page_at_the_limit_of_its_client() {
 }
 
 #[test]
+fn claim_to_retain_no_blocks_of_an_unavailable_archive() {
+    let (source, archive) = (Source::create_with_snapshot(), Default::default());
+    let end = source.log.get_reader().get_executed_height().get_next();
+    let mut server = create_server(&source, u64::MAX).sync;
+    server.set_log(source.disk.copy_files().open_archived_log(&archive, end));
+    for is_unavailable in [true, false] {
+        archive.lock_state().is_unavailable = is_unavailable;
+        let request = Message::Request(Item::RetainedHeights(end));
+        let (reply, _) = server.build_job(0, CLIENT, request).run();
+        assert_eq!(reply.unwrap().get_item_bytes() == 0, is_unavailable);
+    }
+}
+
+#[test]
 fn survive_mutated_messages() {
     let source = Source::create_with_snapshot();
     let manifest = read_manifests(&source.disk.context).unwrap().remove(0);
