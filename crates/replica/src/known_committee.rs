@@ -71,6 +71,8 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
 pub struct KnownPeers {
     pub current: Vec<OperatorIdentity>,
     pub former: Vec<OperatorIdentity>,
+    /// Those of `current` that are not yet members.
+    pub incoming: Vec<OperatorId>,
 }
 
 /// Returns the registry and the operators that the secrets `directory` remembers.
@@ -80,7 +82,22 @@ pub fn read_known_peers(
     let content = ignore_corruption(read_content(directory))?.flatten();
     Ok(content.map(|content| {
         let (current, former) = (content.peers, content.former_peers);
-        (content.registry_id, KnownPeers { current, former })
+        let is_incoming = |id: &OperatorId| {
+            (content.epoch.as_ref()).is_some_and(|known| known.committee.find_index(*id).is_none())
+        };
+        let incoming = current
+            .iter()
+            .map(|peer| peer.id)
+            .filter(is_incoming)
+            .collect();
+        (
+            content.registry_id,
+            KnownPeers {
+                current,
+                former,
+                incoming,
+            },
+        )
     }))
 }
 

@@ -216,7 +216,8 @@ async fn list_operators(
     let mut operators = match known {
         Some((_, peers)) => {
             configured.retain(|operator| peers.former.iter().all(|peer| peer.id != operator.id));
-            [peers.current, configured].concat()
+            let operators = peers.current.into_iter().chain(configured);
+            Vec::from_iter(operators.filter(|operator| !peers.incoming.contains(&operator.id)))
         }
         None => [configured, genesis.operators.clone()].concat(),
     };

@@ -204,6 +204,39 @@ async fn count_no_removed_operator_whose_identity_file_is_configured() {
 }
 
 #[tokio::test]
+async fn count_no_incoming_operator_while_a_member_is_stopped() {
+    let mut cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let mut propose =
+        "governance propose --config net/operator-0/config.toml membership".to_owned();
+    for id in [4, 5] {
+        let addresses =
+            format!("--peer-address new-{id}.invalid:1 --api-url http://new-{id}.invalid");
+        workspace.check_command(
+            &format!("init --directory {id} --id {id} --name new-{id} {addresses}"),
+            0,
+        );
+        propose += &format!(" --add {id}/identity.json");
+    }
+    let proposal = workspace.check_command(&propose, 0);
+    for operator in 1..3 {
+        let id = proposal["id"].as_str().unwrap();
+        let approve =
+            format!("governance approve --config net/operator-{operator}/config.toml {id}");
+        workspace.check_command(&approve, 0);
+    }
+    let config = cluster.processes.get_layout().load_config(TARGET).unwrap();
+    let secrets = vidalia_storage::DiskFileSystem::open(&config.secrets_directory).unwrap();
+    wait_until("the newcomers are stored", async || {
+        let (_, peers) = vidalia_replica::read_known_peers(&secrets).unwrap()?;
+        (peers.current.len() == 6).then_some(())
+    })
+    .await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    workspace.check_doctor(TARGET, "peers", "ok", "3 of 3");
+}
+
+#[tokio::test]
 async fn tell_both_processes_that_have_one_identity() {
     let mut cluster = TestCluster::start().await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
