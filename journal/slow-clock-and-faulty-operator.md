@@ -57,12 +57,14 @@ must work offline, so without a bound it rests on the device's clock, like `vida
 The page blamed this refusal on a missing checkpoint. It now says that the device reaches too few operators
 (packages/web/test/diagnosis.test.ts).
 
+## Delayed reports
+
+A model that attacked this change stalled the status responses for 8 s, and 19 of 60 proofs were old: the floor was too low
+by that delay. A live read now adds the duration of the measurement. Tests:
+`require_current_period_with_a_slow_clock_although_the_time_arrives_late`, and `test_allow_for_delay_of_reported_time` with its
+twin in JavaScript. Cost: each live proof arrives later by that duration on average, also with a correct clock.
+
 ## Still open
 
-A model that attacked this change showed two cases, whose tests are expected to fail. No fix was built for either.
-
-- The floor is too low by the delay of the status responses; with a stall of 8 s, 19 of 60 proofs were old. The refusal raised
-  the largest such delay from 3 s to the timeout. Relating each report to the start of its call would close it, and delay live
-  reads by that time: `require_current_period_with_a_slow_clock_although_the_time_arrives_late`.
-- With a slow clock and operators that answer after 3 s, the page shows an old file as green. It cannot tell that from an
-  offline check without waiting longer: "show no file as current without the operators' time".
+With a slow clock and operators that answer after 3 s, the page shows an old file as green. It cannot tell that from an
+offline check without waiting longer. No fix was built: "show no file as current without the operators' time" is expected to fail.

@@ -185,6 +185,7 @@ impl Client {
                 operator_ms: time.await?,
                 device_ms,
                 instant,
+                delay: instant.elapsed(),
             });
         }
         Ok(())
@@ -210,7 +211,10 @@ impl Client {
         let now_ms = now_ms.saturating_sub(started_at.elapsed().as_millis() as u64);
         let known_period = Period(self.shared.signed_period.load(Relaxed));
         let period = match target {
-            ProofTarget::Current => Period::bound_committed_blocks(now_ms).max(known_period),
+            ProofTarget::Current => Period::bound_committed_blocks(
+                now_ms.saturating_add(self.shared.time_floor.get_delay_ms()),
+            )
+            .max(known_period),
             ProofTarget::Latest => {
                 let current = Period::from_timestamp(now_ms);
                 Period(current.0.saturating_sub(MAX_LATEST_AGE_PERIODS)).max(known_period)
@@ -250,7 +254,10 @@ impl Client {
             matches!(target, ProofTarget::Period(_)) && read.traffic == Traffic::Proof;
         read.current_at = (target == ProofTarget::Current).then_some(started_at);
         // The timeout starts with the call or at the end of the period, whichever is later.
-        let age_ms = (self.get_corrected_ms()).saturating_sub(selector.period.get_end_ms());
+        let age_ms = (self
+            .get_corrected_ms()
+            .saturating_add(self.shared.time_floor.get_delay_ms()))
+        .saturating_sub(selector.period.get_end_ms());
         let elapsed = started_at.elapsed().min(Duration::from_millis(age_ms));
         let client = self.with_read_timeout(self.options.read_timeout.saturating_sub(elapsed));
         let read = client.run_read(read, |_, body| verify_body(selector, body));

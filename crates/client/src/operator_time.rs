@@ -8,6 +8,8 @@ use vidalia_types::get_quorum;
 
 /// Time after which a floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(60);
+/// A slower measurement holds only this long, because it delays each live read by its duration.
+const SLOW_MEASUREMENT: Duration = Duration::from_secs(2);
 /// A larger difference between the device's two clocks is a step or a suspension.
 const MAX_DRIFT_MS: u64 = 500;
 
@@ -102,6 +104,8 @@ pub(crate) struct TimeFloor {
     pub operator_ms: u64,
     pub device_ms: u64,
     pub instant: Instant,
+    /// The duration of the measurement, by which `operator_ms` can be too low.
+    pub delay: Duration,
 }
 
 /// The last measured floor.
@@ -118,9 +122,18 @@ impl FloorCache {
         let floor = (*self.floor.lock())?;
         let elapsed = floor.instant.elapsed();
         let elapsed_ms = elapsed.as_millis() as u64;
-        (elapsed < FLOOR_LIFETIME
-            && !has_clock_stepped((floor.instant, floor.device_ms), device_ms))
-        .then(|| floor.operator_ms.saturating_add(elapsed_ms))
+        let lifetime = match floor.delay > SLOW_MEASUREMENT {
+            true => floor.delay + SLOW_MEASUREMENT,
+            false => FLOOR_LIFETIME,
+        };
+        (elapsed < lifetime && !has_clock_stepped((floor.instant, floor.device_ms), device_ms))
+            .then(|| floor.operator_ms.saturating_add(elapsed_ms))
+    }
+
+    pub fn get_delay_ms(&self) -> u64 {
+        self.floor
+            .lock()
+            .map_or(0, |floor| floor.delay.as_millis() as u64)
     }
 
     pub fn set_floor(&self, floor: TimeFloor) {

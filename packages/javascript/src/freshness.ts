@@ -128,7 +128,7 @@ export class FreshReader {
         ? getMaximum(
             getPeriod(
               after?.block.record.timestamp_ms ??
-                Math.max(laterMs, deviceMs + leadMs) + MAX_CLOCK_LEAD_MS,
+                Math.max(laterMs, deviceMs + leadMs + this.#floor.delayMs) + MAX_CLOCK_LEAD_MS,
             ),
             U64.parseValue(options.minPeriod ?? 0, "minPeriod"),
             await this.#checkKnownPeriod(),
@@ -192,7 +192,8 @@ export class FreshReader {
       period: Number(minPeriod),
       readyInMs: -ageMs,
       // The timeout starts with the call or at the end of the period, whichever is later.
-      timeoutMs: this.#pool.timeoutMs - Math.min(Math.max(ageMs, 0), elapsedMs),
+      timeoutMs:
+        this.#pool.timeoutMs - Math.min(Math.max(ageMs + this.#floor.delayMs, 0), elapsedMs),
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {

@@ -8,6 +8,8 @@ import { getField } from "./json.js";
 const LIFETIME_MS = 60_000;
 /** A larger change between the device's two clocks is a step or a suspension. */
 export const MAX_DRIFT_MS = 500;
+/** A slower measurement holds only this long, because it delays each live read by its duration. */
+const SLOW_MEASUREMENT_MS = 2_000;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
 
 /** Returns when `task` ends, or else after at most `timeoutMs`. */
@@ -19,6 +21,8 @@ async function waitForTask(task: Promise<void>, timeoutMs: number): Promise<void
 }
 
 export class TimeFloor {
+  /** The duration of the last measurement, by which its lead can be too low. */
+  delayMs = 0;
   #floor?: { leadMs: number; originMs: number; expiresAtMs: number };
   #measurement: Promise<void> | undefined;
 
@@ -52,7 +56,10 @@ export class TimeFloor {
     const leadMs = await this.#fetchLead(timeoutMs).catch(() => undefined);
     this.#measurement = undefined;
     if (leadMs === undefined) return;
-    const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + LIFETIME_MS];
+    this.delayMs = Math.min(Math.max(this.getTimeMs() - deviceMs, 0), timeoutMs);
+    const lifetimeMs =
+      this.delayMs > SLOW_MEASUREMENT_MS ? this.delayMs + SLOW_MEASUREMENT_MS : LIFETIME_MS;
+    const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];
     this.#floor = { leadMs: Math.max(leadMs, 0), originMs, expiresAtMs };
   }
 

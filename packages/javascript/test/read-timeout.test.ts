@@ -84,3 +84,23 @@ test("wait for the sole holder of history after a quorum lacks it", async (conte
     );
   }
 });
+
+test("allow for the delay of the reported time", async (context) => {
+  let elapsedMs = 0;
+  context.mock.method(performance, "now", () => elapsedMs);
+  const [pool, reads] = [createSilentPool(20_000, () => {}), new Array<unknown>()];
+  context.mock.method(
+    pool,
+    "runExchange",
+    async ({ path, period, timeoutMs }: Exchange<unknown>) => {
+      await Promise.resolve();
+      if (path === "/v1/status") return 60_000 - (elapsedMs += 10_000);
+      reads.push([period, timeoutMs]);
+      throw new UnavailableError("no operator answered");
+    },
+  );
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 60_000 + elapsedMs));
+  await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
+  // The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
+  assert.deepEqual(reads, [[900_000_000, 10_501]]);
+});

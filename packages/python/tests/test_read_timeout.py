@@ -1,6 +1,7 @@
 """The duration of a live read, and the operators that it needs."""
 
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -19,7 +20,7 @@ from mock_operators import (
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import TEXTS
 from vidalia import AccountKey, Client, UnavailableError
-from vidalia.failover.driver import Exchange, OperatorPool
+from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
 
 
 def measure_failed_read_s(client: Client) -> float:
@@ -95,3 +96,27 @@ def test_read_checkpoint_again_after_finding_slow_clock(create_client: ClientFac
     client = create_client(routes, timeout_s=3, clock_error_ms=-3_600_000)
     with pytest.raises(UnavailableError):
         client.fetch_checkpoint()
+
+
+def test_allow_for_delay_of_reported_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    elapsed_ms, reads = 0, list[Exchange[object]]()
+
+    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+        nonlocal elapsed_ms
+        if exchange.path == "/v1/status":
+            elapsed_ms += 10_000
+            for api_url in pool.api_urls:
+                with suppress(UnconfirmedError):
+                    return exchange.accept_response({"unix_ms": NOW_MS}, api_url)
+        reads.append(exchange)
+        raise UnavailableError("no operator answered")
+
+    monkeypatch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
+    monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+    registry = build_registry([f"http://{index}.invalid" for index in range(4)])
+    with pytest.raises(UnavailableError):
+        Client(registry, get_time_ms=lambda: NOW_MS - 60_000 + elapsed_ms).fetch_proof(2)
+    # The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
+    assert [(read.period, read.timeout_s) for read in reads] == [
+        (900_000_000, pytest.approx(10.501))
+    ]

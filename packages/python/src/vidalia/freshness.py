@@ -118,7 +118,8 @@ class FreshReader:
             if self._pool.agreement_count > 1:  # A list of under 4 operators tolerates no fault.
                 elapsed_s = time.monotonic() - started_at
                 lead_ms = self._floor.check_lead(self._pool.timeout_s - elapsed_s)
-            timestamp_ms = max(later_ms, device_ms + lead_ms) + MAX_CLOCK_LEAD_MS
+            floor_ms = device_ms + lead_ms + self._floor.delay_ms
+            timestamp_ms = max(later_ms, floor_ms) + MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
@@ -232,7 +233,8 @@ class FreshReader:
         timer.daemon = True
         timer.start()
         # The timeout starts with the call or at the end of the period, whichever is later.
-        remaining_s = timeout_s - min(max(-exchange.ready_in_s, 0), measurement_s)
+        age_s = self._floor.delay_ms / 1_000 - exchange.ready_in_s
+        remaining_s = timeout_s - min(max(age_s, 0), measurement_s)
         try:
             return self._pool.run_exchange(
                 replace(exchange, timeout_s=remaining_s, cancellation=cancellation)

@@ -13,6 +13,8 @@ from vidalia.json_text import get_field
 _LIFETIME_MS = 60_000
 MAX_DRIFT_MS = 500
 """A larger change between the device's two clocks is a step or a suspension."""
+_SLOW_MEASUREMENT_MS = 2_000
+"""A slower measurement holds only this long, because it delays each live read by its duration."""
 _MAX_PLAUSIBLE_LEAD_MS = 200
 _UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time"
 
@@ -22,6 +24,8 @@ class TimeFloor:
         self._pool, self._get_time_ms = pool, get_time_ms
         self._lead_ms, self._origin_ms, self._expires_at_ms = 0, 0, -math.inf
         self._lock, self._measurement_count = Lock(), 0
+        self.delay_ms = 0
+        """The duration of the last measurement, by which its lead can be too low."""
 
     def check_lead(self, timeout_s: float) -> int:
         """Returns by how much an honest operator's clock leads the device's, or 0.
@@ -40,7 +44,11 @@ class TimeFloor:
             # Concurrent calls share one measurement.
             if not is_valid and self._measurement_count == previous_count:
                 self._lead_ms = max(self._fetch_lead(deadline - time.monotonic()), 0)
-                self._origin_ms, self._expires_at_ms = origin_ms, now_ms + _LIFETIME_MS
+                delay_ms = self._get_time_ms() - (origin_ms + now_ms)
+                self.delay_ms = int(min(max(delay_ms, 0), 1_000 * timeout_s))
+                is_slow = self.delay_ms > _SLOW_MEASUREMENT_MS
+                lifetime_ms = self.delay_ms + _SLOW_MEASUREMENT_MS if is_slow else _LIFETIME_MS
+                self._origin_ms, self._expires_at_ms = origin_ms, now_ms + lifetime_ms
                 self._measurement_count += 1
             return self._lead_ms
         except (RefusedError, UnavailableError) as error:
