@@ -117,6 +117,5 @@ def test_allow_for_delay_of_reported_time(monkeypatch: pytest.MonkeyPatch) -> No
     with pytest.raises(UnavailableError):
         Client(registry, get_time_ms=lambda: NOW_MS - 60_000 + elapsed_ms).fetch_proof(2)
     # The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
-    assert [(read.period, read.timeout_s) for read in reads] == [
-        (900_000_000, pytest.approx(10.501))
-    ]
+    [read] = reads
+    assert (read.period, round(1_000 * (read.timeout_s or 0))) == (900_000_000, 10_501)
