@@ -245,6 +245,13 @@ impl Ceremony {
     }
 
     fn run_pass(&mut self, now: Now, governance: &Arc<Governance>) -> Vec<Action> {
+        // A report would count toward a committee in which this operator cannot vote.
+        if self.shares.store.is_vote_key_erased()
+            && governance.find_identity(self.operator).is_some()
+        {
+            tracing::error!(operator = %self.operator, "the vote key was erased after a removal that a restart has undone; replace this operator with a new identity");
+            return Vec::new();
+        }
         let mut pass = Pass {
             now,
             registry_id: self.registry_id,

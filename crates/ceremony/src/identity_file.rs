@@ -45,7 +45,14 @@ impl IdentityFile {
     /// Replaces the vote key with a public constant, so that the disk of an operator that has left
     /// cannot certify blocks of its past epochs. Returns whether that changed it.
     pub fn erase_vote_key(&mut self) -> bool {
-        let constant = Secret::new(&Scalar::from_u64(1).to_bytes());
-        std::mem::replace(&mut self.vote_key, constant.clone()) != constant
+        std::mem::replace(&mut self.vote_key, create_erased_key()) != create_erased_key()
     }
+
+    pub fn is_vote_key_erased(&self) -> bool {
+        self.vote_key == create_erased_key()
+    }
+}
+
+fn create_erased_key() -> Secret {
+    Secret::new(&Scalar::from_u64(1).to_bytes())
 }

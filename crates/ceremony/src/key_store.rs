@@ -154,6 +154,10 @@ impl KeyStore {
         &self.identity_file.identity
     }
 
+    pub fn is_vote_key_erased(&self) -> bool {
+        self.identity_file.is_vote_key_erased()
+    }
+
     pub fn get_ring(&self) -> &KeyRing {
         &self.file.ring
     }

@@ -9,6 +9,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_governance::CeremonyId;
 use vidalia_storage::{
     CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
     read_atomic_file, replace_file, strip_checksum,
@@ -24,7 +25,11 @@ const FILE_BYTES: usize = 512;
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Successor {
     pub epoch: Epoch,
+    /// Empty after the cancellation of the recorded switch.
     members: BTreeSet<OperatorId>,
+    /// The number of the chain's last restart. Attempts repeat after a loss.
+    restart_number: u16,
+    attempt: u32,
 }
 
 impl From<&Committee> for Successor {
@@ -32,11 +37,34 @@ impl From<&Committee> for Successor {
         Self {
             epoch: committee.epoch,
             members: committee.members.iter().map(|member| member.id).collect(),
+            ..Self::default()
         }
     }
 }
 
 impl Successor {
+    /// Returns the record of the attempt `id`, whose switch to `ready_committee`, if any, is ready.
+    pub fn new(id: CeremonyId, restart_number: u16, ready_committee: Option<&Committee>) -> Self {
+        Self {
+            epoch: id.epoch,
+            restart_number,
+            attempt: id.attempt,
+            ..ready_committee.map(Self::from).unwrap_or_default()
+        }
+    }
+
+    /// Returns whether `self` must replace `stored`. A replay never replaces a later attempt.
+    pub fn should_replace(&self, stored: &Self) -> bool {
+        let get_order = |record: &Self| (record.epoch, record.restart_number, record.attempt);
+        if self.members.is_empty() {
+            self.epoch == stored.epoch
+                && !stored.members.is_empty()
+                && get_order(self) > get_order(stored)
+        } else {
+            self != stored && get_order(self) >= get_order(stored)
+        }
+    }
+
     /// Opens the file in `directory`, and allocates it if it is missing. A failed allocation is repeated.
     pub fn open_file(
         directory: Arc<dyn FileSystem>,
@@ -54,8 +82,10 @@ impl Successor {
         Ok(value_file)
     }
 
-    pub fn has_quorum(&self, operators: &BTreeSet<OperatorId>) -> bool {
-        self.members.intersection(operators).count() >= get_quorum(self.members.len())
+    /// Returns whether a committee is recorded, and `operators` include no quorum of it.
+    pub fn lacks_quorum(&self, operators: &BTreeSet<OperatorId>) -> bool {
+        !self.members.is_empty()
+            && self.members.intersection(operators).count() < get_quorum(self.members.len())
     }
 }
 
@@ -116,8 +146,32 @@ mod tests {
         let successor = Successor {
             epoch: Epoch(2),
             members: (0..MAX_OPERATORS as u16).map(OperatorId).collect(),
+            ..Successor::default()
         };
         crate::value_file::check_format(successor, expected)
+    }
+
+    #[test]
+    fn replace_record_only_in_the_order_of_epoch_restart_and_attempt() {
+        // The last column is the only member; `None` is a cancellation.
+        let history = [
+            (1, 0, 0, Some(4)),
+            (1, 0, 1, None),
+            (1, 0, 1, Some(5)),
+            (1, 1, 0, Some(4)),
+            (1, 2, 0, None),
+            (2, 0, 0, Some(6)),
+        ]
+        .map(|(epoch, restart_number, attempt, member)| Successor {
+            epoch: Epoch(epoch),
+            members: member.into_iter().map(OperatorId).collect(),
+            restart_number,
+            attempt,
+        });
+        for (index, stored) in history.iter().enumerate() {
+            let first_index = (history.iter()).position(|record| record.should_replace(stored));
+            assert_eq!(first_index.unwrap_or(history.len()), index + 1);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use vidalia_consensus::CommittedBlock;
 use vidalia_governance::compute_max_final_height;
 use vidalia_storage::Record;
-use vidalia_types::{Height, Now, Round, SealedPeriods};
+use vidalia_types::{Height, Now, SealedPeriods};
 
 use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{
@@ -78,7 +78,7 @@ impl Running {
         let is_new_governance =
             self.consensus.is_some() && governance.get_revision() != self.governance.get_revision();
         let has_new_exclusion = governance.get_exclusions() != self.governance.get_exclusions();
-        self.is_at_epoch_start = ledger.get_position().round == Round::default();
+        self.executed_round = ledger.get_position().round;
         (self.summary, self.governance) = (*ledger.get_summary(), governance);
         if has_new_exclusion {
             self.handle_new_exclusion(host, now);
@@ -136,7 +136,7 @@ impl Running {
     }
 
     pub(super) fn report_executed_state(&mut self, host: &mut Host, now: Now) {
-        let is_switch_ready = self.governance.is_switch_ready() && self.try_record_successor(host);
+        let is_switch_ready = self.try_record_successor(host) && self.governance.is_switch_ready();
         let max_final_height =
             (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
         if let Some(consensus) = &mut self.consensus {

@@ -1,6 +1,6 @@
 //! Makes sure that the next committee obtains the last blocks of the previous one.
 
-use vidalia_types::{Committee, Height, Now, OperatorId};
+use vidalia_types::{Committee, Height, Now, OperatorId, RestartId};
 
 use super::Running;
 use crate::{host::Host, successor::Successor};
@@ -13,17 +13,22 @@ impl Running {
             .then_some(&*ceremony.committee)
     }
 
-    /// Stores the ready successor, if any. Returns false until it is durable.
+    /// Stores the ready successor, or the cancellation of the stored one. Returns false while a
+    /// ready successor is not durable.
     pub(super) fn try_record_successor(&self, host: &mut Host) -> bool {
-        let Some(successor) = self.find_ready_successor().map(Successor::from) else {
+        let Some(ceremony) = self.governance.get_running_ceremony() else {
             return true;
         };
-        // A replay must not replace the record of a later epoch.
-        let stored = host.successor_file.get_value();
-        if stored.epoch <= successor.epoch && *stored != successor {
-            *host.successor_file.edit_value() = successor;
+        let (ready, round) = (self.find_ready_successor(), self.executed_round);
+        let restart_number =
+            RestartId::from_view(self.governance.get_committee().epoch, round.view).number;
+        let successor = Successor::new(ceremony.id, restart_number, ready);
+        let file = &mut host.successor_file;
+        // Only a block after the restart block shows that the stored committee has not taken over.
+        if !round.is_restart() && successor.should_replace(file.get_value()) {
+            *file.edit_value() = successor.clone();
         }
-        host.successor_file.is_durable()
+        ready.is_none() || (*file.get_value() == successor && file.is_durable())
     }
 
     /// Returns whether a change of the members is ready, but too few of the next committee follow

@@ -76,8 +76,8 @@ pub(crate) struct Running {
     pub reader: LedgerReader,
     /// The state after the last executed block.
     summary: StateSummary,
-    /// Whether that block is final, or there is none.
-    is_at_epoch_start: bool,
+    /// The round of the last executed block; the default after a final block.
+    executed_round: Round,
     governance: Arc<Governance>,
     /// The latest governance state whose block is durable; absent during the replay.
     durable_governance: Option<Arc<Governance>>,
@@ -131,7 +131,7 @@ impl Running {
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
-            is_at_epoch_start: ledger.get_position().round == Round::default(),
+            executed_round: ledger.get_position().round,
             catch_up: components::create_client(host, governance.get_committee()),
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,

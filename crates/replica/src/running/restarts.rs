@@ -1,7 +1,7 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
 use vidalia_consensus::Body;
-use vidalia_types::{Block, Committee, Height, Now, OperatorId, RestartId};
+use vidalia_types::{Block, Committee, Height, Now, OperatorId, RestartId, Round};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
@@ -41,7 +41,7 @@ impl Running {
             Some(host.successor_file.get_value()).filter(|successor| successor.epoch > id.epoch);
         let lacks_quorum = |successor: &Successor| {
             let followers = claims.iterate_followers(id, Height(0));
-            !successor.has_quorum(&followers.chain([host.local.id]).collect())
+            successor.lacks_quorum(&followers.chain([host.local.id]).collect())
         };
         // A later block shows that a quorum has ruled out a takeover.
         id.number > 0
@@ -53,7 +53,7 @@ impl Running {
     /// Returns whether `operator` has left with a state that a restart can declare lost. It follows
     /// no more blocks, so it would not notice. No loss reaches back beyond a switch.
     pub(super) fn has_unconfirmed_blocks(&self, operator: OperatorId) -> bool {
-        !self.is_at_epoch_start && self.governance.is_retired(operator)
+        self.executed_round != Round::default() && self.governance.is_retired(operator)
     }
 
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty

@@ -164,7 +164,9 @@ fn list_gaps_after_partition(
 }
 
 /// Stops the newcomers after their reports, and runs until the switch is ready.
-fn open_with_deferred_switch(scenario: &Scenario) -> Result<(Cluster<'_>, OperatorSet), Violation> {
+pub(crate) fn open_with_deferred_switch(
+    scenario: &Scenario,
+) -> Result<(Cluster<'_>, OperatorSet), Violation> {
     let mut cluster = Cluster::open_with(scenario, |genesis| {
         genesis.parameters.switch_deadline_ms = 6_000;
     })?;

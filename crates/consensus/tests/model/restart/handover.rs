@@ -24,6 +24,7 @@ enum Position {
 /// The state of `successor.public`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum SuccessorFile {
+    /// The file does not name the next committee.
     #[default]
     Missing,
     Unsynced,
@@ -58,6 +59,10 @@ enum Mutation {
     ConfirmWithoutQuorum,
     IgnoreSuccessorFile,
     VoteBeforeSync,
+    /// A cancelled switch in restored data replaces the record; its committee confirms any restart.
+    RecordCancelledSwitch,
+    /// The same, but only at the restart block, whose restart number exceeds that of the record.
+    RecordAtRestartBlock,
     /// A valid commit of the final block suffices, as it does after a false report of a later epoch.
     FollowWithoutReports,
 }
@@ -139,6 +144,15 @@ impl State {
             });
             add_step(true, &|next| next.has_endorsed = true);
         }
+        // Restates `Running::try_record_successor` for the switch of another attempt.
+        let may_replace_record = match mutation {
+            Some(Mutation::RecordCancelledSwitch) => is_at_base,
+            Some(Mutation::RecordAtRestartBlock) => operator.position == Position::Restart,
+            _ => operator.position == Position::Restart && self.has_resumed(),
+        };
+        add_step(self.is_ready_block_lost && may_replace_record, &|next| {
+            next.successor_file = SuccessorFile::Missing
+        });
         let may_vote = committee == CURRENT_COMMITTEE
             && operator.position == Position::Restart
             && !self.is_restart_unconfirmed(&operator, mutation);
@@ -212,6 +226,8 @@ fn refute_weaker_confirmations_by_the_next_committee() {
         ConfirmWithoutQuorum,
         IgnoreSuccessorFile,
         VoteBeforeSync,
+        RecordCancelledSwitch,
+        RecordAtRestartBlock,
     ] {
         assert_violation(mutation, Violation::TwoSigningCommittees);
     }
