@@ -435,6 +435,30 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a restored restart block looks just applied")]
+    fn detect_restore_of_a_restart_block_that_an_earlier_release_has_applied() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_signed_directory(&root).unwrap();
+        let mut block = open_guard(&directory).unwrap().get_block();
+        block.round.view = View(1 << 48);
+        // The application of the document, a later share, and the restore.
+        for (height, is_replaced) in [(2, true), (9, false), (2, true)] {
+            block.height = Height(height);
+            if is_replaced {
+                directory.create_file("restart.public").unwrap();
+            }
+            let slot = encode_slot(RegistryId::default(), block);
+            write_slot(&*directory, 0, &slot, is_replaced).unwrap();
+        }
+        // Without creation times, an application and a restore both count as a copy.
+        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
+        assert!(
+            has_creation_times && open_guard(&directory).unwrap().is_copied(),
+            "known issue: a restored restart block looks just applied"
+        );
+    }
+
+    #[test]
     fn accept_changed_identity_file_after_which_an_earlier_release_has_signed() -> StorageResult<()>
     {
         let root = tempfile::tempdir().unwrap();

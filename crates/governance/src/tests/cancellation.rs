@@ -49,15 +49,10 @@ fn refuse_dealings_until_the_keys_are_fixed() {
     assert_eq!(ceremony.find_encryption_key(OperatorId(0)), Some(&expected));
 }
 
-#[test]
-fn require_new_reports_for_a_ready_switch_after_a_loss() {
-    let mut chain = create_keyed_chain(4);
-    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
-    chain.advance_block(1_000);
-    run_ceremony_without(&mut chain, &[]);
+fn declare_loss(chain: &mut TestChain) {
     let period = Period::from_timestamp(chain.block.timestamp_ms);
     let document = RestartDocument {
-        epoch: get_epoch(&chain),
+        epoch: get_epoch(chain),
         number: 1,
         timestamp_ms: chain.block.timestamp_ms,
         excluded_periods: period..period.get_next(),
@@ -65,6 +60,29 @@ fn require_new_reports_for_a_ready_switch_after_a_loss() {
     };
     chain.block = document.build_block();
     chain.advance_block(1);
+}
+
+/// The lost blocks may have activated version 3 and cancelled the switch, which erases its shares.
+#[test]
+#[should_panic(
+    expected = "known issue: a loss under version 2 keeps the reports of a ready switch"
+)]
+fn require_new_reports_after_a_loss_that_undoes_version_3() {
+    let mut chain = create_ready_chain(ProtocolVersion::V2, build_replacement(&[4], &[0]), 100);
+    declare_loss(&mut chain);
+    assert!(
+        !chain.governance.is_switch_ready(),
+        "known issue: a loss under version 2 keeps the reports of a ready switch"
+    );
+}
+
+#[test]
+fn require_new_reports_for_a_ready_switch_after_a_loss() {
+    let mut chain = create_keyed_chain(4);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+    chain.advance_block(1_000);
+    run_ceremony_without(&mut chain, &[]);
+    declare_loss(&mut chain);
     for (signer, report) in build_fake_ceremony(&chain.governance).iter().rev().take(3) {
         assert!(!chain.governance.is_switch_ready());
         chain.apply_operation(*signer, report).unwrap();

@@ -52,7 +52,10 @@ fn resume_by_a_restart_document_without_newcomers_of_a_cancelled_switch() -> Res
     halt_by_wiping(&mut cluster, &members, 2)?;
     cluster.restart_registry(&members)?;
     start_operators(&mut cluster, &members)?;
-    run_until_signing(&mut cluster, &members)
+    run_until_signing(&mut cluster, &members)?;
+    let replacements = list_operators(8..12);
+    start_operators(&mut cluster, &replacements)?;
+    run_until_signing(&mut cluster, &replacements)
 }
 
 #[test]
