@@ -31,3 +31,17 @@ committed all transfers, with no unknown outcome, failed proof, violation or rep
 
 The median of the proof is 3% higher, and 3 ms above the range of `d8fc6ec`. The acknowledgment was 119 to 155 ms
 slower in each pair.
+
+## With protocol version 3
+
+The same command and method. Commit `200068c` also keeps the bulk channel open and queues its log lines. Every run committed
+all transfers, with no unknown outcome, failed proof or violation. The host was busy: the last column is the time for which
+the machine's virtual CPUs waited for it.
+
+| Commit | Submission to proof, p99 (ms) | Acknowledgment, p99 (ms) | Largest checkpoint lag (ms) | Operators' CPU time (s) | CPU wait (s) |
+|---|---|---|---|---|---|
+| `d8fc6ec` | 3,318; 3,340; 3,134 | 1,741; 1,663; 1,547 | 600; 474; 467 | 804; 803; 814 | 33; 93; 12 |
+| `200068c` | 4,092; 3,417; 3,234 | 2,862; 1,853; 1,528 | 791; 463; 550 | 791; 803; 810 | 125; 23; 10 |
+
+The median of the proof is again 3% higher, and that of the acknowledgment 11%. The first run of `200068c`, which waited
+longest for the host, missed the target of 4 s and replaced one honest leader.
