@@ -169,16 +169,34 @@ fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
     );
 }
 
-#[test]
-fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
+fn run_long_partition(seed: u64) -> LoadReport {
     let mut test = LoadTest::find_case("partition", OPERATOR_COUNT).unwrap();
+    test.seed = seed;
     // Every write has 5 s left at the end of the partition, which suffices if the oldest go first.
     let partition = LoadFault::Partition {
         duration_ms: 15_000,
     };
     (test.faults, test.load_ms) = (vec![LoadFault::Equivocation, partition], ONSET_MS + 25_000);
-    let report = run_load_test(&test).unwrap();
+    run_load_test(&test).unwrap()
+}
+
+#[test]
+fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
+    let report = run_long_partition(0);
     assert_eq!(report.count_unknown_outcomes(), 0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a few writes expire after a partition")]
+fn commit_every_write_after_a_partition_in_every_seed() {
+    // Any change of the order of events moves the expired writes to other seeds.
+    for seed in 16..116 {
+        let unknown_count = run_long_partition(seed).count_unknown_outcomes();
+        assert!(
+            unknown_count == 0,
+            "known issue: a few writes expire after a partition: {unknown_count} in seed {seed}"
+        );
+    }
 }
 
 #[test]
