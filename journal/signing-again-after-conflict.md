@@ -83,9 +83,12 @@ every failure above, but ends any pledge of that second, also with correct clock
 | A leader's lag let the retry end a later pledge | No version is signed that a quorum lacked after the start, which needs no clock | `keep_later_pledge_whose_block_is_dated_before_the_release` and its twin for the packages |
 
 With 4 local operators on a busy machine, one run each, 10,000 concurrent releases in JavaScript took 2.4 s for old pledges
-and 8.9 s for new ones, and all committed. Cost: a new pledge takes `n - f` more reads. If a faulty operator states the version
-of a pledge that was replaced in the last 6 s, the call returns that conflict. Without both an index and a quorum, a release
-in the period of its pledge is still unavailable.
+and 8.9 s for new ones, and all committed. Cost: each release takes `n - f` more reads, or 3 s more without a quorum.
+
+A model that attacked this change found three regressions. Skipping the quorum's read for an old pledge let one operator replay
+a former one into a false conflict, so that shortcut is gone: `test_release_pledge_although_operator_replays_former_one`.
+Concurrent calls that used only the feed failed without a quorum, and timed out for 500 lenders; they now use titles there:
+`test_release_concurrently_without_feed`.
 
 ## Still open
 
@@ -96,3 +99,7 @@ succeed: `keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release
 Likewise, a client cannot tell a delayed response from a delayed request. If every response is delayed by more than the age
 of a pledge, that pledge may be later than the call, and is refused: `test_release_pledge_that_is_younger_than_every_delay` is
 expected to fail. A caller that names the version has neither window.
+
+One operator can overstate the version, which removes the limit. The `(f + 1)`-th largest would instead let liars and lagging
+operators refuse a valid release. `keep_backdated_pledge_although_an_operator_overstates_the_version` is expected to fail, and so is
+`release_pledge_of_the_current_period_without_an_index_and_a_quorum`. No fix was built for either.

@@ -277,6 +277,8 @@ def test_release_pledge_that_is_younger_than_every_delay(
     arguments = devnet, applications[language], language, receipt
     outcome = release_with_delays(*arguments, is_link_slow=True)
     if outcome == "version_conflict" or outcome.endswith("check its holder"):
+        with Client(devnet.registry_file.read_bytes()) as client:
+            assert client.fetch_proof(receipt, pledgee=BANK).receipt.version == 1
         pytest.fail(f"known issue: {outcome} for the unchanged receipt {receipt}")
     assert outcome == "committed"
 
@@ -342,6 +344,54 @@ def test_keep_later_pledge_whose_block_is_dated_before_release(
         assert release_receipt(*arguments) == "version_conflict"
 
 
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 282), ("python", 382)])
+def test_release_pledge_although_operator_replays_former_one(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    commit_pledge(devnet, receipt)
+    with Client(devnet.registry_file.read_bytes()) as client:
+        period = client.fetch_proof(receipt).checkpoint.period + 2
+        client.fetch_checkpoint(period)
+        client.release_receipt(read_key(devnet, BANK), receipt)
+    commit_pledge(devnet, receipt)
+    time.sleep(MAX_RESPONSE_DELAY_S)
+
+    def replay_record(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if path == f"/v1/receipts/{receipt}":
+            return httpx.Response(200, json=http.get(path).json() | {"version": 1})
+        return forward_call(http, path.replace("latest", str(period)), body)
+
+    key_text = devnet.write_key_file(BANK).read_text()
+    with start_proxy(devnet.read_registry(), replay_record) as registry:
+        arguments = applications[language], language, registry, key_text, receipt
+        assert release_receipt(*arguments) == "committed"
+
+
+def release_concurrently(
+    application: Application, language: str, registry: JsonObject, key_texts: list[str], count: int
+) -> None:
+    """Releases the first `count` receipts, with the keys in turn."""
+    sources = {
+        "javascript": f"""
+            import {{ AccountKey, Client }} from "vidalia-client";
+            const client = new Client({json.dumps(registry)});
+            const keys = {json.dumps(key_texts)}.map((text) => AccountKey.parseFile(text));
+            const ids = [...Array({count}).keys()];
+            await Promise.all(ids.map((id) => client.releaseReceipt(keys[id % keys.length], id)));
+        """,
+        "python": dedent(f"""
+            from concurrent.futures import ThreadPoolExecutor
+            from itertools import cycle
+            from threading import Barrier
+            from vidalia import AccountKey, Client
+            client, keys = Client({json.dumps(registry)!r}), map(AccountKey.parse_file, {key_texts})
+            with ThreadPoolExecutor({count}, initializer=Barrier({count}).wait) as executor:
+                list(executor.map(client.release_receipt, cycle(keys), range({count})))
+        """),
+    }
+    application.run_source(sources[language])
+
+
 @pytest.mark.parametrize("language", ["javascript", "python"])
 def test_share_reads_of_concurrent_releases(
     tmp_path: Path, applications: dict[str, Application], language: str
@@ -362,23 +412,37 @@ def test_share_reads_of_concurrent_releases(
         pledges = [[Pledge(VersionedReceipt(receipt, 0), 0)] for receipt in range(count)]
         client.submit_operations(AccountKey.parse_file(key_text), pledges)
         time.sleep(3 * MAX_RESPONSE_DELAY_S)
-        sources = {
-            "javascript": f"""
-                import {{ AccountKey, Client }} from "vidalia-client";
-                const client = new Client({json.dumps(registry)});
-                const key = AccountKey.parseFile({key_text});
-                const ids = [...Array({count}).keys()];
-                await Promise.all(ids.map((id) => client.releaseReceipt(key, id)));
-            """,
-            "python": dedent(f"""
-                from concurrent.futures import ThreadPoolExecutor
-                from threading import Barrier
-                from vidalia import AccountKey, Client
-                client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
-                with ThreadPoolExecutor({count}, initializer=Barrier({count}).wait) as executor:
-                    list(executor.map(client.release_receipt, [key] * {count}, range({count})))
-            """),
-        }
-        applications[language].run_source(sources[language])
+        release_concurrently(applications[language], language, registry, [key_text], count)
     assert paths.count("/v1/checkpoints/latest") < count / 2
     assert sum("/title" in path for path in paths) < count / 2
+
+
+@pytest.mark.parametrize("language", ["javascript", "python"])
+@pytest.mark.parametrize("has_quorum", [True, False])
+def test_release_concurrently_without_feed(
+    tmp_path: Path, applications: dict[str, Application], language: str, has_quorum: bool
+) -> None:
+    """The feed needs a quorum, and is too slow for many lenders with few pledges each."""
+    count, account_count = 120, 10 if has_quorum else 1
+
+    def refuse_feed(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if path.startswith("/v1/changes") or (path == "/v1/status" and not has_quorum):
+            return httpx.Response(404, json={"code": "not_found", "message": ""})
+        if path == "/v1/checkpoints/latest":
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        time.sleep(1 if path.startswith("/v1/proofs") else 0)
+        return forward_call(http, path, body)
+
+    with (
+        start_devnet(tmp_path, accounts=account_count) as devnet,
+        Client(devnet.registry_file.read_bytes()) as client,
+        start_proxy(devnet.read_registry(), refuse_feed) as registry,
+    ):
+        key_texts = [devnet.write_key_file(account).read_text() for account in range(account_count)]
+        for account, key_text in enumerate(key_texts):
+            ids = range(account, count, account_count)
+            pledges = [[Pledge(VersionedReceipt(receipt, 0), account)] for receipt in ids]
+            client.submit_operations(AccountKey.parse_file(key_text), pledges)
+        # Without the operators' time, this must exceed the delay of an acknowledgment.
+        time.sleep(6)
+        release_concurrently(applications[language], language, registry, key_texts, count)

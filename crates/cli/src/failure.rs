@@ -144,7 +144,10 @@ mod tests {
             let refusal = vidalia_types::api::ErrorResponse::new(code, "");
             classify_error(&ReadError::Refused(refusal).into()) as u8
         };
-        assert_eq!([PeriodExpired, NotFound].map(classify_code), [3, 1]);
+        assert_eq!(
+            [PeriodExpired, Disabled, NotFound].map(classify_code),
+            [3, 1, 1]
+        );
     }
 
     #[test]

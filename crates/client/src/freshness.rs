@@ -292,7 +292,12 @@ impl Client {
         };
         if is_future() {
             // The device's clock may have stepped back instead.
-            self.check_clock().await;
+            let Some(offset) = self.measure_clock_offset().await else {
+                return;
+            };
+            self.shared
+                .clock_offset
+                .set_offset(offset, self.get_device_ms());
             if is_future() {
                 known_period.store(0, Relaxed);
             }

@@ -44,23 +44,22 @@ pub(crate) fn build_undated_error() -> ReadError {
 }
 
 impl Client {
-    /// Returns the versions for a call at `started_at`, to which one operator has stated `stated_version`.
+    /// Returns the versions for a call at `started_at`.
     pub(crate) async fn fetch_version_range(
         &self,
         id: ReceiptId,
-        stated_version: u32,
         started_at: Instant,
     ) -> VersionRange {
-        let earlier = self.fetch_earlier_records(&[id], started_at).await.pop();
-        let max_version = match earlier {
-            Some(record) if record.version == stated_version && record.pledgee.is_some() => {
-                Some(stated_version)
-            }
-            _ => self.fetch_max_versions(&[id]).await.pop(),
-        };
+        let ids = [id];
+        let (earlier, mut max_versions) = tokio::join!(
+            self.fetch_earlier_records(&ids, started_at),
+            self.fetch_max_versions(&ids)
+        );
         VersionRange {
-            version: earlier.map_or(UNPLEDGED_VERSION, |record| record.version),
-            max_version,
+            version: earlier
+                .first()
+                .map_or(UNPLEDGED_VERSION, |record| record.version),
+            max_version: max_versions.pop(),
         }
     }
 

@@ -132,8 +132,7 @@ impl Client {
             |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
         let (mut operation, mut pledge_range) = (build_version(version), None);
         if ends_pledge(&operation) {
-            let range =
-                pledge_range.insert(self.fetch_version_range(id, version, started_at).await);
+            let range = pledge_range.insert(self.fetch_version_range(id, started_at).await);
             if range.version != version {
                 operation = build_version(range.version);
             }

@@ -416,7 +416,7 @@ export class Client {
     const statedVersion = await this.#fetchVersion(id);
     let operation = buildOperation({ id, version: statedVersion });
     const endsPledge = "release" in operation || "enforce" in operation;
-    const call = { id, account: key.account, startedAtMs, statedVersion };
+    const call = { id, account: key.account, startedAtMs };
     const range = endsPledge ? await this.#pledges.fetchRange(call) : undefined;
     if (range && range.version !== statedVersion)
       operation = buildOperation({ id, version: range.version });

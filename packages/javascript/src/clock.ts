@@ -34,6 +34,8 @@ export function describeOffset(offsetMs: number): string {
 export class DeviceClock {
   /** The operators' time minus the device's time, as last measured. */
   offsetMs = 0;
+  /** Whether the last measurement has succeeded. */
+  isMeasured = false;
   #confirmedAtMs = -Infinity;
   /** The device's time minus its monotonic time, at the last measurement. */
   #originMs = -Infinity;
@@ -92,7 +94,9 @@ export class DeviceClock {
     try {
       const offsetMs = await this.#fetchAgreedOffset();
       this.offsetMs = isConfirmedBy(0, offsetMs) ? 0 : offsetMs;
+      this.isMeasured = true;
     } catch {
+      this.isMeasured = false;
       // The last offset holds, or else each signature would wait for another measurement.
     }
     this.#confirmedAtMs = this.getTimeMs();

@@ -156,7 +156,8 @@ export class FreshReader {
     const isFuture = (offsetMs: number) =>
       -getAgeMs(this.#knownPeriod, this.#clock.getTimeMs() + Math.max(offsetMs, 0)) >
       MAX_CHECKPOINT_AGE_MS;
-    if (isFuture(0) && isFuture(await this.#clock.checkOffset())) this.#knownPeriod = 0n;
+    if (isFuture(0) && isFuture(await this.#clock.checkOffset()) && this.#clock.isMeasured)
+      this.#knownPeriod = 0n;
     return this.#knownPeriod;
   }
 

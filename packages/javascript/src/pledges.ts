@@ -20,6 +20,8 @@ import { fetchEarlierRecords, fetchMaxVersions, indexReceipts } from "./versions
 
 /** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
 const UNPLEDGED_VERSION = 2 ** 32 - 1;
+/** One pass over the feed dates more pledges to one account faster than their titles do. */
+const MAX_TITLE_COUNT = 16;
 const UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder";
 
 export interface PledgeCall {
@@ -27,7 +29,6 @@ export interface PledgeCall {
   readonly account: number;
   /** A time of `getMonotonicMs`. */
   readonly startedAtMs: number;
-  readonly statedVersion: number;
 }
 
 export interface VersionRange {
@@ -94,18 +95,13 @@ export class PledgeReader {
   async #fetchRanges(calls: PledgeCall[]): Promise<VersionRange[]> {
     const startedAtMs = findMinimum(calls.map((call) => call.startedAtMs));
     const ids = calls.map(({ id }) => id);
-    const earlier = await fetchEarlierRecords(this.pool, this.verifier, ids, startedAtMs).catch(
-      ignoreFailedRead,
-    );
-    const isOldPledge = ({ id, statedVersion }: PledgeCall) => {
-      const record = earlier?.get(id);
-      return record?.version === statedVersion && record.pledgee !== null;
-    };
-    const otherIds = calls.filter((call) => !isOldPledge(call)).map(({ id }) => id);
-    const maxVersions = await fetchMaxVersions(this.pool, otherIds).catch(ignoreFailedRead);
+    const [earlier, maxVersions] = await Promise.all([
+      fetchEarlierRecords(this.pool, this.verifier, ids, startedAtMs).catch(ignoreFailedRead),
+      fetchMaxVersions(this.pool, ids).catch(ignoreFailedRead),
+    ]);
     return calls.map((call) => ({
       version: earlier?.get(call.id)?.version ?? UNPLEDGED_VERSION,
-      maxVersion: isOldPledge(call) ? call.statedVersion : (maxVersions?.get(call.id) ?? Infinity),
+      maxVersion: maxVersions?.get(call.id) ?? Infinity,
     }));
   }
 
@@ -124,55 +120,67 @@ export class PledgeReader {
     const getStartMs = ({ startedAtMs, leaderMs }: Conflict) =>
       Math.max(clock.getReachedTimeMs(startedAtMs), leaderMs);
     const startTimesMs = conflicts.map(getStartMs);
-    const timesMs = await this.#fetchPledgeTimes(
-      conflicts,
-      getPeriod(findMinimum(startTimesMs)) - 1n,
-      current,
-    );
+    const earlierPeriod = getPeriod(findMinimum(startTimesMs)) - 1n;
+    const [counts, feeds] = [
+      new Map<number, number>(),
+      new Map<number, Promise<Map<bigint, bigint>>>(),
+    ];
+    for (const { account } of conflicts) counts.set(account, (counts.get(account) ?? 0) + 1);
     const records = indexReceipts(current);
-    return conflicts.map(({ id, account, maxVersion }, index) => {
-      const { version, pledgee } = records.get(id) as Receipt;
-      if (version > maxVersion || pledgee !== account) return "changed";
-      if ((timesMs.get(id) ?? 0n) <= (startTimesMs[index] as number)) return version;
-      return operatorMs === undefined ? "undated" : "changed";
-    });
+    const fetchTimeMs = async (record: Receipt, account: number) => {
+      if (operatorMs === undefined || (counts.get(account) ?? 0) <= MAX_TITLE_COUNT) {
+        const timeMs = await this.#fetchProvedTime(record, earlierPeriod, period);
+        if (timeMs !== undefined) return timeMs;
+      }
+      // Unlike a title, the feed needs no index, but it needs a quorum.
+      const feed = feeds.get(account) ?? this.#fetchFeedTimes(account, earlierPeriod, current);
+      feeds.set(account, feed);
+      return (await feed).get(record.id) ?? 0n;
+    };
+    return Promise.all(
+      conflicts.map(async ({ id, account, maxVersion }, index) => {
+        const record = records.get(id) as Receipt;
+        if (record.version > maxVersion || record.pledgee !== account) return "changed" as const;
+        const timeMs = await fetchTimeMs(record, account).catch(ignoreFailedRead);
+        if (timeMs === undefined) return "undated" as const;
+        if (timeMs <= (startTimesMs[index] as number)) return record.version;
+        return operatorMs === undefined ? "undated" : "changed";
+      }),
+    );
   }
 
-  /** Returns the block time of each pledge in `current` that may be later than `period`. */
-  async #fetchPledgeTimes(
-    conflicts: Conflict[],
+  /** Returns the block time of `record`, which is of `period`, or 0 if `earlierPeriod` has it. */
+  async #fetchProvedTime(
+    { id, version }: Receipt,
+    earlierPeriod: bigint,
+    period: bigint,
+  ): Promise<bigint | undefined> {
+    const { documents } = this;
+    const earlier = await documents
+      .fetchBatchProof([id], { period: earlierPeriod })
+      .catch(ignoreFailedRead);
+    if (earlier && indexReceipts(earlier).get(id)?.version === version) return 0n;
+    return (await documents.fetchChangeTimes(id, period, false).catch(ignoreFailedRead))?.at(-1);
+  }
+
+  /** Returns the block time of each pledge to `account` after `period` and up to `current`. */
+  async #fetchFeedTimes(
+    account: number,
     period: bigint,
     current: BatchProof,
   ): Promise<Map<bigint, bigint>> {
-    const [{ documents }, timesMs] = [this, new Map<bigint, bigint>()];
-    if (conflicts.length === 1) {
-      const [{ id }] = conflicts as [Conflict];
-      const getVersion = (proof: BatchProof) => indexReceipts(proof).get(id)?.version;
-      const earlier = await documents.fetchBatchProof([id], { period }).catch(ignoreFailedRead);
-      if (earlier && getVersion(earlier) === getVersion(current)) return timesMs;
-      const title = documents.fetchChangeTimes(id, current.checkpoint.period, false);
-      const timeMs = (await title.catch(ignoreFailedRead))?.at(-1);
-      if (timeMs !== undefined) return timesMs.set(id, timeMs);
+    const [height, timesMs] = [await this.documents.fetchHeight(period), new Map<bigint, bigint>()];
+    for (let [cursor, hasMore] = [getFirstCursor(height + 1n), true]; hasMore;) {
+      const page = await fetchChangePage(
+        this.pool,
+        this.roster,
+        { cursor, account },
+        current.state.height,
+      );
+      for (const { receipt, pledgee, timestamp_ms } of page.changes)
+        if (receipt !== undefined && pledgee === account) timesMs.set(receipt, timestamp_ms);
+      [cursor, hasMore] = [page.next_cursor, page.has_more];
     }
-    // Unlike a title, the feed needs no index and dates many pledges, but it needs a quorum.
-    const height = await documents.fetchHeight(period);
-    for (const account of new Set(conflicts.map((conflict) => conflict.account)))
-      for (let [cursor, hasMore] = [getFirstCursor(height + 1n), true]; hasMore;) {
-        const page = await fetchChangePage(
-          this.pool,
-          this.roster,
-          { cursor, account },
-          current.state.height,
-        );
-        for (const { receipt, pledgee, timestamp_ms } of page.changes)
-          if (
-            receipt !== undefined &&
-            pledgee === account &&
-            timestamp_ms > (timesMs.get(receipt) ?? 0n)
-          )
-            timesMs.set(receipt, timestamp_ms);
-        [cursor, hasMore] = [page.next_cursor, page.has_more];
-      }
     return timesMs;
   }
 }

@@ -104,3 +104,12 @@ test("allow for the delay of the reported time", async (context) => {
   // The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
   assert.deepEqual(reads, [[900_000_000, 10_501]]);
 });
+
+test("keep a known period if the operators' time is unknown", async (context) => {
+  const pool = createSilentPool(20_000, () => {});
+  const { mock } = context.mock.method(pool, "runExchange");
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS));
+  reader.recordPeriod(900_000_030n);
+  await assert.rejects(reader.readCheckpoint({}, String), UnavailableError);
+  assert.equal(mock.calls.at(-1)?.arguments[0]?.period, 900_000_030);
+});

@@ -119,3 +119,10 @@ def test_allow_for_delay_of_reported_time(monkeypatch: pytest.MonkeyPatch) -> No
     # The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
     [read] = reads
     assert (read.period, round(1_000 * (read.timeout_s or 0))) == (900_000_000, 10_501)
+
+
+def test_keep_known_period_if_time_of_operators_is_unknown(create_client: ClientFactory) -> None:
+    client = create_client({PROOF_PATH: [(200, PROOF)]}, timeout_s=1)
+    client._reader.record_period((NOW_MS + 60_000) // 2_000)
+    with pytest.raises(UnavailableError):
+        client.fetch_proof(2)

@@ -183,14 +183,14 @@ async fn keep_pledge_that_commits_just_after_a_release_began() {
 async fn simulate_leader_lag(
     cluster: &TestCluster,
     lag_ms: u64,
-    handle_call: impl Fn() + Clone + Send + Sync + 'static,
+    handle_call: impl Fn(&str, &mut Vec<u8>) + Clone + Send + Sync + 'static,
 ) -> RegistryFile {
     let advance_status = move |json: &mut Value| {
         if let Some(unix_ms) = json.get_mut("unix_ms") {
             *unix_ms = (get_unix_ms() + lag_ms).into();
         }
     };
-    let mut registry = start_proxy(cluster, move |_, _| handle_call(), advance_status).await;
+    let mut registry = start_proxy(cluster, handle_call, advance_status).await;
     registry.operators.truncate(1);
     registry
 }
@@ -198,7 +198,7 @@ async fn simulate_leader_lag(
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
     let cluster = TestCluster::start().await;
-    let registry = simulate_leader_lag(&cluster, 700, || {}).await;
+    let registry = simulate_leader_lag(&cluster, 700, |_, _| {}).await;
     assert_eq!(count_ended_pledges(&cluster, &registry).await, 0);
 }
 
@@ -209,7 +209,7 @@ async fn keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release(
     let (has_call, is_open) = (watch::Sender::new(false), watch::Sender::new(false));
     let delay_call = {
         let (has_call, is_open) = (has_call.clone(), is_open.clone());
-        move || {
+        move |_: &str, _: &mut Vec<u8>| {
             has_call.send_replace(true);
             let mut is_open = is_open.subscribe();
             block_in_place(|| Handle::current().block_on(is_open.wait_for(|value| *value)))
@@ -269,15 +269,7 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn release_pledge_of_the_current_period_without_a_history_index() {
-    let cluster = TestCluster::start_with(|cluster| {
-        for operator in (0..4).map(OperatorId) {
-            let layout = cluster.get_layout();
-            let mut config = layout.load_config(operator).unwrap();
-            config.queries.history_index_mib = Some(0);
-            config.save_file(&layout.get_config_file(operator)).unwrap();
-        }
-    })
-    .await;
+    let cluster = start_cluster_without_index().await;
     let client = cluster.create_client();
     // A period can end between the two calls for one receipt.
     for index in 10..14 {
@@ -302,4 +294,63 @@ async fn release_new_pledge_without_reaching_a_quorum() {
     }
     let bank_client = Client::from_registry(&registry).unwrap();
     release_new_pledge(&cluster.create_client(), &bank_client, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an overstated version admits a backdated pledge")]
+async fn keep_backdated_pledge_although_an_operator_overstates_the_version() {
+    let cluster = TestCluster::start().await;
+    let (client, other_id) = (cluster.create_client(), ReceiptId(NEXT_BORROWER.0.into()));
+    for _ in 0..5 {
+        commit_operation(&client, NEXT_BORROWER, other_id, build_transfer).await;
+    }
+    let state_other_version = move |path: &str, body: &mut Vec<u8>| {
+        if path == "/v1/receipts" {
+            *body = vidalia_types::encode(&vec![other_id]);
+        }
+    };
+    let registry = simulate_leader_lag(&cluster, 700, state_other_version).await;
+    assert_eq!(
+        count_ended_pledges(&cluster, &registry).await,
+        0,
+        "known issue: an overstated version admits a backdated pledge"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a new pledge needs an index or a quorum")]
+async fn release_pledge_of_the_current_period_without_an_index_and_a_quorum() {
+    let cluster = start_cluster_without_index().await;
+    let mut registry = cluster.registry.clone();
+    for operator in &mut registry.operators[2..] {
+        operator.api_url = start_server(Router::new()).await;
+    }
+    let (client, key) = (cluster.create_client(), derive_test_account_key(BANK));
+    let bank_client = Client::from_registry(&registry).unwrap();
+    // A period can end between the two calls for one receipt.
+    for index in 10..20 {
+        let id = ReceiptId(index.into());
+        commit_operation(&client, AccountId(index), id, build_pledge).await;
+        match bank_client
+            .write_receipt(&key, BANK, id, build_release)
+            .await
+        {
+            Err(error) if error.to_string().ends_with("check its holder") => {
+                panic!("known issue: a new pledge needs an index or a quorum")
+            }
+            result => assert_eq!(result.unwrap().result.outcome, Outcome::Committed),
+        }
+    }
+}
+
+async fn start_cluster_without_index() -> TestCluster {
+    TestCluster::start_with(|cluster| {
+        for operator in (0..4).map(OperatorId) {
+            let layout = cluster.get_layout();
+            let mut config = layout.load_config(operator).unwrap();
+            config.queries.history_index_mib = Some(0);
+            config.save_file(&layout.get_config_file(operator)).unwrap();
+        }
+    })
+    .await
 }

@@ -409,7 +409,7 @@ class Client:
         operation = build_operation(VersionedReceipt(receipt, version))
         find_version = partial(self._find_unchanged_version, receipt, started_at_ms)
         if isinstance(operation, Release | Enforce):
-            call = PledgeCall(receipt, key.account, started_at_ms, version)
+            call = PledgeCall(receipt, key.account, started_at_ms)
             versions = self._pledges.fetch_range(call)
             if versions.version != version:
                 operation = build_operation(VersionedReceipt(receipt, versions.version))

@@ -37,6 +37,8 @@ class DeviceClock:
         self.get_time_ms = get_time_ms
         self.offset_ms = 0
         """The operators' time minus the device's time, as last measured."""
+        self.is_measured = False
+        """Whether the last measurement has succeeded."""
         self._pool = pool
         self._confirmed_at_ms = -math.inf
         self._origin_ms = -math.inf
@@ -87,9 +89,11 @@ class DeviceClock:
 
     def _update_offset(self) -> None:
         # After a failure the last offset holds, or else each signature would wait for another.
+        self.is_measured = False
         with suppress(RefusedError, UnavailableError):
             offset_ms = self._fetch_agreed_offset()
             self.offset_ms = 0 if offset_ms in _CONFIRMING_LEAD_MS else offset_ms
+            self.is_measured = True
         self._confirmed_at_ms = self.get_time_ms()
         self._origin_ms = self._confirmed_at_ms - get_monotonic_ms()
 

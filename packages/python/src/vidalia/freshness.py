@@ -146,7 +146,7 @@ class FreshReader:
             now_ms = self._clock.get_time_ms() + max(offset_ms, 0)
             return -get_age_ms(self._known_period, now_ms) > MAX_CHECKPOINT_AGE_MS
 
-        if is_future(0) and is_future(self._clock.check_offset()):
+        if is_future(0) and is_future(self._clock.check_offset()) and self._clock.is_measured:
             with self._known_period_lock:
                 self._known_period = 0
         return self._known_period

@@ -4,8 +4,11 @@ Concurrent calls share every read; see `docs/protocol/clients.md`.
 """
 
 import math
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
 from vidalia.batcher import Batcher
@@ -16,7 +19,7 @@ from vidalia.errors import RefusedError, UnavailableError
 from vidalia.expectation import get_period
 from vidalia.failover.driver import OperatorPool, get_monotonic_ms
 from vidalia.feed import DEFAULT_PAGE_LENGTH, build_feed_path, fetch_change_page
-from vidalia.formats import Acknowledgment
+from vidalia.formats import Acknowledgment, Receipt
 from vidalia.freshness import MAX_LIVE_READ_S
 from vidalia.history_formats import BatchProof
 from vidalia.roster import Roster
@@ -27,6 +30,9 @@ _MAX_PAGE_CALLS = 256
 """Most receipts of one batch proof."""
 _UNPLEDGED_VERSION = 2**32 - 1
 """No pledge gives a receipt this version, so the ledger rejects a release that names it."""
+_MAX_TITLE_COUNT = 16
+"""One pass over the feed dates more pledges to one account faster than their titles do."""
+_MAX_THREADS = 32
 _UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder"
 
 _Resolution = int | Literal["changed", "undated"]
@@ -38,7 +44,6 @@ class PledgeCall:
     account: int
     started_at_ms: int
     """A time of `get_monotonic_ms`."""
-    stated_version: int
 
 
 @dataclass(frozen=True)
@@ -106,20 +111,12 @@ class PledgeReader:
 
     def _fetch_ranges(self, calls: list[PledgeCall]) -> list[VersionRange]:
         ids, started_at_ms = [call.id for call in calls], min(call.started_at_ms for call in calls)
+        max_versions = fetch_max_versions(self._pool, ids)
         earlier = fetch_earlier_records(self._pool, self._verifier, ids, started_at_ms)
-
-        def is_old_pledge(call: PledgeCall) -> bool:
-            record = earlier.get(call.id)
-            return bool(
-                record and record.version == call.stated_version and record.pledgee is not None
-            )
-
-        other_ids = [call.id for call in calls if not is_old_pledge(call)]
-        max_versions = fetch_max_versions(self._pool, other_ids)
         return [
             VersionRange(
                 earlier[call.id].version if call.id in earlier else _UNPLEDGED_VERSION,
-                call.stated_version if is_old_pledge(call) else max_versions.get(call.id, math.inf),
+                max_versions.get(call.id, math.inf),
             )
             for call in calls
         ]
@@ -135,41 +132,53 @@ class PledgeReader:
             max(self._clock.get_reached_time_ms(conflict.call.started_at_ms), conflict.leader_ms)
             for conflict in conflicts
         ]
-        times_ms = self._fetch_pledge_times(calls, get_period(min(start_times_ms)) - 1, current)
-        records = index_receipts(current)
+        earlier_period, records = get_period(min(start_times_ms)) - 1, index_receipts(current)
+        counts = Counter(call.account for call in calls)
+
+        def fetch_time(call: PledgeCall) -> int | None:
+            if has_quorum and counts[call.account] > _MAX_TITLE_COUNT:
+                return None
+            return self._fetch_proved_time(records[call.id], earlier_period, period)
+
+        with ThreadPoolExecutor(_MAX_THREADS) as executor:
+            times_ms = dict(zip(calls, executor.map(fetch_time, calls), strict=True))
+            # Unlike a title, the feed needs no index, but it needs a quorum.
+            accounts = {call.account for call in calls if times_ms[call] is None}
+            fetch_feed = partial(self._fetch_feed_times, earlier_period, current)
+            feeds = dict(zip(accounts, executor.map(fetch_feed, accounts), strict=True))
 
         def resolve_conflict(conflict: _Conflict, start_ms: int) -> _Resolution:
-            record = records[conflict.call.id]
-            if record.version > conflict.max_version or record.pledgee != conflict.call.account:
+            call, record = conflict.call, records[conflict.call.id]
+            if record.version > conflict.max_version or record.pledgee != call.account:
                 return "changed"
-            if times_ms.get(record.id, 0) <= start_ms:
+            if (time_ms := times_ms[call]) is None:
+                if (feed := feeds[call.account]) is None:
+                    return "undated"
+                time_ms = feed.get(call.id, 0)
+            if time_ms <= start_ms:
                 return record.version
             return "changed" if has_quorum else "undated"
 
         return list(map(resolve_conflict, conflicts, start_times_ms))
 
-    def _fetch_pledge_times(
-        self, calls: list[PledgeCall], period: int, current: BatchProof
-    ) -> dict[int, int]:
-        """Returns the block time of each pledge in `current` that may be later than `period`."""
-        documents, times_ms = self._documents, dict[int, int]()
-        if len(calls) == 1:
-            receipt = calls[0].id
-            with suppress(RefusedError, UnavailableError):
-                if index_receipts(documents.fetch_batch_proof([receipt], period)) == index_receipts(
-                    current
-                ):
-                    return times_ms
-            with suppress(RefusedError, UnavailableError):
-                title_times_ms = documents.fetch_change_times(
-                    receipt, current.checkpoint.period, needs_previous=False
-                )
-                if title_times_ms:
-                    return {receipt: title_times_ms[-1]}
-        # Unlike a title, the feed needs no index and dates many pledges, but it needs a quorum.
-        first_cursor = get_first_cursor(documents.fetch_height(period) + 1)
-        for account in {call.account for call in calls}:
-            cursor, has_more = first_cursor, True
+    def _fetch_proved_time(self, record: Receipt, earlier_period: int, period: int) -> int | None:
+        """Returns the block time of `record`, which is of `period`, or 0 if it is earlier."""
+        with suppress(RefusedError, UnavailableError):
+            earlier = self._documents.fetch_batch_proof([record.id], earlier_period)
+            if index_receipts(earlier)[record.id] == record:
+                return 0
+        with suppress(RefusedError, UnavailableError):
+            times_ms = self._documents.fetch_change_times(record.id, period, needs_previous=False)
+            return times_ms[-1] if times_ms else None
+        return None
+
+    def _fetch_feed_times(
+        self, period: int, current: BatchProof, account: int
+    ) -> dict[int, int] | None:
+        """Returns the block time of each pledge to `account` after `period` and up to `current`."""
+        with suppress(RefusedError, UnavailableError):
+            cursor = get_first_cursor(self._documents.fetch_height(period) + 1)
+            times_ms, has_more = dict[int, int](), True
             while has_more:
                 path = build_feed_path(cursor, DEFAULT_PAGE_LENGTH, account, ())
                 page = fetch_change_page(
@@ -177,8 +186,7 @@ class PledgeReader:
                 )
                 for change in page.changes:
                     if change.receipt is not None and change.pledgee == account:
-                        times_ms[change.receipt] = max(
-                            change.timestamp_ms, times_ms.get(change.receipt, 0)
-                        )
+                        times_ms[change.receipt] = change.timestamp_ms
                 cursor, has_more = page.next_cursor, page.has_more
-        return times_ms
+            return times_ms
+        return None
