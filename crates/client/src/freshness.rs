@@ -249,15 +249,21 @@ impl Client {
             self.forget_future_period().await;
         }
         let selector = self.resolve_target(target, started_at);
+        // The floor can be too low by its delay, and can expire during the read.
+        let max_time_ms =
+            (self.get_corrected_ms()).saturating_add(self.shared.time_floor.get_delay_ms());
+        let resolved_at = Instant::now();
+        let is_future = |period: Period| {
+            let margin_ms = resolved_at.elapsed().as_millis() as u64 + MAX_CLOCK_SKEW_MS;
+            self.is_future_period(period)
+                && period.get_end_ms() > max_time_ms.saturating_add(margin_ms)
+        };
         let mut read = build_read(selector).with_period(selector.period);
         read.needs_past_state =
             matches!(target, ProofTarget::Period(_)) && read.traffic == Traffic::Proof;
         read.current_at = (target == ProofTarget::Current).then_some(started_at);
         // The timeout starts with the call or at the end of the period, whichever is later.
-        let age_ms = (self
-            .get_corrected_ms()
-            .saturating_add(self.shared.time_floor.get_delay_ms()))
-        .saturating_sub(selector.period.get_end_ms());
+        let age_ms = max_time_ms.saturating_sub(selector.period.get_end_ms());
         let elapsed = started_at.elapsed().min(Duration::from_millis(age_ms));
         let client = self.with_read_timeout(self.options.read_timeout.saturating_sub(elapsed));
         let read = client.run_read(read, |_, body| verify_body(selector, body));
@@ -265,12 +271,12 @@ impl Client {
             true => self.diagnose_clock(read).await?,
             false => read.await?,
         };
-        if self.is_future_period(period) {
+        if is_future(period) {
             if matches!(target, ProofTarget::Period(_)) {
                 return Ok(value);
             }
             self.check_clock().await;
-            if self.is_future_period(period) {
+            if is_future(period) {
                 let lead_ms = period.get_end_ms().saturating_sub(self.get_device_ms());
                 let error = vidalia_verify::VerifyError::FutureCheckpoint { period, lead_ms };
                 let last_error = error.to_string();

@@ -213,7 +213,9 @@ export class FreshReader {
       : this.#runLiveExchange(exchange));
     const isFuture = -getAgeMs(period, clock.getTimeMs()) > MAX_CLOCK_SKEW_MS;
     if (!isExact) {
-      const offsetMs = isFuture ? Math.max(await clock.checkOffset(), leadMs) : 0;
+      const offsetMs = isFuture
+        ? Math.max(await clock.checkOffset(), leadMs + this.#floor.delayMs)
+        : 0;
       checkPeriod(period, {}, clock.getTimeMs() + offsetMs);
     }
     if (!isExact || !isFuture) this.recordPeriod(period);

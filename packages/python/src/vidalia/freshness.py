@@ -213,7 +213,11 @@ class FreshReader:
             ready_in_s=self._get_remaining_s(min_period, lead_ms),
         )
         value, period = self._run_live_exchange(exchange, measurement_s)
-        offset_ms = max(self._clock.check_offset(), lead_ms) if self._is_future(period) else 0
+        offset_ms = (
+            max(self._clock.check_offset(), lead_ms + self._floor.delay_ms)
+            if self._is_future(period)
+            else 0
+        )
         check_period(period, None, self._clock.get_time_ms() + offset_ms)
         self.record_period(period)
         return value
