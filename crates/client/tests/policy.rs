@@ -305,6 +305,33 @@ fn make_few_refused_calls_at_one_and_a_half_times_the_capacity() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: refusals delay the oldest write behind later ones")]
+fn send_oldest_write_before_later_ones_after_many_refusals() {
+    let mut pool = Pool::new(4, 64, 1);
+    let mut oldest = Attempts::new(build_plan(Traffic::Write, 0));
+    let (mut now_ms, mut refusal_count) = (0, 0);
+    while refusal_count < 12 {
+        let (operators, wake_at_ms) = oldest.poll_calls(&mut pool, now_ms);
+        now_ms = if operators.is_empty() {
+            wake_at_ms
+        } else {
+            now_ms + ROUND_TRIP_MS
+        };
+        for operator in operators {
+            oldest.finish_call(&mut pool, now_ms, operator, CallResult::RetryAfter(100));
+            refusal_count += 1;
+        }
+    }
+    now_ms += 200;
+    let has_oldest_call = !oldest.poll_calls(&mut pool, now_ms).0.is_empty();
+    let mut later = Attempts::new(build_plan(Traffic::Write, now_ms));
+    assert!(
+        has_oldest_call || later.poll_calls(&mut pool, now_ms).0.is_empty(),
+        "known issue: refusals delay the oldest write behind later ones"
+    );
+}
+
+#[test]
 fn bound_proof_latency_when_a_third_drops_writes_or_becomes_slow() {
     // A backlog that grows gradually is detected later.
     for (faulty_service_ms, limit_ms) in [

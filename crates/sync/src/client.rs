@@ -142,6 +142,12 @@ impl SyncClient {
         client
     }
 
+    /// Assumes a committee of at least `peer_count` members for a snapshot that precedes the approval
+    /// of this operator, because the committee may have grown since that snapshot.
+    pub fn set_configured_peer_count(&mut self, peer_count: usize) {
+        self.offers.configured_peer_count = peer_count;
+    }
+
     /// Lets the client run beside a ledger. Call it before the first poll.
     pub fn enable_staging(&mut self) {
         self.staged_terms = Some(Arc::new(StagedTerms::new(self.context.bulk.clone())));

@@ -73,6 +73,8 @@ pub(crate) struct OfferTable {
     score: PeerScore,
     /// The roots of the authentic offers whose state precedes the approval of this operator.
     unapproved_roots: BTreeSet<vidalia_types::StateRoot>,
+    /// The number of other operators in `peers.identity_files`.
+    pub(crate) configured_peer_count: usize,
 }
 
 impl OfferTable {
@@ -96,6 +98,7 @@ impl OfferTable {
             peers: BTreeMap::new(),
             score: PeerScore::default(),
             unapproved_roots: BTreeSet::new(),
+            configured_peer_count: 0,
         }
     }
 
@@ -152,15 +155,20 @@ impl OfferTable {
         }
     }
 
-    /// One holder suffices for an `offer` that can be verified. A generated test state, or one of
-    /// `unapproved_roots`, needs `f + 1` peers, which need not be members of the known committee.
+    /// One holder suffices for an `offer` that can be verified, unless it may be lost. A generated
+    /// test state needs `f + 1` peers, which need not be members of the known committee.
     pub(crate) fn has_enough_holders(&self, offer: &Offer) -> bool {
         let is_verifiable = offer.checkpoint.is_some() || self.genesis.test_state.is_none();
-        (is_verifiable
-            && !self
-                .unapproved_roots
-                .contains(&offer.summary.compute_root()))
-            || self.iterate_holders(offer).count() > get_fault_limit(self.committee.members.len())
+        let fault_limit = get_fault_limit(self.committee.members.len());
+        !self.may_be_lost(offer)
+            && (is_verifiable || self.iterate_holders(offer).count() > fault_limit)
+    }
+
+    /// Returns whether `offer` has one of `unapproved_roots`, and all its holders may be faulty.
+    fn may_be_lost(&self, offer: &Offer) -> bool {
+        let member_count = self.configured_peer_count.max(self.committee.members.len());
+        (self.unapproved_roots).contains(&offer.summary.compute_root())
+            && self.iterate_holders(offer).count() <= get_fault_limit(member_count)
     }
 
     pub(crate) fn expire_offers(&mut self, now_ms: u64) {
@@ -207,7 +215,7 @@ impl OfferTable {
     /// Returns the highest agreed offer.
     pub(crate) fn select_agreed_offer(&mut self, now_ms: u64) -> Option<Offer> {
         let mut offers = self.list_offers();
-        offers.retain(|offer| self.is_agreed(offer));
+        offers.retain(|offer| self.is_agreed(offer) && !self.may_be_lost(offer));
         offers.sort_by_key(|offer| Reverse(offer.summary.height));
         offers
             .into_iter()

@@ -20,7 +20,7 @@ use crate::{
     served_snapshots::ServedSnapshots,
 };
 
-/// Time without a request after which snapshot files are closed.
+/// Time without a request of a snapshot download after which snapshot files are closed.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 
 /// Serves the local snapshots, terms and history to authenticated peers.
@@ -99,7 +99,11 @@ impl SyncServer {
         request: Message,
     ) -> Job<(Option<Message>, usize)> {
         (self.request_ms, self.client) = (now_ms, client);
-        self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
+        if let Message::ListOffers
+        | Message::Request(Item::Manifest(_) | Item::Terms { .. } | Item::Chunk(_)) = request
+        {
+            self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
+        }
         let item = match request {
             Message::LimitNextPage(byte_count) => {
                 self.page_limits.insert(client, byte_count);

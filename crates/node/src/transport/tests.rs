@@ -241,6 +241,58 @@ fn deliver_on_every_channel_from_an_operator_that_cannot_dial() {
 }
 
 #[test]
+fn open_at_most_one_socket_per_channel_to_a_peer_that_drops_packets() {
+    let (mut network, socket) = start_alone(1);
+    // The kernel drops the SYN of a connection beyond the backlog.
+    let listener = (network.runtime.block_on(async { socket.listen(0) })).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+    // The remote address and the state `SYN_SENT`.
+    let pattern = format!("0100007F:{:04X} 02 ", address.port());
+    let mut max_socket_count = 0;
+    for _ in 0..8 {
+        network.run_for(Duration::from_millis(350));
+        // One read is not atomic, so only the sockets that are in two reads were open together.
+        let [first, second] = [(); 2].map(|()| std::fs::read_to_string("/proc/net/tcp").unwrap());
+        let local_addresses = (first.lines())
+            .filter_map(|line| line.split_once(&pattern)?.0.split_whitespace().last())
+            .filter(|local_address| second.contains(&format!("{local_address} {pattern}")));
+        let socket_count = std::collections::BTreeSet::from_iter(local_addresses).len();
+        max_socket_count = max_socket_count.max(socket_count);
+    }
+    assert!(
+        (1..=Channel::ALL.len()).contains(&max_socket_count),
+        "{max_socket_count} sockets"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: no member dials a former member that cannot dial")]
+fn receive_request_of_former_member_that_cannot_dial() {
+    for is_former in [false, true] {
+        // Operator 1 has an address of operator 0 at which nothing listens.
+        let (mut network, socket) = start_alone(0);
+        let mut endpoint = network.create_endpoint(1);
+        let mut table = network.table.clone();
+        table.get_mut(&OperatorId(0)).unwrap().address = socket.local_addr().unwrap().to_string();
+        endpoint.transport.set_peers(table.clone());
+        network.endpoints.push(endpoint);
+        table.get_mut(&OperatorId(1)).unwrap().is_former = is_former;
+        network.endpoints[0].transport.set_peers(table);
+        let started_at = Instant::now();
+        network.run_until(|network| {
+            assert!(
+                !is_former || started_at.elapsed() < TIMEOUT / 4,
+                "known issue: no member dials a former member that cannot dial"
+            );
+            let message = TestMessage(Channel::Bulk, Vec::new());
+            (network.endpoints[1].transport).queue_message(Recipient::All, message);
+            !network.endpoints[0].inbox.is_empty()
+        });
+    }
+}
+
+#[test]
 fn reconnect_to_restarted_peer_whose_address_is_stale() {
     for (restarted, other) in [(0, 1), (1, 0)] {
         let mut network = Network::start(2);

@@ -76,6 +76,8 @@ pub struct Network {
     pub loss_percent: u32,
     /// The rate of the client's link, if it is limited.
     pub link_bytes_per_ms: Option<u64>,
+    /// The one-way delay of `LimitNextPage`.
+    pub page_limit_delay_ms: u64,
     pub added_peers: Vec<OperatorId>,
     /// The response bytes that the client received from each server.
     pub received_bytes: BTreeMap<OperatorId, u64>,
@@ -128,6 +130,7 @@ impl Network {
             now: Now::default(),
             loss_percent: 0,
             link_bytes_per_ms: None,
+            page_limit_delay_ms: ONE_WAY_DELAY_MS,
             added_peers: Vec::new(),
             received_bytes: BTreeMap::new(),
             is_finished: false,
@@ -198,7 +201,11 @@ impl Network {
                     to: Recipient::Operator(to),
                     message,
                 } => {
-                    self.schedule_event(ONE_WAY_DELAY_MS, Event::Request(to, message));
+                    let delay_ms = match message {
+                        Message::LimitNextPage(_) => self.page_limit_delay_ms,
+                        _ => ONE_WAY_DELAY_MS,
+                    };
+                    self.schedule_event(delay_ms, Event::Request(to, message));
                 }
                 Action::Send { .. } => panic!("a client addresses each peer by itself"),
                 Action::Run(job) => self.schedule_event(0, Event::ClientJob(job)),

@@ -252,6 +252,35 @@ fn charge_execution_records_that_are_only_hashed() {
 }
 
 #[test]
+fn close_removed_snapshot_while_only_history_is_requested() {
+    let history = Item::History {
+        start: Height(1),
+        end: Height(2),
+    };
+    for (item, is_open) in [(Item::Terms { start: 0, end: 1 }, true), (history, false)] {
+        let mut source = Source::create_with_snapshot();
+        let mut server = create_server(&source, u64::MAX).sync;
+        let mut has_item = |now_ms, item| {
+            server.close_idle_snapshots(now_ms);
+            let job = server.build_job(now_ms, CLIENT, Message::Request(item));
+            job.run().1 > 0
+        };
+        let ids = read_manifests(&source.disk.context).unwrap()[0].list_chunks();
+        let id = ids.into_iter().find(|id| id.section == Section::Receipts);
+        let chunk = Item::Chunk(id.unwrap());
+        assert!(has_item(0, chunk));
+        for _ in 0..3 {
+            source.change_every_chunk();
+            source.write_snapshot();
+        }
+        for now_ms in (0..30_000).step_by(1_000) {
+            assert!(has_item(now_ms, item));
+        }
+        assert_eq!(has_item(30_000, chunk), is_open, "{item:?}");
+    }
+}
+
+#[test]
 fn serve_one_removed_snapshot_while_it_is_read_and_space_is_free() {
     for is_disk_full in [false, true] {
         let mut source = Source::create_with_snapshot();

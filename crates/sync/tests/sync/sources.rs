@@ -107,22 +107,52 @@ fn finish_although_former_members_agree_on_a_snapshot_that_they_withhold() {
     source.check_rebuilt_disk(&disk);
 }
 
+fn start_newcomer(network: &Network, disk: &Disk) -> SyncClient {
+    vidalia_sync::SyncClient::new(
+        network.now,
+        disk.context.clone(),
+        std::sync::Arc::new(vidalia_crypto::Bls),
+        OperatorId(100),
+        network.servers.keys().copied().collect(),
+        Some(get_group_key()),
+        Default::default(),
+        [0; 32],
+    )
+}
+
+/// Returns whether a newcomer takes a snapshot that precedes its approval from `holder_count` peers.
+fn is_unapproved_snapshot_installed(holder_count: usize, configured_peer_count: usize) -> bool {
+    let (source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
+    let mut network = Network::new(&source, &vec![Offline; 9 - holder_count], 0);
+    let mut client = start_newcomer(&network, &disk);
+    client.set_configured_peer_count(configured_peer_count);
+    network.run_for(&mut client, 60_000);
+    network.is_finished
+}
+
+/// The committee has grown from 10 to 13 members since the snapshot, so 4 may be faulty.
+#[test]
+fn take_no_unapproved_snapshot_from_a_third_of_the_configured_peers() {
+    assert!(!is_unapproved_snapshot_installed(4, 13));
+    assert!(is_unapproved_snapshot_installed(5, 13));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the snapshot's committee sets the fault limit")]
+fn take_no_unapproved_snapshot_of_a_smaller_committee_with_one_configured_peer() {
+    assert!(
+        !is_unapproved_snapshot_installed(4, 1),
+        "known issue: the snapshot's committee sets the fault limit"
+    );
+}
+
 /// That snapshot may be one that a restart has declared lost.
 #[test]
 fn take_no_snapshot_of_one_peer_that_precedes_the_own_approval() {
     for is_approved_later in [false, true] {
         let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
         let mut network = Network::new(&source, &[Offline; 8], 0);
-        let mut client = vidalia_sync::SyncClient::new(
-            network.now,
-            disk.context.clone(),
-            std::sync::Arc::new(vidalia_crypto::Bls),
-            OperatorId(100),
-            network.servers.keys().copied().collect(),
-            Some(get_group_key()),
-            Default::default(),
-            [0; 32],
-        );
+        let mut client = start_newcomer(&network, &disk);
         network.run_for(&mut client, 60_000);
         assert!(!network.is_finished);
         if is_approved_later {
