@@ -8,4 +8,6 @@
 
 **Fix.** Only requests for offers, manifests, terms and chunks restart that timeout.
 
+**Limit.** A faulty peer that keeps requesting terms still holds those files, until any peer asks for offers.
+
 **Test.** `close_removed_snapshot_while_only_history_is_requested` fails without the fix.

@@ -2,7 +2,8 @@
 
 **Finder.** A model that tested the [pacing of the backfill](backfill-delays-live-blocks.md) on real processes.
 
-**Symptom.** On a link of 10 Mbit/s, a backfill from peers of `d8fc6ec` still delays the live blocks.
+**Symptom.** On a link of 10 Mbit/s, a backfill from peers of `d8fc6ec` still delays the live blocks. After one other operator
+of four was killed, periods were 7 to 11.5 s late.
 
 **Cause.** Peer version 2 has no `LimitNextPage`. The number of heights in a page grows over empty blocks, and large ones can follow.
 

@@ -146,6 +146,23 @@ fn take_no_unapproved_snapshot_of_a_smaller_committee_with_one_configured_peer()
     );
 }
 
+/// If a restart has declared the approval lost, the honest members refuse the newcomer's connections.
+#[test]
+#[should_panic(expected = "known issue: one peer suffices for a snapshot with a lost approval")]
+fn take_no_snapshot_with_an_approval_that_no_honest_member_confirms() {
+    let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
+    let mut network = Network::new(&source, &[Offline; 8], 0);
+    source.replace_operator(1, 100);
+    source.write_snapshot();
+    let mut client = start_newcomer(&network, &disk);
+    client.set_configured_peer_count(OPERATOR_COUNT.into());
+    network.run_for(&mut client, 60_000);
+    assert!(
+        !network.is_finished,
+        "known issue: one peer suffices for a snapshot with a lost approval"
+    );
+}
+
 /// That snapshot may be one that a restart has declared lost.
 #[test]
 fn take_no_snapshot_of_one_peer_that_precedes_the_own_approval() {
