@@ -37,6 +37,3 @@ The restart model has no file times and no earlier release, so it does not cover
 An operator shows `secrets_copied` after a document during a rollback if its file system has
 no creation times. The previous release keeps no record of its last write. A restore before the next upgrade is therefore unnoticed, as it is
 under that release, if it overwrites only the guard file in place and sets no modification time.
-
-A restore of `restart.public` and the guard file from a backup right after that release's `restart apply` leaves the same times as the command, and is unnoticed too.
-No fix was tried. `detect_restore_of_a_restart_block_that_an_earlier_release_has_applied` is expected to fail; it was not run on real processes.

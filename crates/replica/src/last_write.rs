@@ -46,15 +46,6 @@ pub(crate) fn detect_rollback(
         .is_some_and(|(position, is_original)| position > block || !is_original))
 }
 
-/// Returns whether an intact record is of an earlier block than `block`.
-pub(crate) fn is_record_behind(
-    directory: &dyn FileSystem,
-    registry_id: RegistryId,
-    block: Position,
-) -> StorageResult<bool> {
-    Ok(read_record(directory, registry_id)?.is_some_and(|(position, _)| position < block))
-}
-
 /// Returns the position in an intact record, and whether that was written to this very file.
 fn read_record(
     directory: &dyn FileSystem,

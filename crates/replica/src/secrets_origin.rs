@@ -10,12 +10,11 @@ use vidalia_storage::{
     FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
 use vidalia_types::{
-    Period, Round,
+    Period,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 
 const FILE_NAME: &str = "origin.public";
-pub(crate) const RESTART_FILE: &str = "restart.public";
 const FORMAT_VERSION: u32 = 1;
 /// `Origin::write_lag_ms` varies by less than this while periods are signed on time.
 const LAG_TOLERANCE_MS: u128 = MAX_CHECKPOINT_LAG_MS as u128;
@@ -44,7 +43,6 @@ pub(crate) struct Origin {
     pub changed_period: Period,
     /// Whether the guard file was created after the last write of this release, and before the period
     /// of its block. An earlier release has then written that block; a restore follows its block.
-    /// It also holds if an earlier release has just applied a restart document.
     #[borsh(skip)]
     should_ignore_creation_time: bool,
     /// The same for the change of `IDENTITY_FILE`.
@@ -53,14 +51,11 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    /// Reads the times in `directory`, whose file `guard_name` has a block of `period` and `round`.
-    /// `is_restart_unrecorded` says that the record of the last write precedes that block.
+    /// Reads the times in `directory`, whose file `guard_name` has a block of `period`.
     pub fn observe_files(
         directory: &dyn FileSystem,
         guard_name: &str,
         period: Period,
-        round: Round,
-        is_restart_unrecorded: bool,
     ) -> StorageResult<Self> {
         let read_times = |name| -> StorageResult<Option<FileTimes>> {
             let file = directory.open_file(name)?;
@@ -74,20 +69,11 @@ impl Origin {
         let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
         let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
         let period_start_ns = period_end_ns - u128::from(PERIOD_MS) * 1_000_000;
-        // Applying a restart document writes its record, and then creates the file with an old block.
-        let is_just_applied = round.is_restart()
-            && guard
-                .zip(read_times(RESTART_FILE)?)
-                .is_some_and(|(guard, record)| {
-                    record.changed_ns <= guard.created_ns
-                        && !is_later(guard.created_ns, record.changed_ns)
-                });
         let precedes_unrecorded_write = |time_ns: u128| {
             last_write
                 .is_some_and(|record| record.modified_ns < time_ns && time_ns < period_start_ns)
         };
-        let is_created_late = !is_just_applied
-            && guard.is_some_and(|times| is_later(times.created_ns, period_end_ns));
+        let is_created_late = guard.is_some_and(|times| is_later(times.created_ns, period_end_ns));
         let changes_ns = [guard, read_times(FILE_NAME)?, last_write]
             .map(|times| times.map(|times| times.changed_ns));
         let last_change_ns = changes_ns
@@ -102,8 +88,8 @@ impl Origin {
                 || is_created_late
                 || restored.is_some(),
             guard_created_ns: guard.map(|times| times.created_ns),
-            should_ignore_creation_time: (is_just_applied && is_restart_unrecorded)
-                || guard.is_some_and(|times| precedes_unrecorded_write(times.created_ns)),
+            should_ignore_creation_time: guard
+                .is_some_and(|times| precedes_unrecorded_write(times.created_ns)),
             should_ignore_identity_time: identity_changed_ns.is_some_and(precedes_unrecorded_write),
             identity_changed_ns,
             write_lag_ms: (changed_ms.filter(|ms| *ms > 0))

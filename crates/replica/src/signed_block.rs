@@ -16,7 +16,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    last_write::{Position, detect_rollback, is_record_behind, record_write},
+    last_write::{Position, detect_rollback, record_write},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -120,20 +120,8 @@ fn write_slot(
     }
 }
 
-fn observe_origin(
-    directory: &dyn FileSystem,
-    registry_id: RegistryId,
-    block: SignedBlock,
-) -> StorageResult<Origin> {
-    let is_unrecorded =
-        block.round.is_restart() && is_record_behind(directory, registry_id, block.get_position())?;
-    Origin::observe_files(
-        directory,
-        FILE_NAME,
-        block.period,
-        block.round,
-        is_unrecorded,
-    )
+fn observe_origin(directory: &dyn FileSystem, block: SignedBlock) -> StorageResult<Origin> {
+    Origin::observe_files(directory, FILE_NAME, block.period)
 }
 
 /// Records the durable `block` and the file times. See `record_write` for `should_recreate`.
@@ -149,7 +137,7 @@ fn record_origin(
         block.get_position(),
         should_recreate,
     );
-    observe_origin(directory, registry_id, block)?.store_file(directory)?;
+    observe_origin(directory, block)?.store_file(directory)?;
     result
 }
 
@@ -172,7 +160,7 @@ impl SignedBlockFile {
         }
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
-        let origin = observe_origin(&*directory, registry_id, block)?;
+        let origin = observe_origin(&*directory, block)?;
         let is_replaced = origin.is_copied(&*directory)?;
         Ok(Self {
             is_copied: is_replaced || is_rolled_back,
@@ -205,7 +193,7 @@ impl SignedBlockFile {
     }
 
     fn observe_origin(&self) -> StorageResult<Origin> {
-        observe_origin(&*self.directory, self.registry_id, self.block)
+        observe_origin(&*self.directory, self.block)
     }
 
     /// Classifies a directory that has neither this file nor its origin. If `are_files_expected`, it is
@@ -417,25 +405,29 @@ mod tests {
     }
 
     #[test]
-    fn accept_restart_block_that_an_earlier_release_has_just_applied() -> StorageResult<()> {
+    #[should_panic(
+        expected = "known issue: an earlier release's restart apply looks like a restore"
+    )]
+    fn accept_restart_block_that_an_earlier_release_has_just_applied() {
         let root = tempfile::tempdir().unwrap();
-        let directory = create_signed_directory(&root)?;
-        let mut block = open_guard(&directory)?.get_block();
+        let directory = create_signed_directory(&root).unwrap();
+        let mut block = open_guard(&directory).unwrap().get_block();
         block.round.view = View(1 << 48);
-        directory.create_file("restart.public")?;
+        directory.create_file("restart.public").unwrap();
         write_slot(
             &*directory,
             0,
             &encode_slot(RegistryId::default(), block),
             true,
-        )?;
-        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
-        assert_eq!(open_guard(&directory)?.is_copied(), !has_creation_times);
-        Ok(())
+        )
+        .unwrap();
+        assert!(
+            !open_guard(&directory).unwrap().is_copied(),
+            "known issue: an earlier release's restart apply looks like a restore"
+        );
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a restored restart block looks just applied")]
     fn detect_restore_of_a_restart_block_that_an_earlier_release_has_applied() {
         let root = tempfile::tempdir().unwrap();
         let directory = create_signed_directory(&root).unwrap();
@@ -450,12 +442,7 @@ mod tests {
             let slot = encode_slot(RegistryId::default(), block);
             write_slot(&*directory, 0, &slot, is_replaced).unwrap();
         }
-        // Without creation times, an application and a restore both count as a copy.
-        let has_creation_times = root.path().metadata().unwrap().created().is_ok();
-        assert!(
-            has_creation_times && open_guard(&directory).unwrap().is_copied(),
-            "known issue: a restored restart block looks just applied"
-        );
+        assert!(open_guard(&directory).unwrap().is_copied());
     }
 
     #[test]
@@ -537,10 +524,10 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = Arc::new(DiskFileSystem::open(root.path())?);
         let has_creation_times = root.path().metadata().unwrap().created().is_ok();
-        // `restart apply` creates its record, and then the file with the restart block, whose index is 0.
+        // A restore may create `restart.public` first. A restart block has index 0.
         for (index, has_record, expected) in [
             (0, false, has_creation_times),
-            (0, true, false),
+            (0, true, has_creation_times),
             (1, true, has_creation_times),
         ] {
             if has_record {

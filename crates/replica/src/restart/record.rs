@@ -5,8 +5,7 @@ use vidalia_storage::{
 };
 use vidalia_types::{RegistryId, RestartDocument};
 
-use crate::secrets_origin::RESTART_FILE as FILE_NAME;
-
+const FILE_NAME: &str = "restart.public";
 const FORMAT_VERSION: u32 = 1;
 
 /// A file of another registry counts as absent. A corrupt one is an error, because an operator that

@@ -23,3 +23,35 @@ fn keep_copy_restriction_if_an_old_document_is_applied_again() -> Result<(), Vio
     assert!((quorum.iter()).all(|id| has_restriction(&cluster, *id, Restriction::SecretsCopied)));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: a copy from before the first start is unnoticed")]
+fn keep_transfer_if_newcomers_restore_copies_from_before_their_first_start() {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, founders) = (Cluster::open(&scenario).unwrap(), list_operators(0..4));
+    let newcomers = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    let (restored, observer) = (list_operators(4..7), OperatorId(4));
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.propose_membership(&newcomers, &founders);
+    run_until_signing(&mut cluster, &newcomers).unwrap();
+    submit_transfer(&mut cluster, observer, 1).unwrap().unwrap();
+    stop_operators(&mut cluster, &newcomers);
+    for (operator, backup) in restored.iter().zip(backups) {
+        cluster.mark_byzantine(*operator);
+        cluster.restore_data(*operator, backup.copy_files());
+        cluster.get_disks(*operator).secrets = backup.secrets;
+    }
+    start_operators(&mut cluster, &restored).unwrap();
+    let is_transfer_lost = match cluster.run_for(30_000) {
+        Err(violation) if violation.property == vidalia_simulator::Property::Promise3 => true,
+        result => {
+            result.unwrap();
+            cluster.get_frontend(observer).unwrap().get_status().signing
+                && get_receipt_version(&cluster, observer, 1) == 0
+        }
+    };
+    assert!(
+        !is_transfer_lost,
+        "known issue: a copy from before the first start is unnoticed"
+    );
+}

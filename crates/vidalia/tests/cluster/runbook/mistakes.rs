@@ -209,9 +209,10 @@ async fn count_no_incoming_operator_while_a_member_is_stopped() {
     let workspace = &cluster.workspace;
     let mut propose =
         "governance propose --config net/operator-0/config.toml membership".to_owned();
-    for id in [4, 5] {
-        let addresses =
-            format!("--peer-address new-{id}.invalid:1 --api-url http://new-{id}.invalid");
+    let listener = std::net::TcpListener::bind("127.0.0.77:0").unwrap();
+    let listener_address = listener.local_addr().unwrap().to_string();
+    for (id, peer_address) in [(4, "new-4.invalid:1"), (5, &listener_address)] {
+        let addresses = format!("--peer-address {peer_address} --api-url http://new-{id}.invalid");
         workspace.check_command(
             &format!("init --directory {id} --id {id} --name new-{id} {addresses}"),
             0,
@@ -233,6 +234,8 @@ async fn count_no_incoming_operator_while_a_member_is_stopped() {
     })
     .await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
+    workspace.check_doctor(TARGET, "peers", "ok", "4 of 4");
+    drop(listener);
     workspace.check_doctor(TARGET, "peers", "ok", "3 of 3");
 }
 
