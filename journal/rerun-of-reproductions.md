@@ -12,3 +12,6 @@ adapted copies once on `0d986b3`, with their controls.
 | [Administration commands of 0.1.0](remaining-limits.md) | The bug shows; it is a known issue. |
 
 The copies keep their triggers and checks.
+
+On `d8fce06`, one run of all 77 with those adaptations, and without the controls, gave the same results, with one exception.
+The script of the future clock shares the code that deletes `clock.json`, so its set-up failed; unchanged, it passes.

@@ -8,6 +8,7 @@
 
 **Fix.** All three clients ask the remaining operators for 1 s more.
 
-**Cost.** While an operator is silent, such a refusal takes 1 s longer. A holder that needs longer than that counts as silent.
+**Cost.** While an operator is silent, such a refusal takes 1 s longer. A holder that needs longer than that counts as silent;
+`wait_for_slow_sole_holder_of_history` is the expected failure.
 
 **Test.** `ask_sole_holder_of_history_after_a_quorum_lacks_it` and its twins in the packages.

@@ -52,6 +52,8 @@ pub enum Behavior {
     Backdating,
     /// Its reports of the time arrive 6 s late.
     DelayedStatus,
+    /// Is honest, and responds after 3 s.
+    Delayed,
 }
 
 pub struct Operator {
@@ -132,6 +134,9 @@ async fn answer_call(
     let behavior = *operator.behavior.lock();
     if matches!(behavior, Behavior::Throttled) {
         operator.simulate_upload(&body, 25_000, 4).await;
+    }
+    if matches!(behavior, Behavior::Delayed) {
+        tokio::time::sleep(Duration::from_secs(3)).await;
     }
     if matches!(behavior, Behavior::SlowUplink) {
         let upload = operator.simulate_upload(&body, 500, 40);
