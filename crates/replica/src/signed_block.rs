@@ -519,6 +519,51 @@ mod tests {
         );
     }
 
+    fn record_first_start(root: &tempfile::TempDir) -> Arc<DiskFileSystem> {
+        let directory = Arc::new(DiskFileSystem::open(root).unwrap());
+        (directory.create_file(vidalia_ceremony::IDENTITY_FILE)).unwrap();
+        (open_guard(&directory).unwrap().check_missing_files(false)).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        directory
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the origin from before the first share still matches")]
+    fn detect_restore_from_before_the_first_share_that_skips_the_identity() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, path) = (record_first_start(&root), root.path().join("origin.public"));
+        let backup = std::fs::read(&path).unwrap();
+        let block = SignedBlock {
+            height: Height(1),
+            ..SignedBlock::default()
+        };
+        (open_guard(&directory).unwrap().start_write(block).run()).unwrap();
+        for name in [FILE_NAME, crate::last_write::FILE_NAME, "origin.public"] {
+            directory.remove_file(name).unwrap();
+        }
+        std::fs::write(path, backup).unwrap();
+        let mut file = open_guard(&directory).unwrap();
+        file.check_missing_files(false).unwrap();
+        assert!(
+            file.is_copied(),
+            "known issue: the origin from before the first share still matches"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a chown before the first share counts as a copy")]
+    fn accept_change_of_owner_before_the_first_share() {
+        use std::os::unix::fs::{MetadataExt, chown};
+        let root = tempfile::tempdir().unwrap();
+        let directory = record_first_start(&root);
+        let path = root.path().join(vidalia_ceremony::IDENTITY_FILE);
+        chown(&path, Some(path.metadata().unwrap().uid()), None).unwrap();
+        assert!(
+            !open_guard(&directory).unwrap().is_copied(),
+            "known issue: a chown before the first share counts as a copy"
+        );
+    }
+
     #[test]
     fn detect_replaced_guard_without_records() -> StorageResult<()> {
         let root = tempfile::tempdir().unwrap();
