@@ -16,3 +16,6 @@ include retired founders, and delay every newcomer of a committee that has shrun
 
 **Not fixed.** A newcomer that lists only some members does not know the committee's size.
 `take_no_unapproved_snapshot_of_a_smaller_committee_with_one_configured_peer` is expected to fail.
+
+**Regression, kept.** A model that attacked this fix listed nine other newcomers beside four members, and waited about 125 s for the next
+snapshot. Identity files do not say who is a member. `take_unapproved_snapshot_although_many_newcomers_are_listed` is expected to fail.

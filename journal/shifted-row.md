@@ -29,6 +29,8 @@ Found by a model that tested the clerk's commands.
 - **Currencies:** Another model that tested the clients moved grain to account 401 with `$5,401`. A sign or currency
   before the digits no longer hides the number: `refuse_row_that_a_value_with_a_currency_shifts`. Taking any text for one
   refused `PO-7731,43`, as a model that attacked the fix found, so only common codes count: `read_code_before_an_account`.
+- **Other currencies:** That list missed `MXN 5,401` and `5,401 USD`, as the next attack showed. Any three capitals and any currency
+  symbol now count, also after the digits: `refuse_row_that_a_currency_suffix_shifts`. So `LOT 12,401` is refused too.
 - **Included columns:** The same model shifted a pledgee with one. It is now joined if a standard value follows, so that
   `14,56` in two final columns stays valid: `refuse_row_whose_included_column_shifts_a_standard_one`.
 - **Open:** The false refusal under "Cost" has no fix, because the valid row and the shifted one are the same bytes.

@@ -14,22 +14,38 @@ use crate::{
 /// Most field separators in one value.
 const MAX_SEPARATOR_COUNT: usize = 4;
 
-const CURRENCY_CODES: [&str; 12] = [
-    "ARS", "AUD", "BRL", "CAD", "CHF", "CNY", "EUR", "GBP", "INR", "UAH", "USD", "ZAR",
+/// These count in any case. In capitals, so do any three letters.
+const CURRENCY_CODES: [&str; 14] = [
+    "ARS", "AUD", "BRL", "CAD", "CHF", "CNY", "EUR", "GBP", "INR", "KSH", "RS", "UAH", "USD", "ZAR",
 ];
 
-/// Returns the bytes of a sign or currency before the digits of `cell`. Other letters make it a code
-/// such as `PO-7731`.
+/// Other letters beside digits make a code, such as `INV-7731`.
+fn is_currency(affix: &str) -> bool {
+    let letters = affix.trim_matches(|character: char| !character.is_alphabetic());
+    let code = affix.trim().as_bytes();
+    affix.contains(|character| matches!(character, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'))
+        || (code.len() == 3 && code.iter().all(u8::is_ascii_uppercase))
+        || CURRENCY_CODES.contains(&&*letters.to_uppercase())
+}
+
+/// Returns the bytes of a sign or currency before the digits of `cell`.
 fn measure_currency_prefix(cell: &str) -> usize {
     let length = cell
         .find(|character: char| character.is_ascii_digit())
         .unwrap_or(0);
     let prefix = &cell[..length];
-    let letters = prefix.trim_matches(|character: char| !character.is_alphabetic());
-    let is_currency = letters.is_empty()
-        || prefix.contains('$')
-        || CURRENCY_CODES.contains(&&*letters.to_uppercase());
-    if is_currency { length } else { 0 }
+    if !prefix.contains(char::is_alphabetic) || is_currency(prefix) {
+        length
+    } else {
+        0
+    }
+}
+
+/// Returns the bytes of a currency after the digits of `cell`.
+fn measure_currency_suffix(cell: &str) -> usize {
+    cell.rsplit_once(|character: char| character.is_ascii_digit())
+        .filter(|(_, suffix)| is_currency(suffix))
+        .map_or(0, |(_, suffix)| suffix.len())
 }
 
 /// A row in which the cells at `indexes` are the one value `text`.
@@ -81,7 +97,8 @@ impl CellJoiner {
         let parts = Vec::from_iter(cells.take_while(|cell| !cell.is_empty()));
         for count in 1..parts.len() {
             let text = parts[..=count].join(&self.delimiter);
-            let digits = &text[measure_currency_prefix(parts[0])..];
+            let end = text.len() - measure_currency_suffix(parts[count]);
+            let digits = &text[measure_currency_prefix(parts[0])..end];
             let is_number = read_decimal(digits, Point).is_some()
                 || (may_be_decimal
                     && self.allows_decimal_comma

@@ -18,7 +18,15 @@ fn list_error_lines(text: &str) -> Vec<usize> {
 
 #[test]
 fn refuse_row_that_a_value_with_a_currency_shifts() {
-    for price in ["$5,401", "-5,401", "USD 5,401", "€5,40"] {
+    for price in [
+        "$5,401",
+        "-5,401",
+        "USD 5,401",
+        "MXN 5,401",
+        "Rs. 5,401",
+        "KSh 5,401",
+        "€5,40",
+    ] {
         let text = format!("receipt_id,price,to,note\n7,{price},42");
         let file = parse_transfers(text.as_bytes(), &build_format(), None).unwrap();
         assert_eq!((file.rows.len(), &*file.errors[0].value), (0, price));
@@ -28,8 +36,19 @@ fn refuse_row_that_a_value_with_a_currency_shifts() {
 }
 
 #[test]
+fn refuse_row_that_a_currency_suffix_shifts() {
+    for price in ["5,401 USD", "5,401€"] {
+        let text = format!("receipt_id,price,note,to,memo\n7,{price},88,42");
+        let mut format = build_format();
+        format.ignored_columns.push("memo".to_owned());
+        let file = parse_transfers(text.as_bytes(), &format, None).unwrap();
+        assert!(file.rows.is_empty(), "{price}");
+    }
+}
+
+#[test]
 fn read_code_before_an_account() {
-    for code in ["PO-7731,43", "LN-2041,7", "Bin 12,401"] {
+    for code in ["PO-7731,43", "LN-2041,7", "INV-7731,43", "Bin 12,401"] {
         let text = format!("{HEADER},note,pledgee\nA,7,corn,2,5,t,2026-10-14,{code}");
         assert!(list_error_lines(&text).is_empty(), "{code}");
     }

@@ -519,6 +519,22 @@ mod tests {
         );
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: an interrupted apply looks like a restore")]
+    fn accept_restart_block_whose_origin_was_not_written() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = record_first_start(&root);
+        let path = root.path().join("origin.public.tmp");
+        std::fs::create_dir(&path).unwrap();
+        let file = open_guard(&directory).unwrap();
+        assert!(file.replace_block(SignedBlock::default(), false).is_err());
+        std::fs::remove_dir(path).unwrap();
+        assert!(
+            !open_guard(&directory).unwrap().is_copied(),
+            "known issue: an interrupted apply looks like a restore"
+        );
+    }
+
     fn record_first_start(root: &tempfile::TempDir) -> Arc<DiskFileSystem> {
         let directory = Arc::new(DiskFileSystem::open(root).unwrap());
         (directory.create_file(vidalia_ceremony::IDENTITY_FILE)).unwrap();

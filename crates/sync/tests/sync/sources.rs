@@ -146,6 +146,17 @@ fn take_no_unapproved_snapshot_of_a_smaller_committee_with_one_configured_peer()
     );
 }
 
+/// Nine members offer the snapshot, and the other 21 configured peers are newcomers.
+#[test]
+#[should_panic(expected = "known issue: listed newcomers raise the number of holders")]
+fn take_unapproved_snapshot_although_many_newcomers_are_listed() {
+    assert!(is_unapproved_snapshot_installed(9, 9));
+    assert!(
+        is_unapproved_snapshot_installed(9, 30),
+        "known issue: listed newcomers raise the number of holders"
+    );
+}
+
 /// If a restart has declared the approval lost, the honest members refuse the newcomer's connections.
 #[test]
 #[should_panic(expected = "known issue: one peer suffices for a snapshot with a lost approval")]

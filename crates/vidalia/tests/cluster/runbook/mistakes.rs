@@ -203,9 +203,9 @@ async fn count_no_removed_operator_whose_identity_file_is_configured() {
     workspace.check_doctor(TARGET, "peers", "ok", "3 of 3");
 }
 
-#[tokio::test]
-async fn count_no_incoming_operator_while_a_member_is_stopped() {
-    let mut cluster = TestCluster::start().await;
+/// Returns a cluster with two approved newcomers, and the listener of the second.
+async fn approve_newcomers() -> (TestCluster, std::net::TcpListener) {
+    let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
     let mut propose =
         "governance propose --config net/operator-0/config.toml membership".to_owned();
@@ -233,6 +233,25 @@ async fn count_no_incoming_operator_while_a_member_is_stopped() {
         (peers.current.len() == 6).then_some(())
     })
     .await;
+    (cluster, listener)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a reachable newcomer hides a lost quorum")]
+async fn report_lost_quorum_although_a_newcomer_is_reachable() {
+    let (mut cluster, _listener) = approve_newcomers().await;
+    (cluster.processes.kill_operators(&[OperatorId(2), TARGET])).unwrap();
+    let finding = cluster.workspace.run_doctor(TARGET, "peers");
+    assert!(
+        !finding.starts_with("warning"),
+        "known issue: a reachable newcomer hides a lost quorum: {finding}"
+    );
+}
+
+#[tokio::test]
+async fn count_no_incoming_operator_while_a_member_is_stopped() {
+    let (mut cluster, listener) = approve_newcomers().await;
+    let workspace = &cluster.workspace;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     workspace.check_doctor(TARGET, "peers", "ok", "4 of 4");
     drop(listener);

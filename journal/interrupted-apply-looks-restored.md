@@ -1,0 +1,10 @@
+# An interrupted `restart apply` looks like a restore
+
+**Finder.** A model that attacked the detection of restores.
+
+**Symptom.** The write of `origin.public` failed at three of four operators. The retry succeeded, and all three stayed at `secrets_copied`.
+
+**Cause.** The command removes the origin, replaces the guard and records the origin; a retry skips all three. Without an origin, a guard
+that is much newer than its block counts as restored, a rule that closed a fork.
+
+**Open.** No fix was built. `accept_restart_block_whose_origin_was_not_written` is expected to fail; it covers the failed write, not the retry.
