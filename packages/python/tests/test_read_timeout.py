@@ -126,3 +126,32 @@ def test_keep_known_period_if_time_of_operators_is_unknown(create_client: Client
     client._reader.record_period((NOW_MS + 60_000) // 2_000)
     with pytest.raises(UnavailableError):
         client.fetch_proof(2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_read_with_fast_clock_after_link_outage(monkeypatch: pytest.MonkeyPatch) -> None:
+    def measure_period_end_ms(outage_ms: int) -> int:
+        """Returns the time from the start of a live read to the end of its required period."""
+        elapsed_ms, periods = 0, list[int | None]()
+
+        def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+            nonlocal elapsed_ms
+            elapsed_ms = outage_ms
+            if exchange.path == "/v1/status":
+                for api_url in pool.api_urls:
+                    with suppress(UnconfirmedError):
+                        return exchange.accept_response({"unix_ms": NOW_MS + elapsed_ms}, api_url)
+            periods.append(exchange.period)
+            raise UnavailableError("no operator answered")
+
+        monkeypatch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
+        monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+        registry = build_registry([f"http://{index}.invalid" for index in range(4)])
+        with pytest.raises(UnavailableError):
+            Client(registry, get_time_ms=lambda: NOW_MS + 8_000 + elapsed_ms).fetch_proof(2)
+        assert periods[-1]
+        return 2_000 * (periods[-1] + 1) - NOW_MS
+
+    assert 0 < measure_period_end_ms(0) < 20_000
+    if (end_ms := measure_period_end_ms(16_000)) >= 20_000:
+        pytest.fail(f"known issue: the required period ends after {end_ms} ms, past the timeout")
