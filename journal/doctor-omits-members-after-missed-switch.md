@@ -10,5 +10,6 @@
 
 **Cost.** Before the switch, reachable newcomers can turn a stopped member's "no quorum" into a warning.
 
-**Open.** A model that attacked this fix showed that cost on real processes: `doctor` exited with 0 in a halted registry. Untried: count a
-newcomer only if it lists itself as a member. `report_lost_quorum_although_a_newcomer_is_reachable` is expected to fail.
+**Undone.** A model that attacked this fix showed that cost on real processes: `doctor` exited with 0 in a halted registry. It also still
+failed after a larger replacement. False health is worse than a false alarm, so the fix is removed, and the test above now requires
+the failure. Untried: ask each newcomer for its committee. `find_quorum_after_a_missed_replacement` is expected to fail.

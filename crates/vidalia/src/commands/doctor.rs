@@ -216,19 +216,8 @@ async fn list_operators(
     let mut operators = match known {
         Some((_, peers)) => {
             configured.retain(|operator| peers.former.iter().all(|peer| peer.id != operator.id));
-            // An incoming operator that runs may have become a member since this one stopped.
-            let probe_incoming = async |operator: OperatorIdentity| {
-                (!peers.incoming.contains(&operator.id)
-                    || connect_socket(&operator.peer_address).await.is_ok())
-                .then_some(operator)
-            };
             let operators = peers.current.into_iter().chain(configured);
-            Vec::from_iter(
-                join_all(operators.map(probe_incoming))
-                    .await
-                    .into_iter()
-                    .flatten(),
-            )
+            Vec::from_iter(operators.filter(|operator| !peers.incoming.contains(&operator.id)))
         }
         None => [configured, genesis.operators.clone()].concat(),
     };

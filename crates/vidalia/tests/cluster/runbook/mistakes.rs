@@ -237,25 +237,71 @@ async fn approve_newcomers() -> (TestCluster, std::net::TcpListener) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reachable newcomer hides a lost quorum")]
-async fn report_lost_quorum_although_a_newcomer_is_reachable() {
-    let (mut cluster, _listener) = approve_newcomers().await;
-    (cluster.processes.kill_operators(&[OperatorId(2), TARGET])).unwrap();
+#[should_panic(expected = "known issue: doctor counts the replaced committee")]
+async fn find_quorum_after_a_missed_replacement() {
+    let plan = ClusterPlan {
+        parameters: vec!["switch_deadline_ms=2000".parse().unwrap()],
+        ..ClusterPlan::default()
+    };
+    let mut cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let path = cluster
+        .workspace
+        .get_path("net/operator-3/secrets/committee.public");
+    let old_committee = wait_until("the committee is stored", async || fs::read(&path).ok()).await;
+    let (removed, added) = ([0, 1, 2].map(OperatorId), [4, 5, 6].map(OperatorId));
+    let files = added.map(|id| {
+        cluster.processes.get_layout().create_operator(id).unwrap();
+        format!("net/operator-{id}/identity.json")
+    });
+    let change = format!("membership --add {} --remove 0 1 2", files.join(" "));
+    let run_governance = |command: &str, id: OperatorId, arguments: &str| {
+        let config = format!("--config net/operator-{id}/config.toml");
+        (cluster.workspace).check_command(&format!("governance {command} {config} {arguments}"), 0)
+    };
+    let proposal = run_governance("propose", removed[0], &change);
+    for id in &removed[1..] {
+        run_governance("approve", *id, proposal["id"].as_str().unwrap());
+    }
+    for id in added {
+        cluster.processes.start_operator(id).unwrap();
+        let operator = cluster.processes.describe_operator(id).unwrap();
+        cluster.registry.operators.push(operator);
+    }
+    for id in added {
+        crate::harness::wait_for_success(&cluster.get_url(id, "/readyz")).await;
+        wait_until("the newcomer signs", async || {
+            (cluster.get_path(id, "/v1/status").await.json["signing"] == true).then_some(())
+        })
+        .await;
+    }
+    cluster
+        .processes
+        .kill_operators(&[&removed[..], &[TARGET]].concat())
+        .unwrap();
+    // A member that is really stopped would delay the switch by a minute.
+    fs::write(path, old_committee).unwrap();
+    let paths = files.map(|file| cluster.workspace.get_path(&file));
+    cluster.edit_config(TARGET, |config| {
+        config.peers.identity_files = paths.to_vec()
+    });
     let finding = cluster.workspace.run_doctor(TARGET, "peers");
     assert!(
-        !finding.starts_with("warning"),
-        "known issue: a reachable newcomer hides a lost quorum: {finding}"
+        !finding.contains("no quorum"),
+        "known issue: doctor counts the replaced committee: {finding}"
     );
 }
 
 #[tokio::test]
 async fn count_no_incoming_operator_while_a_member_is_stopped() {
-    let (mut cluster, listener) = approve_newcomers().await;
+    let (mut cluster, _listener) = approve_newcomers().await;
     let workspace = &cluster.workspace;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
-    workspace.check_doctor(TARGET, "peers", "ok", "4 of 4");
-    drop(listener);
     workspace.check_doctor(TARGET, "peers", "ok", "3 of 3");
+    cluster
+        .processes
+        .kill_operators(&[1, 2].map(OperatorId))
+        .unwrap();
+    workspace.check_doctor(TARGET, "peers", "failure", "no quorum: 1 of 3");
 }
 
 #[tokio::test]
