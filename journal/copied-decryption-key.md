@@ -25,7 +25,7 @@ in which every running member registers a new one. An automatic second resharing
 **Still open: an operator whose registration does not commit in that time**, because it is offline or a faulty leader omits its lane. A ceremony must go on
 without `f` members, and an absent member must decrypt its share later from what its disk held. The copy holds the same, so no rule closes this case.
 
-A model that attacked this fix found three more cases, and a developer a fourth.
+A model that attacked this fix found three more cases, and the model that fixed them a fourth.
 
 | Case | Fix |
 |---|---|

@@ -23,7 +23,7 @@ Another model reviewed these changes.
   the open bug of `rejoin_without_identity_files_after_all_peers_were_replaced`. Like an isolated member, it now gets
   `peers.identity_files`, and must then erase the share.
 - **2104233.** A removed operator still reported the root of a block that a later restart declared lost. The checker now accepts
-  exactly such a root, and only from an operator that knows of its removal. The reviewer objected that this
+  exactly such a root, and only from an operator that knows of its removal. The reviewing model objected that this
   exempts a wrong answer, so it [was fixed](removed-operator-reports-lost-root.md), and the exemption removed.
 - **2108800.** A pinned request executed in a final block. The schedule noticed its operator's removal only
   100 s later, when all members had pruned the block. It now looks every 2 s.

@@ -1,6 +1,6 @@
 # A halt proof of lost blocks stopped an honest operator
 
-**Finder.** The model check of [halt proofs](pruned-fork.md#model-check); a developer reproduced it in the simulator.
+**Finder.** The model check of [halt proofs](pruned-fork.md#model-check); a model that fixed the restart rules reproduced it in the simulator.
 
 **Symptom.** A quorum forked from an early backup, went back to a later one, and declared the fork lost. An absent operator started
 without the document, received the fork's halt proof, and showed `conflicting_chain` until its next start.

@@ -8,7 +8,8 @@
 
 **Fix.** Both packages measure the time floor of docs/protocol/clients.md before a live proof.
 
-**Cost.** At least `f + 1` reads of the status a minute. If too few operators answer, the read starts up to 3 s later, and without a floor.
+**Cost.** At least `f + 1` reads of the status a minute. If too few operators answer, the read
+[fails](slow-clock-and-faulty-operator.md#too-few-answers).
 The web page therefore connects to 34 of 100 operators for its first proof. Its test allowed 12, which could all be faulty; that limit
 now applies to all calls but those for the time.
 

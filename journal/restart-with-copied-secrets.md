@@ -25,5 +25,4 @@ loss. The commands refuse to run as another user than the owner of `committee.pu
 
 ## Cost
 
-One copied secrets directory among the reports makes the document declare a loss. If the copy is the newest, truncating
-`origin.public` avoids that.
+One copied secrets directory among the reports makes the document declare a loss. If the copy is the newest, `restart accept-secrets` avoids that.

@@ -14,7 +14,7 @@ upgrade from release 0.1.0.
 ## Fix
 
 Such a directory is a copy if its `committee.public` has the current format and names the operator as a member, or if that
-file is missing although the log has checkpoints. Any other gets an empty `origin.public` at its start, so a kill before
+file is missing although the log has checkpoints. Any other gets an [`origin.public`](backup-of-accepted-secrets.md) at its start, so a kill before
 its first share changes nothing.
 
 ## Test

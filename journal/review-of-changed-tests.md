@@ -32,7 +32,7 @@ caught 52. Every new test that a mutation targeted failed under at least one.
 |---|---|
 | No 4 s limit on a busy leader's queue | `bound_omission_by_quick_and_slow_leaders` (new) |
 | No longer wait for reports after a long round | `wait_longer_for_reports_of_the_last_quorum_after_a_long_round` (new) |
-| Joining complaints in every view | the simulator's `keep_signing_with_slow_votes_and_short_round_trips` |
+| Joining complaints in every view | the simulator's `keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return` |
 
 Sending a report with a batch has no test of its own; only `pace_busy_lane_by_its_link` notices its removal.
 The 11.4 s are one operator's first complaint against scripted peers, and no simulated cluster runs that leader.
@@ -47,10 +47,10 @@ No existing test became an expected failure or was ignored. Three names are gone
 | Test | What it lost | Action |
 |---|---|---|
 | `give_successor_three_of_the_slowest_recent_rounds_…` | Its five cases moved to the second successor. The first had none with moderate or single slow round trips. | Three such cases added |
-| The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Restored by the clients' developer |
+| The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Restored by the model that fixed the clients |
 | The page's age of a proof | It was exactly 0 s, and could now be negative. | The same |
-| `decode_cache_of_version_2` | No test opens such a cache and sees it rebuilt. | The same |
-| `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Added by the node's developer |
+| `decode_cache_of_version_2`, now `decode_cache_of_version_3` | No test opens such a cache and sees it rebuilt. | The same |
+| `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Added by the model that fixed the node |
 | `halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot` | The newcomer now gets the document. | The old case is an expected failure. |
 | The mutation `tenfold-window` | Another test must catch it, so no mutation targets `sign_on_time_and_keep_the_rate_under_overload`. | None |
 

@@ -8,7 +8,7 @@ Seven operators ran in a network namespace with 2,000 writes/s on 30,000 receipt
 loss and one Byzantine operator. The schedule also limited one honest operator's link to 30 kB/s for 12 s. The record was not kept.
 A rerun of that seed drew other faults, and had an acknowledgment p99 of 810 ms. Four runs of 90 s then repeated only that limit.
 
-| Byzantine operator and loss | Rate limits of the tester's packet proxy on healthy links | Acknowledgment p99 | Longest lag |
+| Byzantine operator and loss | Rate limits of the harness's packet proxy on healthy links | Acknowledgment p99 | Longest lag |
 |---|---|---|---|
 | yes | both directions | 4.7 s | 3.6 s |
 | no | both directions | 20.4 s | 7.8 s |
@@ -26,7 +26,7 @@ each of the 46 unknown writes was in `blocked_count`.
 
 The recorded status shows the agreement 10 s after the start of the ceremony, with all six honest recipients ready. Only a Byzantine
 member that stayed never reported, so the switch came at `switch_due_ms`, 60 s later. That is the
-[member deadline](../docs/protocol/governance.md#ceremonies), and signing continued. The tester's timeout ended 1 s earlier.
+[member deadline](../docs/protocol/governance.md#ceremonies), and signing continued. The harness's timeout ended 1 s earlier.
 
 ## Two replaced honest leaders
 

@@ -12,7 +12,7 @@ and every other error is corruption. A segment that cannot be opened is not move
 backfill reads a gap again at each turn, because no peer may hold what a transient fault has hidden. An
 execution record of another registry counts as corrupt too.
 
-**Cost.** A transient fault can cause a needless backfill. A manifest file that has failed stays lost until
-the next start.
+**Cost.** A transient fault can cause a needless backfill. A manifest file that had failed at first
+[stayed lost until the next start](transient-manifest-error-hides-archive.md).
 
 **Test.** The three tests with `gap` at the end of crates/storage/tests/log_repair.rs fail without the fix.

@@ -15,8 +15,7 @@ replies and 500 ms, which the restored operators gave each other.
 ## Fix
 
 - A restore of files cannot keep their creation and change times. `origin.public` records them. After a
-  mismatch, the operator votes only once `f + 1` members without one have answered, or an administrator has
-  emptied the file or applied a restart document. No timeout ends that wait.
+  mismatch, the operator votes only once `f + 1` members without one have answered, or an administrator has accepted the copy or applied a restart document. No timeout ends that wait.
 - Operators that all have just started wait for the absent members for the age of their last block, at most 5 s.
 
 The first version had four faults:
@@ -47,7 +46,8 @@ each such power loss, and would not save the lost transfer.
 ## Test
 
 `halt_quorum_with_copied_secrets_until_administrators_confirm` in `crates/vidalia/tests/cluster/runbook/secrets.rs`, and
-`crates/simulator/tests/serving/backups.rs`, which also has the expected failures.
+`crates/simulator/tests/serving/backups.rs`, which also has the expected failure
+`keep_transfer_if_no_intact_operator_answers_restored_machines`.
 
 Two older simulator tests changed. One needs a fork, and now waits for the restored quorum to vote. The other started a
 newcomer without the restart document beside the holder of an abandoned block, and the newcomer now fetched that block
