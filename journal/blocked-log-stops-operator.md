@@ -8,9 +8,10 @@
 
 **Fix.** One thread of `tracing-appender` writes them from a queue of 16,384 lines, which drops further ones.
 A model that attacked this fix showed that the message of a fatal error still blocked, so that the service was not restarted. The
-process now ends 10 s after a fatal error or a panic in any case.
+process now ends 10 s after a fatal error or a panic in any case. Another model found that this timer began only after the configuration
+had been read; it now begins before. An invalid argument still waits for standard error, as in any program, and SIGTERM ends that wait.
 
 **Cost.** A kill or a panic can lose the lines that are still queued. An exit by that timeout has status 4, whatever its cause.
 
-**Test.** `serve_although_standard_error_blocks`, for an operator and a mirror, and
-`exit_after_a_fatal_error_although_standard_error_blocks`. Each timed out before its fix. No test covers the panic.
+**Test.** `serve_although_standard_error_blocks`, for an operator and a mirror,
+`exit_after_a_fatal_error_although_standard_error_blocks` and `exit_after_a_configuration_error_although_standard_error_blocks`. Each timed out before its fix. No test covers the panic.

@@ -261,6 +261,7 @@ impl ProofSource for Mirror {
 }
 
 pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
+    let _log_guard = initialize_logging(output);
     let create_semaphore =
         |count: usize| Arc::new(FairSemaphore::new(count, count / ADDRESS_SHARE_DIVISOR));
     let mirror = Mirror {
@@ -281,7 +282,6 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
         requests_per_second_per_address: arguments.requests_per_second_per_address,
         ..ApiConfig::default()
     };
-    let _log_guard = initialize_logging(output);
     vidalia_node::listener::raise_descriptor_limit();
     tokio::runtime::Runtime::new()?.block_on(async {
         let (listener, shutdown) = (

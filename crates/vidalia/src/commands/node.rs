@@ -24,8 +24,8 @@ impl ConfigArguments {
 }
 
 pub fn run_operator(arguments: &ConfigArguments, output: Output) -> CommandResult {
-    let config = arguments.load_config()?;
     let _log_guard = initialize_logging(output);
+    let config = arguments.load_config()?;
     run_node(&config, Replica::open, |router| router)?;
     Ok(ExitStatus::Success)
 }

@@ -65,6 +65,21 @@ async fn exit_after_a_fatal_error_although_standard_error_blocks() {
     assert_eq!(status.code(), Some(4));
 }
 
+#[tokio::test]
+async fn exit_after_a_configuration_error_although_standard_error_blocks() {
+    for arguments in [
+        "node --config",
+        "mirror --listen-address 127.0.0.1:0 --registry",
+    ] {
+        let (writer, _reader) = create_blocked_stream();
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).arg("missing-file");
+        let mut child = command.stderr(writer).kill_on_drop(true).spawn().unwrap();
+        let status = wait_until("the process exits", async || child.try_wait().unwrap()).await;
+        assert_eq!(status.code(), Some(4), "{arguments}");
+    }
+}
+
 async fn check_service(standard_error: OwnedFd) {
     let mut cluster = TestCluster::start().await;
     cluster.processes.kill_operators(&[OPERATOR]).unwrap();
