@@ -2,7 +2,7 @@
 
 mod eviction;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -14,6 +14,7 @@ use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, watch},
@@ -38,6 +39,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the header of a request and the read buffer of a connection.
 const MAX_BUFFER_BYTES: usize = 16 * 1024;
+/// `SO_RCVBUF` of a connection, which the kernel doubles.
+const RECEIVE_BUFFER_BYTES: usize = 128 * 1024;
 /// Time in which open requests may finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time after which a further connection is closed, if the previous one has not ended.
@@ -50,6 +53,15 @@ const RESERVED_DESCRIPTORS: u64 = 3_072;
 fn limit_connections(configured: u64, descriptor_limit: u64) -> usize {
     let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS);
     configured.min(available.max(descriptor_limit / 4)) as usize
+}
+
+/// Bounds the kernel's buffers of `socket`, which `MemoryBudget` does not count, and which would
+/// each grow to several MiB.
+fn configure_client_socket(socket: &TcpStream) -> io::Result<()> {
+    configure_socket(socket, UNACKNOWLEDGED_TIMEOUT)?;
+    let socket = SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(MAX_BUFFER_BYTES as u32)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)
 }
 
 /// The limits that apply to the requests of one connection.
@@ -202,7 +214,7 @@ pub async fn serve_http(
             let budget = addresses.lock().try_admit_connection(address.ip());
             let Some(budget) = budget.filter(|budget| {
                 (is_loopback || budget.check_connection_rate())
-                    && configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT).is_ok()
+                    && configure_client_socket(&socket).is_ok()
             }) else {
                 continue;
             };

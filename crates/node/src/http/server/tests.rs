@@ -281,3 +281,47 @@ async fn refuse_header_above_16_kib() {
     result.unwrap().unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 431");
 }
+
+/// Connects with small buffers, so that only the server's hold many bytes.
+async fn connect_with_small_buffers(address: SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    socket.set_send_buffer_size(128 << 10).unwrap();
+    socket.connect(address).await.unwrap()
+}
+
+#[tokio::test]
+async fn leave_few_unread_responses_in_the_kernel() {
+    let call_count = Arc::new(Semaphore::new(0));
+    let counter = call_count.clone();
+    let get_body = async move || {
+        counter.add_permits(1);
+        vec![0; 8 << 10]
+    };
+    let address = start_server(Router::new().route("/", get(get_body)), 4).await;
+    let mut socket = connect_with_small_buffers(address).await;
+    let requests = "GET / HTTP/1.1\r\n\r\n".repeat(500);
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    socket.readable().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let response_count = call_count.available_permits();
+    assert!(response_count <= 20, "{response_count}");
+}
+
+#[tokio::test]
+async fn leave_few_unread_requests_in_the_kernel() {
+    let router = Router::new()
+        .route("/", post(async |_: crate::http::Body| ()))
+        .route("/poll", get(std::future::pending::<()>));
+    let mut socket = connect_with_small_buffers(start_server(router, 4).await).await;
+    let body = "0".repeat(1 << 20);
+    let upload = format!("POST / HTTP/1.1\r\ncontent-length: 1048576\r\n\r\n{body}");
+    // Fast uploads make the kernel grow the receive buffer.
+    let requests = upload.repeat(30) + "GET /poll HTTP/1.1\r\n\r\n";
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    let mut byte_count = 0;
+    while let Ok(result) = timeout(Duration::from_secs(1), socket.write(body.as_bytes())).await {
+        byte_count += result.unwrap();
+    }
+    assert!(byte_count <= 640 << 10, "{byte_count}");
+}
