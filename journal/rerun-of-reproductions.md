@@ -15,3 +15,21 @@ The copies keep their triggers and checks.
 
 On `d8fce06`, one run of all 77 with those adaptations, and without the controls, gave the same results, with one exception.
 The script of the future clock shares the code that deletes `clock.json`, so its set-up failed; unchanged, it passes.
+
+## On `38ccc42`
+
+A model that wrote none of the fixes ran each script and its control once, with the results of the table. 72 controls
+passed unchanged, and the other five as adapted copies. All six adapted copies still show their bug on `d8fc6ec`, so
+they hide nothing. For the duplicate URL, a copy let `d8fc6ec` accept it and then upgraded; all six proposals succeeded.
+
+It also ran 92 of the 116 scripts of later bugs once, without their controls. The others show bugs that were open,
+except those of [the dials](dials-exhaust-descriptors.md) and [the full disk](full-disk-during-backfill.md).
+
+| Scripts | Result |
+|---|---|
+| 83 | No longer show their bug, unchanged. |
+| 3 with a rollback | `d8fc6ec` cannot run a newly founded registry. Copies that found it with `d8fc6ec` pass. |
+| [Accepted secrets](backup-of-accepted-secrets.md) | A copy with `restart accept-secrets` passes. |
+| [A cursor of lost blocks](cursor-of-lost-blocks.md) | It ends at the refusal of that cursor. |
+| [A restore in place](restore-of-previous-release-backup.md), [codes](code-column-refuses-valid-file.md) and [times of day](date-with-time-refuses-valid-row.md) in CSV files | The parts that the README listed still show. |
+| [A founder's backup](founder-backup-lacks-group-key.md) | It still shows, because only the runbook had changed. |
