@@ -1,6 +1,6 @@
 # A registry file from a faulty operator gives false answers
 
-Suspected by a model that read the documents, and shown by one that tested the clients. It is open.
+Suspected by a model that read the documents, and shown by one that tested the clients. It is fixed for the outcome of a request, and open for other answers.
 
 ## Symptom
 
@@ -61,11 +61,27 @@ client required `f + 1` members' signatures. Four operator processes of `d8fc6ec
 | True, with none or one upgraded | unsent | `expired` | **no answer** |
 
 So a fix is possible, but not one that works with the released operators: a fallback for them is also open to the forger, who
-can claim to be one. It was not ported to the packages, and not kept. Every user with a true list would lose these answers until
+can claim to be one. At first it was not ported to the packages, and not kept. Every user with a true list would lose these answers until
 over a third of the operators have upgraded, to protect those who ignore the documented source of the list. It also adds a public
 route and a signed format, and closes only the lookup. Listings, the feed, the time and refusals would each need the same.
 
-## Test
+## Fix for lookups
 
-`registry_files::report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself` in
-`crates/vidalia/tests/cluster` is expected to fail. Its operator lists four URLs, so a minimum length does not pass it.
+A false `expired` makes a user sign a committed write again, and a false `committed` makes one deliver for nothing. An unknown
+outcome does neither, so the second prototype is now in all three clients ([rule](../docs/protocol/clients.md#signed-lookups)).
+Unlike the prototype, it signs the registry id, accepts an old proof of the committee so that it works in a halt, and reuses the answers that
+it has already read.
+
+Cost: these lookups are unavailable until over a third of the members have upgraded, and for a file that lists fewer. Each answer costs
+the operator a signature. A client verifies `f + 1` of them for each such lookup, and reads the first governance leaf once a minute, in a
+halt from `f + 1` operators. None of this was measured with 100 operators.
+
+Tests: `report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself`, whose operator now signs its lie and relays the true proof;
+`committee.test.ts` and `test_report_no_expiry_with_signature_of_one_member`. Mock operators of existing tests now sign their answers,
+and `report_result_of_request_whose_acknowledgment_no_operator_has` lists all four operators instead of one.
+
+## Still open
+
+Listings, the feed, refusals and the time rest on the list. Signatures would work for them too, but a new client would then have no
+listing, feed or import at all with released operators. `omit_no_holding_on_the_word_of_an_operator_that_lists_only_itself` in
+`crates/vidalia/tests/cluster/registry_files.rs` is expected to fail.

@@ -26,6 +26,7 @@ mod agreement;
 mod client;
 mod clock;
 mod coalescing;
+mod committee;
 mod download_window;
 mod error;
 pub mod failover;

@@ -8,9 +8,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vidalia_types::{
-    OperatorId,
+    Committee, OperatorId, Period, RegistryId, RequestId,
     api::{InfoResponse, RegistryOperator},
     get_fault_limit,
+    signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
 
 /// Time after which the committee is read again.
@@ -61,17 +62,37 @@ pub(crate) fn count_committee_confirmations(listed_count: usize) -> usize {
     2 * get_fault_limit(listed_count) + 1
 }
 
-/// The last confirmed committee, and the time of its confirmation.
-#[derive(Default)]
-pub(crate) struct CommitteeCache(Mutex<Option<(MemberUrls, Instant)>>);
+/// The members under the checkpoint of `period`.
+pub(crate) struct ProvedCommittee {
+    pub committee: Committee,
+    pub registry_id: RegistryId,
+    pub period: Period,
+}
 
-impl CommitteeCache {
-    pub fn get_committee(&self) -> Option<MemberUrls> {
+impl ProvedCommittee {
+    /// Returns whether a member has signed `answer` for request `id`.
+    pub fn is_signed_by_member(&self, id: &RequestId, answer: &SignedHistory) -> bool {
+        let key = &answer.identity_key;
+        let message = build_history_message(&self.registry_id, id, &answer.history);
+        (self.committee.members.iter()).any(|member| member.identity_key == *key)
+            && vidalia_crypto::verify_signature(key, HISTORY_NAMESPACE, &message, &answer.signature)
+    }
+}
+
+/// The last confirmed committee, and the time of its confirmation.
+pub(crate) struct CommitteeCache<T>(Mutex<Option<(T, Instant)>>);
+
+impl<T: Clone> CommitteeCache<T> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    pub fn get_committee(&self) -> Option<T> {
         let (committee, confirmed_at) = self.0.lock().clone()?;
         (confirmed_at.elapsed() < COMMITTEE_LIFETIME).then_some(committee)
     }
 
-    pub fn set_committee(&self, committee: MemberUrls) {
+    pub fn set_committee(&self, committee: T) {
         *self.0.lock() = Some((committee, Instant::now()));
     }
 }

@@ -1,7 +1,8 @@
 //! The outcome of a request, by its id.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use vidalia_types::{
     Acknowledgment, RequestId,
@@ -9,14 +10,15 @@ use vidalia_types::{
     get_quorum,
     limits::MAX_EXPIRY_MS,
     queries::{PastResult, RequestHistory},
+    signed_history::SignedHistory,
 };
 
 use crate::{
     Client, ReadError, failover::driver::Verdict, read_exchange::Read, transport::parse_json,
 };
 
-/// What the registry knows about a request. Only `Acknowledged` is proved; every other answer was
-/// given by more operators than can be faulty.
+/// What the registry knows about a request. Only `Acknowledged` is proved; `Executed` and `Expired` were
+/// signed by more members than can be faulty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestLookup {
     Acknowledged(Box<Acknowledgment>),
@@ -26,6 +28,21 @@ pub enum RequestLookup {
     Expired,
     /// The request may still execute, or may have executed before the history that operators keep.
     NotFound,
+}
+
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(untagged)]
+enum HistoryAnswer {
+    Signed(SignedHistory),
+    /// The answer of an earlier release.
+    Unsigned(RequestHistory),
+}
+
+impl HistoryAnswer {
+    fn classify_history(self, expires_at_ms: Option<u64>) -> RequestLookup {
+        let (Self::Signed(SignedHistory { history, .. }) | Self::Unsigned(history)) = self;
+        classify_history(history, expires_at_ms)
+    }
 }
 
 impl Client {
@@ -42,17 +59,50 @@ impl Client {
             return Ok(RequestLookup::Acknowledged(acknowledgment));
         }
         let required_count = limit_reads(timeout).fetch_required_count().await?;
-        let select = |history: RequestHistory| classify_history(history, expires_at_ms);
+        let answers = Mutex::new(Vec::new());
+        let select = |answer: HistoryAnswer| {
+            answers.lock().push(answer);
+            answer.classify_history(expires_at_ms)
+        };
         // Faulty operators and one that has pruned its history must not hide what the others know.
         let get_required_count = |lookup: &RequestLookup| match lookup {
             RequestLookup::NotFound => get_quorum(self.get_operator_count()),
             _ => required_count,
         };
         let path = format!("/v1/requests/{id}/history");
-        match limit_reads(timeout)
+        let lookup = match limit_reads(timeout)
             .fetch_confirmed_json(&path, select, get_required_count)
             .await
         {
+            Ok(RequestLookup::NotFound) | Err(ReadError::Refused(_)) => {
+                return Ok(RequestLookup::NotFound);
+            }
+            result => result?,
+        };
+        let proved = limit_reads(timeout).fetch_proved_committee().await?;
+        let (mut signers, expected_count) =
+            (BTreeSet::new(), proved.committee.get_fault_limit() + 1);
+        let mut count_signer = |answer: HistoryAnswer| {
+            if let HistoryAnswer::Signed(signed) = answer
+                && answer.classify_history(expires_at_ms) == lookup
+                && proved.is_signed_by_member(id, &signed)
+            {
+                signers.insert(signed.identity_key);
+            }
+            let count = signers.len();
+            (count >= expected_count).then(|| lookup.clone()).ok_or_else(|| {
+                Verdict::Unconfirmed(format!(
+                    "{count} members have signed the outcome, expected {expected_count}; check that the registry file lists every member"
+                ))
+            })
+        };
+        if (answers.into_inner().into_iter()).any(|answer| count_signer(answer).is_ok()) {
+            return Ok(lookup);
+        }
+        let verify_body =
+            |_, body: &[u8]| count_signer(parse_json(body).map_err(Verdict::Invalid)?);
+        let read = Read::from_path(&path).with_agreement();
+        match limit_reads(timeout).run_read(read, verify_body).await {
             Err(ReadError::Refused(_)) => Ok(RequestLookup::NotFound),
             result => result,
         }

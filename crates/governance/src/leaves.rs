@@ -54,7 +54,8 @@ impl Governance {
         (self.rules.version).max(self.scheduled_rules.version.min(ProtocolVersion::V2))
     }
 
-    fn encode_first_leaf(&self) -> Vec<u8> {
+    /// Returns the first of `to_leaves`. Clients decode the committee in it.
+    pub fn encode_first_leaf(&self) -> Vec<u8> {
         let (format, state) = (self.get_leaf_format(), &self.state);
         if format == ProtocolVersion::V1 {
             assert_eq!(state.extension, StateExtension::default(), "version 1");

@@ -103,6 +103,7 @@ impl Ledger {
             accounts: tables.accounts.create_view(),
             terms: tables.terms.create_view(),
             sites: tables.sites.get_list().clone(),
+            governance: self.system.governance.clone(),
             system_leaves: self.system.hash_leaves(recent.blocks.len()),
             counts_commitment: self.system.counts,
             counts: self.counts_view.clone(),

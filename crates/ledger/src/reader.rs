@@ -6,9 +6,10 @@ use vidalia_merkle::{Page, Record, append_path};
 use vidalia_storage::TermsReader;
 use vidalia_types::{
     ACCOUNTS_PER_COUNTS_LEAF, Account, AccountId, AccountProof, Acknowledgment, BlockDigest,
-    BlsSignature, COUNTS_COMMITMENT_INDEX, Checkpoint, CountsProof, Hash, Height, LeafProof,
-    PublicKey, Receipt, ReceiptId, ReceiptProof, RequestId, Site, SiteId, SiteProof,
+    BlsSignature, ByteString, COUNTS_COMMITMENT_INDEX, Checkpoint, CountsProof, Hash, Height,
+    LeafProof, PublicKey, Receipt, ReceiptId, ReceiptProof, RequestId, Site, SiteId, SiteProof,
     limits::FORMAT_VERSION,
+    signed_history::{CommitteeProof, GOVERNANCE_LEAF_INDEX},
 };
 
 use crate::{
@@ -111,6 +112,23 @@ impl LedgerReader {
             commitment,
             commitment_path,
             leaf: record.to_leaf(index),
+            path,
+        })
+    }
+
+    /// Proves the first governance leaf, which has the committee, against `checkpoint`.
+    pub fn prove_committee(&self, checkpoint: &Checkpoint) -> LedgerResult<CommitteeProof> {
+        let view = self.find_view(checkpoint)?;
+        let (mut head_path, mut path) = (Vec::new(), Vec::new());
+        append_path(
+            view.system_leaves.clone(),
+            GOVERNANCE_LEAF_INDEX as usize,
+            &mut head_path,
+        );
+        append_path(view.governance.state.get_leaf_hashes(), 0, &mut path);
+        Ok(CommitteeProof {
+            governance: build_leaf_proof(checkpoint, &view, view.governance.head, head_path),
+            leaf: ByteString(view.governance.state.encode_first_leaf()),
             path,
         })
     }

@@ -28,6 +28,7 @@ pub(crate) struct StateView {
     pub(crate) accounts: Arc<TreeView>,
     pub(crate) terms: LogView,
     pub(crate) sites: Arc<SiteList>,
+    pub(crate) governance: crate::state::GovernanceTree,
     pub(crate) system_leaves: Vec<Hash>,
     pub(crate) counts_commitment: Option<CountsCommitment>,
     /// Absent if the counted state precedes the loaded snapshot.

@@ -116,10 +116,10 @@ pub fn run_node<C: Core>(
         directories.bulk.clone(),
         &config.queries,
     )?;
-    let api_router = wrap_router(build_api_router(handle.clone(), genesis, config, history)?);
+    let api_router = build_api_router(handle.clone(), genesis, config, history, &secrets)?;
     runtime.spawn(serve_until_shutdown(
         api_listener,
-        api_router,
+        wrap_router(api_router),
         config.api.clone(),
         shutdown,
         handle,

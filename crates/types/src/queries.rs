@@ -8,7 +8,7 @@
 //! | `GET /v1/sites/{id}/serials` | [`SerialRange`], `ProofQuery` | `ReceiptsRequest` |
 //! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
 //! | `GET /v1/changes` | the same, and [`ChangeFilter`] | [`ChangePage`] |
-//! | `GET /v1/requests/{id}/history` | | [`RequestHistory`] |
+//! | `GET /v1/requests/{id}/history` | | [`crate::signed_history::SignedHistory`] |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -229,7 +229,7 @@ pub struct ChangePage {
 }
 
 /// The result of a request, as the log has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub struct PastResult {
     pub outcome: Outcome,
     pub height: Height,
@@ -240,7 +240,7 @@ pub struct PastResult {
 }
 
 /// The result of a request, if it has one in a block with a timestamp in the searched range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub struct RequestHistory {
     pub result: Option<PastResult>,
     /// 0 if the search started at the first block.

@@ -1,6 +1,9 @@
-//! Proofs of sites and accounts.
+//! Proofs of sites, accounts and the committee.
 
-use vidalia_types::{AccountId, AccountProof, LeafProof, SiteId, SiteProof, encode};
+use vidalia_types::{
+    AccountId, AccountProof, Committee, LeafProof, SiteId, SiteProof, encode,
+    signed_history::{CommitteeProof, GOVERNANCE_LEAF_INDEX},
+};
 
 use crate::{
     Freshness, GroupKey, VerifyError,
@@ -40,6 +43,24 @@ pub fn verify_account_proof(
         &proof.path,
     )?;
     check_signed_state(key, proof, freshness)
+}
+
+/// Returns the committee that `proof` proves, whatever its age.
+pub fn verify_committee_proof(
+    key: &GroupKey,
+    proof: &CommitteeProof,
+) -> Result<Committee, VerifyError> {
+    let (head, tree) = (&proof.governance, "governance");
+    check_path(
+        "system",
+        &head.state.system,
+        GOVERNANCE_LEAF_INDEX,
+        &encode(&head.leaf),
+        &head.path,
+    )?;
+    check_path(tree, &head.leaf, 0, &proof.leaf.0, &proof.path)?;
+    check_signed_state(key, head, Freshness::Period(head.checkpoint.period))?;
+    (proof.decode_committee()).ok_or(VerifyError::InvalidPath { tree, index: 0 })
 }
 
 fn check_signed_state<T>(

@@ -9,6 +9,7 @@ interface NodeCrypto {
     key: unknown,
     callback: (error: Error | null, signature: Uint8Array) => void,
   ): void;
+  verify(algorithm: null, message: Uint8Array, key: object, signature: Uint8Array): boolean;
   hash(algorithm: "sha256", message: Uint8Array, encoding: "hex"): string;
 }
 

@@ -12,6 +12,7 @@ import {
   createClient,
   failOnce,
   refuseRequest,
+  reportSignedHistory,
   reportTime,
   respondNever,
 } from "./mock-client.js";
@@ -22,7 +23,7 @@ import {
   routeByPath,
   startOperators,
 } from "./mock-operators.js";
-import { VECTORS, getDocument } from "./vectors.js";
+import { COMMITTEE_VECTORS, VECTORS, getDocument } from "./vectors.js";
 
 test("fetch a proof past operators that stall, lie and refuse", async (context) => {
   const client = await createClient(context, [
@@ -189,28 +190,29 @@ test("sign the same bytes through an external signer as with a key", async (cont
 });
 
 test("resolve a request that has left the result window", async (context) => {
-  const createWith = (result: string, lastTimestampMs: number) => {
-    const history = `{"result":${result},"first_timestamp_ms":0,"last_timestamp_ms":${lastTimestampMs}}`;
-    const operator = routeByPath({
-      "/v1/requests/batch": refuseRequest("invalid_expiry"),
-      [`/v1/requests/${REQUEST.id}/history`]: failOnce(respondWith(history)),
-    });
+  const createWith = (answers: object[]) => {
+    const operators = answers.slice(2, 4).map((answer) =>
+      routeByPath({
+        "/v1/requests/batch": refuseRequest("invalid_expiry"),
+        ...reportSignedHistory(answer, failOnce),
+      }),
+    );
     const pruned = routeByPath({
       "/v1/requests/batch": refuseRequest("invalid_expiry"),
       [`/v1/requests/${REQUEST.id}/history`]: respondWith(
         `{"result":null,"first_timestamp_ms":${2 * NOW_MS},"last_timestamp_ms":${2 * NOW_MS}}`,
       ),
     });
-    return createClient(context, [pruned, pruned, operator, operator]);
+    return createClient(context, [pruned, pruned, ...operators]);
   };
-  const result = `{"outcome":"committed","height":9,"timestamp_ms":1,"first_receipt":null,"first_account":null}`;
-  const executed = await (await createWith(result, 2 * NOW_MS)).findRequest(REQUEST.id);
+  const executed = await (await createWith(COMMITTEE_VECTORS.executed)).findRequest(REQUEST.id);
   assert.deepEqual([executed.outcome, executed.result?.height], ["committed", 9n]);
-  const client = await createWith("null", 2 * NOW_MS);
+  const client = await createWith(COMMITTEE_VECTORS.expired);
   assert.equal((await client.findRequest(REQUEST)).outcome, "expired");
   assert.equal((await client.findRequest(REQUEST.id)).outcome, "unknown");
   await assert.rejects(client.submitRequest(REQUEST), { name: "RefusedError" });
-  assert.equal((await (await createWith("null", 1)).findRequest(REQUEST)).outcome, "unknown");
+  const lagging = COMMITTEE_VECTORS.expired.map((answer) => ({ ...answer, last_timestamp_ms: 1 }));
+  assert.equal((await (await createWith(lagging)).findRequest(REQUEST)).outcome, "unknown");
 });
 
 test("return the acknowledgment when an expired request is submitted again", async (context) => {

@@ -5,7 +5,7 @@ import type { TestContext } from "node:test";
 import { Client } from "vidalia-client";
 
 import { type Behavior, refuseWith, respondWith, startOperators } from "./mock-operators.js";
-import { VECTORS, getDocument } from "./vectors.js";
+import { COMMITTEE_VECTORS, VECTORS, getDocument } from "./vectors.js";
 
 export const PROOF = getDocument("pledged").text;
 export const [REQUEST] = VECTORS.requests;
@@ -33,6 +33,17 @@ export async function createClient(
 
 export function reportTime(unixMs: number): Record<string, Behavior> {
   return { "/v1/status": respondWith(`{"unix_ms":${unixMs}}`) };
+}
+
+/** Returns the routes of an operator that proves the committee, and gives `answer` for `REQUEST`. */
+export function reportSignedHistory(
+  answer: unknown,
+  wrapBehavior = (behavior: Behavior) => behavior,
+): Record<string, Behavior> {
+  return {
+    "/v1/committee/proof": respondWith(JSON.stringify(COMMITTEE_VECTORS.proof)),
+    [`/v1/requests/${REQUEST.id}/history`]: wrapBehavior(respondWith(JSON.stringify(answer))),
+  };
 }
 
 export function acknowledgeWith(text: string): Behavior {

@@ -14,6 +14,7 @@ import {
   createClient,
   failOnce,
   refuseRequest,
+  reportSignedHistory,
   reportTime,
   respondNever,
 } from "./mock-client.js";
@@ -24,7 +25,7 @@ import {
   routeByPath,
   startOperators,
 } from "./mock-operators.js";
-import { getDocument } from "./vectors.js";
+import { COMMITTEE_VECTORS, getDocument } from "./vectors.js";
 
 const REQUEST_PATH = `/v1/requests/${REQUEST.id}`;
 const acknowledgeRequest = acknowledgeWith(getDocument("committed").text);
@@ -64,10 +65,12 @@ test("count no removed operator toward an expiry", async (context) => {
       200,
       JSON.stringify({ operators: client.registry.operators.slice(0, memberCount) }),
     ];
-    const operators = [false, false, false, true, true].map((isDenying) =>
+    const operators = [false, false, false, true, true].map((isDenying, index) =>
       routeByPath({
         "/v1/info": reportMembers,
-        [`${REQUEST_PATH}/history`]: isDenying ? reportHistory(0) : refuseWith("not_ready"),
+        ...reportSignedHistory(COMMITTEE_VECTORS.expired[index - 1], (behavior) =>
+          isDenying ? behavior : refuseWith("not_ready"),
+        ),
       }),
     );
     const client: Client = await createClient(context, operators, 3_000);
@@ -172,7 +175,9 @@ test("identify members under other URLs by their ids", async (context) => {
     const behaviors = members.map((_, index) =>
       routeByPath({
         "/v1/info": respondWith(JSON.stringify({ operators: members })),
-        [`${REQUEST_PATH}/history`]: index < 2 ? reportHistory(0) : refuseWith("not_ready"),
+        ...reportSignedHistory(COMMITTEE_VECTORS.expired[index], (behavior) =>
+          index < 2 ? behavior : refuseWith("not_ready"),
+        ),
       }),
     );
     const registry = await startOperators(context, behaviors);

@@ -53,6 +53,12 @@ export const VECTORS = readVectorFile("vectors.json") as Arguments & {
 
 export const HISTORY_VECTORS = readVectorFile("history.json") as typeof VECTORS;
 
+export const COMMITTEE_VECTORS = readVectorFile("committee.json") as {
+  proof: object;
+  expired: object[];
+  executed: object[];
+};
+
 export function getDocument(name: string): Document {
   const document = VECTORS.documents[name] ?? HISTORY_VECTORS.documents[name];
   if (document === undefined) throw new Error(`no document ${name}`);

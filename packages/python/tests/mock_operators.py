@@ -9,7 +9,7 @@ from threading import Event, Thread
 
 import pytest
 
-from vectors import TEXTS, VECTORS
+from vectors import COMMITTEE_VECTORS, TEXTS, VECTORS
 from vidalia import Client, SignedRequest
 
 Reply = tuple[int, str] | None
@@ -55,6 +55,14 @@ def report_time(unix_ms: int) -> Routes:
 
 def report_members(api_urls: Sequence[str]) -> Routes:
     return {"/v1/info": [(200, json.dumps(build_registry(list(api_urls))))]}
+
+
+def report_signed_history(answer: object, *earlier_replies: Reply) -> Routes:
+    """Returns the routes that prove the committee, and give `answer` for `REQUEST`."""
+    return {
+        "/v1/committee/proof": [(200, json.dumps(COMMITTEE_VECTORS["proof"]))],
+        f"/v1/requests/{REQUEST.id.hex()}/history": [*earlier_replies, (200, json.dumps(answer))],
+    }
 
 
 def select_script(behavior: Behavior, url: str, body: bytes) -> Script:

@@ -25,10 +25,11 @@ from mock_operators import (
     build_refusal,
     build_refused_status,
     build_registry,
+    report_signed_history,
     report_time,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import TEXTS
+from vectors import COMMITTEE_VECTORS, TEXTS
 from vidalia import (
     AccountKey,
     Client,
@@ -187,33 +188,22 @@ def test_refuse_none_as_expected_account(create_client: ClientFactory, role: str
 
 
 def test_resolve_request_that_has_left_result_window(create_client: ClientFactory) -> None:
-    def build_routes(result: object, first_ms: int, last_ms: int, *delay: Reply) -> Routes:
-        history = {"result": result, "first_timestamp_ms": first_ms, "last_timestamp_ms": last_ms}
-        return {
-            "/v1/requests/batch": [build_refused_status("invalid_expiry")],
-            f"/v1/requests/{REQUEST.id.hex()}/history": [*delay, (200, json.dumps(history))],
-        }
-
-    def create_with(result: object, last_ms: int) -> Client:
-        pruned = build_routes(None, 2 * NOW_MS, 2 * NOW_MS)
-        complete = (build_routes(result, 0, last_ms, NOT_READY) for _ in range(2))
+    def create_with(answers: list[dict[str, object]]) -> Client:
+        refusal: Routes = {"/v1/requests/batch": [build_refused_status("invalid_expiry")]}
+        times = {"first_timestamp_ms": 2 * NOW_MS, "last_timestamp_ms": 2 * NOW_MS}
+        pruned = refusal | report_signed_history({"result": None, **times})
+        complete = (refusal | report_signed_history(answer, NOT_READY) for answer in answers[2:4])
         return create_client(pruned, pruned, *complete)
 
-    result = {
-        "outcome": "committed",
-        "height": 9,
-        "timestamp_ms": 1,
-        "first_receipt": None,
-        "first_account": None,
-    }
-    executed = create_with(result, 2 * NOW_MS).find_request(REQUEST.id)
+    executed = create_with(COMMITTEE_VECTORS["executed"]).find_request(REQUEST.id)
     assert (executed.outcome, executed.result and executed.result.height) == ("committed", 9)
-    client = create_with(None, 2 * NOW_MS)
+    client = create_with(COMMITTEE_VECTORS["expired"])
     assert client.find_request(REQUEST).outcome == "expired"
     assert client.find_request(REQUEST.id).outcome == "unknown"
     with pytest.raises(RefusedError):
         client.submit_request(REQUEST)
-    assert create_with(None, 1).find_request(REQUEST).outcome == "unknown"
+    lagging = [answer | {"last_timestamp_ms": 1} for answer in COMMITTEE_VECTORS["expired"]]
+    assert create_with(lagging).find_request(REQUEST).outcome == "unknown"
 
 
 def test_acknowledge_expired_request_that_is_submitted_again(create_client: ClientFactory) -> None:

@@ -1,6 +1,7 @@
 """A client reports a refusal or an expiry only if it is certain."""
 
 import json
+import re
 import time
 from contextlib import ExitStack
 
@@ -20,15 +21,26 @@ from mock_operators import (
     build_refused_status,
     build_registry,
     report_members,
+    report_signed_history,
     report_time,
     start_operator,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import TEXTS
-from vidalia import Client, RefusedError, SignedRequest, UnavailableError, UnknownOutcomeError
+from vectors import COMMITTEE_VECTORS, TEXTS, VECTORS
+from vidalia import (
+    Client,
+    RefusedError,
+    SignedRequest,
+    UnavailableError,
+    UnknownOutcomeError,
+    Verifier,
+    VerifyError,
+)
+from vidalia.committee import verify_committee_proof
 from vidalia.freshness import is_unchanged_since
 
 HISTORY_PATH = f"/v1/requests/{REQUEST.id.hex()}/history"
+EXPIRED_ANSWERS = COMMITTEE_VECTORS["expired"]
 
 
 def build_history(first_timestamp_ms: int) -> Reply:
@@ -60,9 +72,8 @@ def test_submit_past_refusals_of_removed_and_faulty_operator(create_client: Clie
 def test_count_no_removed_operator_toward_expiry(
     create_client: ClientFactory, member_count: int, expected: str
 ) -> None:
-    operators: list[Routes] = [
-        {HISTORY_PATH: [reply]} for reply in [NOT_READY] * 3 + [build_history(0)] * 2
-    ]
+    operators: list[Routes] = [{HISTORY_PATH: [NOT_READY]} for _ in range(3)]
+    operators += map(report_signed_history, EXPIRED_ANSWERS[:2])
     client = create_client(*operators, timeout_s=3)
     for routes in operators:
         routes.update(report_members(client.registry.api_urls[:member_count]))
@@ -135,10 +146,12 @@ def test_identify_members_under_other_urls_by_id(first_member: int, expected: st
         {"id": first_member + index, "api_url": f"https://{index}.example"} for index in range(4)
     ]
     info: Routes = {"/v1/info": [(200, json.dumps({"operators": members}))]}
+    behaviors = [report_signed_history(answer) for answer in EXPIRED_ANSWERS[:2]]
+    behaviors += [{HISTORY_PATH: [NOT_READY]}] * 2
     with ExitStack() as stack:
         operators = [
-            {"id": index, "api_url": start_operator(stack, info | {HISTORY_PATH: [reply]})}
-            for index, reply in enumerate([build_history(0)] * 2 + [NOT_READY] * 2)
+            {"id": index, "api_url": start_operator(stack, info | routes)}
+            for index, routes in enumerate(behaviors)
         ]
         client = Client({**build_registry([]), "operators": operators}, timeout_s=3)
         try:
@@ -166,3 +179,32 @@ def test_wait_for_sole_holder_of_history(
         pruned, pruned, pruned, [NOT_READY, build_acknowledgment(TEXTS["committed"])]
     )
     assert client.fetch_acknowledgment(REQUEST.id).result.outcome == "committed"
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        EXPIRED_ANSWERS[0],
+        EXPIRED_ANSWERS[4],
+        COMMITTEE_VECTORS["executed"][1] | {"result": None},
+        EXPIRED_ANSWERS[1] | {"identity_key": None, "signature": None},
+    ],
+    ids=["same member", "no member", "other outcome", "unsigned"],
+)
+def test_report_no_expiry_with_signature_of_one_member(
+    create_client: ClientFactory, answer: object
+) -> None:
+    answers = [EXPIRED_ANSWERS[0], answer, answer, answer]
+    client = create_client(*map(report_signed_history, answers), timeout_s=2)
+    with pytest.raises(UnavailableError):
+        client.find_request(REQUEST)
+
+
+def test_refuse_committee_proof_with_changed_hex_string() -> None:
+    verifier, text = Verifier(VECTORS["group_key"]), json.dumps(COMMITTEE_VECTORS["proof"])
+    assert len(verify_committee_proof(verifier, json.loads(text)).identity_keys) == 4
+    for match in re.finditer(r'(?<=")[0-9a-f]{64}', text):
+        index = match.start()
+        changed = text[:index] + ("1" if text[index] == "0" else "0") + text[index + 1 :]
+        with pytest.raises(VerifyError):
+            verify_committee_proof(verifier, json.loads(changed))

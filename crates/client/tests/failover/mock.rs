@@ -19,8 +19,8 @@ use axum::{
 use parking_lot::Mutex;
 use serde_json::json;
 use vidalia_client::{Client, get_unix_ms};
-use vidalia_crypto::{Bls, BlsSecretKey, Scalar, SignatureScheme, verify_signature};
-use vidalia_types::{api::*, limits::FORMAT_VERSION, *};
+use vidalia_crypto::{Bls, BlsSecretKey, Scalar, SignatureScheme, SigningKey, verify_signature};
+use vidalia_types::{api::*, limits::FORMAT_VERSION, signed_history::*, *};
 
 pub const REGISTRY_ID: RegistryId = RegistryId([7; 32]);
 pub const RECEIPT_VERSION: u32 = 3;
@@ -60,6 +60,7 @@ pub struct Operator {
     pub behavior: Mutex<Behavior>,
     /// The committee, which all operators share.
     pub member_urls: Arc<Mutex<Vec<String>>>,
+    identity_key: SigningKey,
     call_count: AtomicUsize,
     ledger: Arc<Mutex<HashMap<RequestId, Height>>>,
     link: Arc<tokio::sync::Mutex<()>>,
@@ -72,6 +73,10 @@ pub struct Cluster {
 
 fn create_key(is_genuine: bool) -> BlsSecretKey {
     BlsSecretKey::from_scalar(Scalar::from_u64(if is_genuine { 11 } else { 12 }))
+}
+
+fn create_identity_key(index: usize) -> SigningKey {
+    SigningKey::from_seed(&[index as u8; 32])
 }
 
 impl Cluster {
@@ -94,6 +99,7 @@ impl Cluster {
             let operator = Arc::new(Operator {
                 behavior: Mutex::new(behavior),
                 member_urls: member_urls.clone(),
+                identity_key: create_identity_key(operators.len()),
                 call_count: AtomicUsize::new(0),
                 ledger: ledger.clone(),
                 link: link.clone(),
@@ -162,12 +168,8 @@ async fn answer_call(
             encode(&BatchResponse { results }).into_response()
         }
         (_, ["requests", _]) | (_, ["receipts", _, "title"]) => build_refusal(ErrorCode::NotFound),
-        (_, ["requests", _, "history"]) => Json(queries::RequestHistory {
-            result: None,
-            first_timestamp_ms: 0,
-            last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
-        })
-        .into_response(),
+        (_, ["requests", _, "history"]) => operator.sign_history(behavior, segments[1]),
+        (_, ["committee", "proof"]) => operator.prove_committee(),
         (_, ["status"]) => report_time(behavior).await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
@@ -230,6 +232,55 @@ impl Operator {
             ))
             .await;
         }
+    }
+
+    fn sign_history(&self, behavior: Behavior, id: &str) -> Response {
+        let history = queries::RequestHistory {
+            result: None,
+            first_timestamp_ms: 0,
+            last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
+        };
+        let message = build_history_message(&REGISTRY_ID, &id.parse().unwrap(), &history);
+        Json(SignedHistory {
+            history,
+            identity_key: self.identity_key.get_public_key(),
+            signature: self.identity_key.sign(HISTORY_NAMESPACE, &message),
+        })
+        .into_response()
+    }
+
+    /// Proves as many of the first operators as there are `member_urls`, under an old checkpoint.
+    fn prove_committee(&self) -> Response {
+        let build_member = |index| OperatorIdentity {
+            identity_key: create_identity_key(index).get_public_key(),
+            ..decode(&[0; 2 + 3 * 4 + 32 + 96 + 48 + 128]).unwrap()
+        };
+        let members = Vec::from_iter((0..self.member_urls.lock().len()).map(build_member));
+        let leaf = ByteString(encode(&(2u8, 0u64, Epoch(1), members)));
+        let head = TreeHead {
+            root: hash_leaf(&leaf.0),
+            size: 1,
+        };
+        let period = Period(1);
+        let mut state = build_proof(Behavior::Honest, ReceiptId(0), period).state;
+        state.system = TreeHead {
+            root: hash_node(&Hash::default(), &hash_leaf(&encode(&head))),
+            size: 3,
+        };
+        let governance = LeafProof {
+            format_version: FORMAT_VERSION,
+            checkpoint: sign_checkpoint(true, period, &state),
+            state,
+            leaf: head,
+            path: vec![Hash::default()],
+        };
+        let path = Vec::new();
+        Json(CommitteeProof {
+            governance,
+            leaf,
+            path,
+        })
+        .into_response()
     }
 
     fn build_info(&self, is_genuine: bool) -> InfoResponse {
@@ -342,6 +393,17 @@ pub fn build_receipt(id: u64) -> Receipt {
     }
 }
 
+fn sign_checkpoint(is_genuine: bool, period: Period, state: &StateSummary) -> Checkpoint {
+    let root = state.compute_root();
+    let message = build_checkpoint_message(period, &root);
+    let signature = Bls.sign(&create_key(is_genuine), CHECKPOINT_DST, &message);
+    Checkpoint {
+        period,
+        root,
+        signature,
+    }
+}
+
 fn build_proof(behavior: Behavior, mut id: ReceiptId, mut period: Period) -> ReceiptProof {
     match behavior {
         Behavior::Replaying => (id, period) = (ReceiptId(id.0 ^ 1), period.get_next()),
@@ -374,18 +436,11 @@ fn build_proof(behavior: Behavior, mut id: ReceiptId, mut period: Period) -> Rec
         system: TreeHead::default(),
     };
     let is_genuine = !matches!(behavior, Behavior::Forging);
-    let root = state.compute_root();
-    let message = build_checkpoint_message(period, &root);
-    let signature = Bls.sign(&create_key(is_genuine), CHECKPOINT_DST, &message);
     let mut receipt = build_receipt(id.0);
     receipt.holder.0 += u32::from(!is_genuine);
     ReceiptProof {
         format_version: FORMAT_VERSION,
-        checkpoint: Checkpoint {
-            period,
-            root,
-            signature,
-        },
+        checkpoint: sign_checkpoint(is_genuine, period, &state),
         state,
         receipt,
         receipt_path: vec![leaves[id.0 as usize ^ 1]],

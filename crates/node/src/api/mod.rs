@@ -19,6 +19,7 @@ use axum::{
     Json, Router,
     routing::{get, post},
 };
+use vidalia_ceremony::OperatorSecrets;
 use vidalia_types::Genesis;
 
 use self::{
@@ -37,6 +38,7 @@ pub fn build_api_router(
     genesis: Arc<Genesis>,
     config: &Config,
     history: HistoryService,
+    secrets: &OperatorSecrets,
 ) -> io::Result<Router> {
     let router = build_proof_routes()
         .merge(queries::build_query_routes())
@@ -64,6 +66,7 @@ pub fn build_api_router(
         registry_id: genesis.compute_registry_id(),
         genesis,
         history,
+        identity_key: secrets.identity_key.clone(),
     };
     let router = finish_router(router.with_state(Arc::new(state)));
     Ok(apply_read_budget(router, config.get_cpu_count()))

@@ -306,7 +306,7 @@ paths:
   /v1/requests/{id}/history:
     get:
       operationId: getRequestHistory
-      summary: The result of a request of any age, unproved
+      summary: The result of a request of any age, signed by this operator
       parameters: [{name: id, in: path, required: true, schema: *hex32}]
       responses:
         "200":
@@ -315,7 +315,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [result, first_timestamp_ms, last_timestamp_ms]
+                required: [result, first_timestamp_ms, last_timestamp_ms, identity_key, signature]
                 properties:
                   result:
                     type: [object, "null"]
@@ -328,6 +328,15 @@ paths:
                       first_account: *optional_integer
                   first_timestamp_ms: *integer
                   last_timestamp_ms: *integer
+                  identity_key: *hex32
+                  signature: *hex
+        default: *error
+  /v1/committee/proof:
+    get:
+      operationId: getCommitteeProof
+      summary: A proof of the first governance leaf, which has the members, under the latest checkpoint
+      responses:
+        "200": {description: A proof, content: {application/json: {schema: {$ref: "#/components/schemas/CommitteeProof"}}}}
         default: *error
   /v1/blocks/{height}:
     get:
@@ -523,6 +532,16 @@ components:
       type: object
       required: [format_version, checkpoint, state, leaf, path]
       properties: {format_version: *integer, checkpoint: *checkpoint, state: *state, leaf: *site, path: *path}
+    CommitteeProof:
+      type: object
+      required: [governance, leaf, path]
+      properties:
+        governance:
+          type: object
+          required: [format_version, checkpoint, state, leaf, path]
+          properties: {format_version: *integer, checkpoint: *checkpoint, state: *state, leaf: *tree, path: *path}
+        leaf: *hex
+        path: *path
     BlockDigest:
       type: object
       required: [registry_id, record, state_root]

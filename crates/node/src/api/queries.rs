@@ -23,11 +23,12 @@ use vidalia_types::{
         AnswerDigest, ChangeFilter, ChangePage, DigestQuery, HeightRange, MAX_PAGE_RECEIPTS,
         PageQuery, ReceiptPage, SerialRange, get_cursor_height, get_first_cursor,
     },
+    signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
 
 use super::{
     errors::build_unready_error,
-    reads::{build_unproved_response, find_issued_receipts},
+    reads::{GOVERNANCE_QUERY_COST, build_unproved_response, find_issued_receipts},
     state::{Api, RECORDS_PER_PROOF},
 };
 use crate::http::{
@@ -47,6 +48,7 @@ pub fn build_query_routes() -> Router<Api> {
         .route("/v1/sites/{id}/quota", get(get_site_quota))
         .route("/v1/receipts/{id}/history", get(get_receipt_history))
         .route("/v1/requests/{id}/history", get(get_request_history))
+        .route("/v1/committee/proof", get(get_committee_proof))
         .route("/v1/changes", get(list_changes))
 }
 
@@ -306,9 +308,27 @@ async fn get_request_history(
         .frontend
         .get_ledger()
         .ok_or_else(build_unready_error)?;
-    api.history
-        .run_query(move || index.find_request(&id).map(build_unproved_response))
-        .await
+    let (key, registry_id) = (api.identity_key.clone(), api.registry_id);
+    let sign_history = move || {
+        let history = index.find_request(&id)?;
+        let message = build_history_message(&registry_id, &id, &history);
+        Ok(build_unproved_response(SignedHistory {
+            history,
+            identity_key: key.get_public_key(),
+            signature: key.sign(HISTORY_NAMESPACE, &message),
+        }))
+    };
+    api.history.run_query(sign_history).await
+}
+
+/// Uses the latest checkpoint, whatever its age, so that requests can be looked up in a halt.
+async fn get_committee_proof(State(api): State<Api>) -> ApiResult<Response> {
+    api.check_capability(Capability::ReadHistory)?;
+    api.run_read(GOVERNANCE_QUERY_COST, |api| {
+        let proof = (api.core.frontend).read_proof(None, LedgerReader::prove_committee)?;
+        Ok(build_unproved_response(proof))
+    })
+    .await
 }
 
 async fn list_changes(

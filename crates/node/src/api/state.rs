@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
+use vidalia_crypto::SigningKey;
 use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
 use vidalia_types::{Genesis, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS};
@@ -34,6 +35,7 @@ pub struct ApiState {
     pub(crate) core: CoreHandle,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) registry_id: RegistryId,
+    pub(crate) identity_key: SigningKey,
     pub(crate) reads: ReadPool,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) waiters: Waiters,

@@ -12,7 +12,7 @@ const MARKUP_TERMS: &str = r#"{"receipt_number":"A-0017","grade":"<img src=x one
 
 /// Returns a tree of `size` leaves with `leaf` at `index`, and its path. Each other subtree is the
 /// hash of its size.
-fn embed_leaf(leaf: &[u8], index: u64, size: u64) -> (TreeHead, Vec<Hash>) {
+pub fn embed_leaf(leaf: &[u8], index: u64, size: u64) -> (TreeHead, Vec<Hash>) {
     if size == 1 {
         return (
             TreeHead {

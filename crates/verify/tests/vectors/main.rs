@@ -3,6 +3,7 @@
 //! `UPDATE_VECTORS=1 cargo test -p vidalia-verify --test vectors` rewrites the committed files.
 
 mod cases;
+mod committee;
 #[path = "../common/mod.rs"]
 mod common;
 mod conventions;
@@ -140,6 +141,10 @@ fn match_committed_vectors() {
     for (name, text) in [
         ("vectors.json", generate_suite().format_json()),
         ("history.json", generate_history_suite().format_json()),
+        (
+            "committee.json",
+            format!("{:#}\n", committee::build_committee_vectors()),
+        ),
         ("feeds.json", format!("[\n{}\n]\n", feeds.join(",\n"))),
     ] {
         let path = format!("{VECTORS_DIRECTORY}/{name}");

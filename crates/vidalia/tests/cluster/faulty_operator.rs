@@ -12,7 +12,7 @@ use std::{
 use axum::{
     Router,
     body::Bytes,
-    http::{Method, StatusCode, Uri},
+    http::{HeaderMap, Method, StatusCode, Uri},
 };
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -76,6 +76,21 @@ pub async fn replace_operator(cluster: &TestCluster, router: Router) -> Registry
     let mut registry = cluster.registry.clone();
     registry.operators[0].api_url = start_server(router).await;
     registry
+}
+
+/// Returns a router that forwards each call without a route to `api_url`.
+pub fn build_relay(api_url: String) -> Router {
+    Router::new().fallback(
+        async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+            let request = create_http_client().request(method, format!("{api_url}{uri}"));
+            let response = request.headers(headers).body(body).send().await.unwrap();
+            (
+                response.status(),
+                response.headers().clone(),
+                response.bytes().await.unwrap(),
+            )
+        },
+    )
 }
 
 /// Returns the URL of a new server of `router`.
@@ -341,18 +356,22 @@ async fn report_result_of_request_whose_acknowledgment_no_operator_has() {
     let workspace = &cluster.workspace;
     let written = workspace.check_write(9, "split --receipt 9 --parts 100kg", 0);
     let id = written["request_id"].as_str().unwrap();
-    let history_path = format!("/v1/requests/{id}/history");
-    let history = wait_until("the request is indexed", async || {
-        let json = cluster.get_path(OperatorId(0), &history_path).await.json;
-        json["result"].is_object().then(|| json.to_string())
-    })
-    .await;
-    let refusal = json!({"code": "not_found", "message": "no acknowledgment"}).to_string();
-    let router = Router::new()
-        .route(&history_path, axum::routing::get(history))
-        .fallback((StatusCode::NOT_FOUND, refusal));
-    let mut registry = replace_operator(&cluster, router).await;
-    registry.operators.truncate(1);
+    let mut registry = cluster.registry.clone();
+    for operator in &mut registry.operators {
+        let history_path = format!("/v1/requests/{id}/history");
+        wait_until("the request is indexed", async || {
+            let json = cluster
+                .get_path(operator.id.unwrap(), &history_path)
+                .await
+                .json;
+            json["result"].is_object().then_some(())
+        })
+        .await;
+        let refusal = json!({"code": "not_found", "message": "no acknowledgment"}).to_string();
+        let refusal = axum::routing::get((StatusCode::NOT_FOUND, refusal));
+        let router = build_relay(operator.api_url.clone());
+        operator.api_url = start_server(router.route(&format!("/v1/requests/{id}"), refusal)).await;
+    }
     write_json(&workspace.get_path("mock.json"), &registry).unwrap();
 
     let found = workspace.check_command(&format!("request --registry mock.json --id {id}"), 0);

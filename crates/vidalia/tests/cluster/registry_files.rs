@@ -2,13 +2,26 @@
 
 use std::time::Duration;
 
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{
+    Router,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use serde_json::json;
 use tokio::sync::watch;
-use vidalia_client::{Client, ClientOptions, RequestLookup};
-use vidalia_types::{AccountId, OperatorId, RequestId};
+use vidalia_ceremony::OperatorSecrets;
+use vidalia_client::{Client, ClientOptions};
+use vidalia_storage::DiskFileSystem;
+use vidalia_types::{
+    AccountId, OperatorId, RequestId, hash_parts,
+    queries::RequestHistory,
+    signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
+};
 
-use crate::{faulty_operator::start_server, harness::TestCluster};
+use crate::{
+    faulty_operator::{build_relay, start_server},
+    harness::TestCluster,
+};
 
 #[tokio::test]
 async fn list_holdings_of_two_operators_under_other_urls() {
@@ -46,40 +59,82 @@ async fn list_holdings_of_two_operators_under_other_urls() {
     assert!(error.to_string().contains("registry file"), "{error}");
 }
 
-/// The operator is faulty, and has supplied a registry file with the true key and only its own URLs.
+/// Returns the client of a registry file from the faulty operator 0, which has the true key and four
+/// URLs of that operator. They answer the paths of `false_answers` with those, and all others truly.
+async fn create_client_of_forged_list(cluster: &TestCluster, false_answers: Router) -> Client {
+    let (info, forged_info) =
+        watch::channel(cluster.get_path(OperatorId(0), "/v1/info").await.json);
+    let router = build_relay(cluster.get_url(OperatorId(0), ""))
+        .merge(false_answers)
+        .route(
+            "/v1/info",
+            get(async move || forged_info.borrow().to_string()),
+        );
+    let mut urls = Vec::new();
+    for index in 0..4 {
+        urls.push(start_server(router.clone()).await);
+        info.send_modify(|info| info["operators"][index]["api_url"] = json!(urls[index]));
+    }
+    Client::new(&cluster.registry.group_public_key, urls).unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: forged list of operators")]
 async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
     let cluster = TestCluster::start().await;
     let written = cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 2", 0);
     let id: RequestId = serde_json::from_value(written["request_id"].clone()).unwrap();
-    let history = json!({"result": null, "first_timestamp_ms": 0, "last_timestamp_ms": u64::MAX});
+    let history = RequestHistory {
+        result: None,
+        first_timestamp_ms: 0,
+        last_timestamp_ms: u64::MAX,
+    };
+    let config = cluster
+        .processes
+        .get_layout()
+        .load_config(OperatorId(0))
+        .unwrap();
+    let directory = DiskFileSystem::open_private(&config.secrets_directory).unwrap();
+    let key = OperatorSecrets::load(&directory).unwrap().identity_key;
+    let message = build_history_message(&cluster.registry.registry_id.unwrap(), &id, &history);
+    let answer = SignedHistory {
+        history,
+        identity_key: key.get_public_key(),
+        signature: key.sign(HISTORY_NAMESPACE, &message),
+    };
     let refusal = json!({"code": "not_found", "message": "no result"});
-    let (info, forged_info) =
-        watch::channel(cluster.get_path(OperatorId(0), "/v1/info").await.json);
-    let router = Router::new()
+    let false_answers = Router::new()
+        .route("/v1/requests/{id}/history", get(json!(answer).to_string()))
         .route(
-            "/v1/info",
-            get(async move || forged_info.borrow().to_string()),
-        )
-        .route(
-            &format!("/v1/requests/{id}/history"),
-            get(history.to_string()),
-        )
-        .fallback((StatusCode::NOT_FOUND, refusal.to_string()));
-    let mut urls = Vec::new();
-    for index in 0..4 {
-        urls.push(start_server(router.clone()).await);
-        info.send_modify(|info| info["operators"][index]["api_url"] = json!(urls[index]));
-    }
-    let client = Client::new(&cluster.registry.group_public_key, urls);
+            "/v1/requests/{id}",
+            get((StatusCode::NOT_FOUND, refusal.to_string())),
+        );
+    let client = create_client_of_forged_list(&cluster, false_answers).await;
     let expiry_ms = written["acknowledgment"]["result"]["expires_at_ms"].as_u64();
-    let lookup = client.unwrap().find_request(&id, expiry_ms).await;
-    assert_ne!(
-        lookup,
-        Ok(RequestLookup::Expired),
-        "known issue: forged list of operators"
+    let lookup = client.find_request(&id, expiry_ms).await;
+    assert!(
+        format!("{lookup:?}").contains("1 members have signed"),
+        "{lookup:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: forged list of operators")]
+async fn omit_no_holding_on_the_word_of_an_operator_that_lists_only_itself() {
+    let cluster = TestCluster::start().await;
+    let page = json!({"receipts": [], "next_cursor": null}).to_string();
+    let send_page = async move |uri: Uri| match uri.to_string().contains("digest=true") {
+        true => json!({"digest": hash_parts(&[page.as_bytes()])}).to_string(),
+        false => page,
+    };
+    let false_answers = Router::new().route("/v1/accounts/1/receipts", get(send_page));
+    let count_holdings = async |false_answers| {
+        let client = create_client_of_forged_list(&cluster, false_answers).await;
+        let holdings = client.fetch_holdings(AccountId(1), None, 100).await;
+        holdings.map(|page| page.proofs.len())
+    };
+    assert!(count_holdings(Router::new()).await.unwrap() > 0);
+    let count = count_holdings(false_answers).await;
+    assert_ne!(count, Ok(0), "known issue: forged list of operators");
 }

@@ -2,12 +2,31 @@
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, fields
 from typing import Literal, TypeVar
 
-from vidalia.codec import U32, U64, U64_CODEC, parse_struct, require_object
-from vidalia.errors import RefusedError, UnavailableError
-from vidalia.failover.driver import Exchange, OperatorPool, PendingError, get_monotonic_ms
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from vidalia.codec import (
+    HASH_CODEC,
+    U32,
+    U64,
+    HexCodec,
+    encode_struct,
+    parse_struct,
+    require_object,
+)
+from vidalia.committee import CommitteeReader, ProvedCommittee
+from vidalia.errors import RefusedError, UnavailableError, VerifyError
+from vidalia.failover.driver import (
+    Exchange,
+    OperatorPool,
+    PendingError,
+    UnconfirmedError,
+    get_monotonic_ms,
+)
 from vidalia.formats import Acknowledgment, Outcome
 from vidalia.json_text import get_field
 from vidalia.roster import Roster
@@ -21,6 +40,8 @@ _ACKNOWLEDGMENT_TIME_SHARE = 0.75
 
 _MAX_EXPIRY_MS = 60_000
 """Longest time between a block's timestamp and the expiry of a request that it executes."""
+_HISTORY_PREFIX = b"\x0evidalia/his/v1"
+"""The length and the name of the namespace in which a member signs its answer."""
 
 
 @dataclass(frozen=True)
@@ -42,16 +63,40 @@ class RequestLookup:
     """What the history has about an executed request that has no `acknowledgment`."""
 
 
-def _classify_history(history: object, expires_at_ms: int | None) -> RequestLookup:
-    if (document := get_field(history, "result")) is not None:
-        result = parse_struct(PastResult, require_object(document), "result")
-        return RequestLookup(result.outcome, result=result)
-    names = ["first_timestamp_ms", "last_timestamp_ms"]
-    first_ms, last_ms = (U64_CODEC.parse_value(get_field(history, name), name) for name in names)
+@dataclass(frozen=True)
+class _RequestHistory:
+    result: PastResult | None
+    first_timestamp_ms: U64
+    last_timestamp_ms: U64
+
+
+def _parse_history(response: object) -> _RequestHistory:
+    values = {field.name: get_field(response, field.name) for field in fields(_RequestHistory)}
+    return parse_struct(_RequestHistory, values, "history")
+
+
+def _classify_history(response: object, expires_at_ms: int | None) -> RequestLookup:
+    history = _parse_history(response)
+    if history.result is not None:
+        return RequestLookup(history.result.outcome, result=history.result)
+    first_ms, last_ms = history.first_timestamp_ms, history.last_timestamp_ms
     is_searched = (
         expires_at_ms is not None and first_ms + _MAX_EXPIRY_MS <= expires_at_ms <= last_ms
     )
     return RequestLookup("expired" if is_searched else "unknown")
+
+
+def _find_signer(committee: ProvedCommittee, request_id: bytes, response: object) -> bytes | None:
+    """Returns the key of the member that has signed `response` for `request_id`, if one has."""
+    history = encode_struct(_parse_history(response))
+    message = _HISTORY_PREFIX + committee.registry_id + request_id + history
+    try:
+        key = HASH_CODEC.parse_value(get_field(response, "identity_key"), "identity_key")
+        signature = HexCodec(64).parse_value(get_field(response, "signature"), "signature")
+        VerifyKey(key).verify(message, signature)
+    except (BadSignatureError, VerifyError):
+        return None  # An operator of an earlier release does not sign, which is no failure.
+    return key if key in committee.identity_keys else None
 
 
 def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
@@ -64,6 +109,7 @@ def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
 class RequestFinder:
     def __init__(self, pool: OperatorPool, roster: Roster, verifier: Verifier) -> None:
         self._pool, self._roster, self._verifier = pool, roster, verifier
+        self._committee = CommitteeReader(pool, verifier)
 
     def find_requests(
         self, requests: Sequence[tuple[bytes, int | None]]
@@ -104,14 +150,45 @@ class RequestFinder:
         self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
     ) -> RequestLookup | UnavailableError:
         try:
-            return self._roster.fetch_agreed_value(
-                f"/v1/requests/{request_id.hex()}/history",
-                lambda history: _classify_history(history, expires_at_ms),
-                # Faulty operators and one that has pruned must not hide what others know.
-                lambda lookup: lookup.outcome == "unknown",
-                deadline_ms,
-            )
+            return self._fetch_signed_lookup(request_id, expires_at_ms, deadline_ms)
         except RefusedError:
             return RequestLookup("unknown")
         except UnavailableError as error:
             return error
+
+    def _fetch_signed_lookup(
+        self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
+    ) -> RequestLookup:
+        path, responses = f"/v1/requests/{request_id.hex()}/history", list[object]()
+
+        def classify_response(response: object) -> RequestLookup:
+            if (lookup := _classify_history(response, expires_at_ms)).outcome != "unknown":
+                responses.append(response)
+            return lookup
+
+        # Faulty operators and one that has pruned must not hide what others know.
+        lookup = self._roster.fetch_agreed_value(
+            path, classify_response, lambda lookup: lookup.outcome == "unknown", deadline_ms
+        )
+        if lookup.outcome == "unknown":
+            return lookup
+        committee, signers = self._committee.fetch_committee(deadline_ms), set[bytes]()
+        expected_count = (len(committee.identity_keys) - 1) // 3 + 1
+
+        def accept_response(response: object, _: str = "") -> RequestLookup:
+            is_equal = _classify_history(response, expires_at_ms) == lookup
+            if is_equal and (signer := _find_signer(committee, request_id, response)):
+                signers.add(signer)
+            if len(signers) >= expected_count:
+                return lookup
+            raise UnconfirmedError(
+                f"{len(signers)} members have signed the outcome, expected {expected_count}; "
+                "check that the registry file lists every member"
+            )
+
+        for response in responses:
+            with suppress(UnconfirmedError):
+                return accept_response(response)
+        return self._pool.run_exchange(
+            Exchange(path, accept_response, needs_agreement=True, deadline_ms=deadline_ms)
+        )

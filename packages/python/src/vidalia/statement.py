@@ -20,6 +20,7 @@ def check_state(proof: SignedState) -> None:
 
 
 def check_path(tree_name: str, leaf: object, index: int, tree: TreeHead, path: MerklePath) -> None:
-    if not verify_inclusion(encode_struct(leaf), index, tree, path):
+    encoding = leaf if isinstance(leaf, bytes) else encode_struct(leaf)
+    if not verify_inclusion(encoding, index, tree, path):
         message = f"the Merkle path does not prove leaf {index} of the {tree_name} tree"
         raise VerifyError("invalid_path", message)

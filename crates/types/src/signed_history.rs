@@ -1,0 +1,53 @@
+//! A member's signed statement about a request, and the proof of the members
+//! (`docs/protocol/clients.md`).
+
+use borsh::BorshDeserialize;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ByteString, Committee, Hash, LeafProof, PublicKey, RegistryId, RequestId, Signature, TreeHead,
+    encode, queries::RequestHistory,
+};
+
+/// The namespace in which an identity key signs [`build_history_message`].
+pub const HISTORY_NAMESPACE: &[u8] = b"vidalia/his/v1";
+/// The index of the governance tree's head in `StateSummary::system`.
+pub const GOVERNANCE_LEAF_INDEX: u64 = 2;
+/// Bytes of the format and the revision, which precede the committee in the first governance leaf.
+const COMMITTEE_OFFSET: usize = 1 + 8;
+
+/// The response of `GET /v1/requests/{id}/history`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHistory {
+    #[serde(flatten)]
+    pub history: RequestHistory,
+    pub identity_key: PublicKey,
+    pub signature: Signature,
+}
+
+/// Returns the message by which a member states the `history` of request `id`.
+pub fn build_history_message(
+    registry_id: &RegistryId,
+    id: &RequestId,
+    history: &RequestHistory,
+) -> Vec<u8> {
+    encode(&(registry_id, id, history))
+}
+
+/// The response of `GET /v1/committee/proof`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitteeProof {
+    /// The head of the governance tree, in `state.system`.
+    pub governance: LeafProof<TreeHead>,
+    /// The first leaf of that tree.
+    pub leaf: ByteString,
+    pub path: Vec<Hash>,
+}
+
+impl CommitteeProof {
+    /// Returns the committee in `leaf`, unverified.
+    pub fn decode_committee(&self) -> Option<Committee> {
+        BorshDeserialize::deserialize(&mut self.leaf.0.get(COMMITTEE_OFFSET..)?).ok()
+    }
+}
