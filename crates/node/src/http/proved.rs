@@ -76,8 +76,16 @@ pub trait ProofSource: Clone + Send + Sync + 'static {
     fn read_checkpoint(&self, period: Period)
     -> impl Future<Output = ApiResult<Checkpoint>> + Send;
 
+    /// Returns the checkpoint of `period` if it is signed although the feed has not reached it.
+    fn find_missed_checkpoint(
+        &self,
+        _period: Period,
+    ) -> impl Future<Output = Option<Checkpoint>> + Send {
+        std::future::ready(None)
+    }
+
     /// Returns the encoded proof of `subject` against the checkpoint of `period`, which is not
-    /// after the newest one.
+    /// after the newest signed one.
     fn read_proof(
         &self,
         subject: ProofSubject,
@@ -144,13 +152,11 @@ async fn wait_for_named_period(
     period: Period,
     timeout: Duration,
 ) -> ApiResult<Checkpoint> {
-    match source.get_feed().wait_for_period(period, timeout).await {
-        Err(_) => {
-            get_checked_feed(source)?
-                .wait_for_period(period, Duration::ZERO)
-                .await
-        }
-        latest => latest,
+    tokio::select! {
+        biased;
+        Ok(latest) = source.get_feed().wait_for_period(period, timeout) => Ok(latest),
+        Some(checkpoint) = source.find_missed_checkpoint(period) => Ok(checkpoint),
+        else => get_checked_feed(source)?.wait_for_period(period, Duration::ZERO).await,
     }
 }
 

@@ -43,6 +43,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const GAP_ATTEMPT_COUNT: u32 = 8;
 /// Pause after each unsigned period in the middle of a gap, whose read asks a quorum.
 const MIDDLE_READ_PAUSE: Duration = Duration::from_millis(10);
+/// In a halt no quorum may be left to state that a period is unsigned.
+const MISSED_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub struct MirrorArguments {
@@ -89,13 +91,14 @@ impl Mirror {
         loop {
             match result {
                 Ok(checkpoint) => {
-                    if let Some(previous) = self.feed.get_latest()
-                        && previous.period.get_next() < checkpoint.period
-                    {
+                    let previous = self.feed.get_latest().map(|previous| previous.period);
+                    if previous.is_none_or(|previous| previous.get_next() < checkpoint.period) {
                         // A restart that declares signed blocks lost always leaves such a gap.
                         self.checkpoints.clear();
                         self.proofs.clear();
-                        tokio::spawn(self.clone().fill_gap(previous.period, checkpoint.period));
+                        if let Some(previous) = previous {
+                            tokio::spawn(self.clone().fill_gap(previous, checkpoint.period));
+                        }
                     }
                     if self.get_serving_state().get_restrictions()
                         == [Restriction::CheckpointInFuture]
@@ -239,6 +242,15 @@ impl ProofSource for Mirror {
             self.client.fetch_past_checkpoint(period),
         );
         self.checkpoints.get_or_insert_async(&period, read).await
+    }
+
+    /// The feed takes only current checkpoints, so it can lack the last ones before a halt.
+    async fn find_missed_checkpoint(&self, period: Period) -> Option<Checkpoint> {
+        if self.get_serving_state().get_restrictions().is_empty() {
+            return None;
+        }
+        let read = tokio::time::timeout(MISSED_CHECKPOINT_TIMEOUT, self.read_checkpoint(period));
+        read.await.ok()?.ok()
     }
 
     async fn read_proof(

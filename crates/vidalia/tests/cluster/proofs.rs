@@ -1,6 +1,6 @@
 //! Request, title, batch and portfolio proofs, and the feed of an account.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use axum::http::{Method, StatusCode, Uri};
 use jiff::Timestamp;
@@ -247,6 +247,35 @@ pub async fn start_mirror(cluster: &TestCluster) -> Process {
     registry.operators[0].api_url = format!("http://{address}");
     write_json(&workspace.get_path("mirror.json"), &registry).unwrap();
     mirror
+}
+
+#[tokio::test]
+async fn serve_named_period_from_mirror_that_starts_in_a_halt() {
+    let (mut cluster, operator) = (TestCluster::start().await, OperatorId(0));
+    let latest = cluster.get_path(operator, "/v1/checkpoints/latest").await;
+    let period = latest.json["period"].as_u64().unwrap();
+    (cluster
+        .processes
+        .kill_operators(&[OperatorId(2), OperatorId(3)]))
+    .unwrap();
+    // No client then takes the last checkpoint as current.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let address = format!("127.0.0.1:{}", cluster.workspace.ports.base_port + 12);
+    let _mirror = cluster.workspace.spawn_command(&format!(
+        "mirror --registry net/registry.json --listen-address {address}"
+    ));
+    wait_for_success(&format!(
+        "http://{address}/v1/receipts/1/proof?period={period}"
+    ))
+    .await;
+    let url = format!("http://{address}/v1/checkpoints");
+    let get_period = async |period: u64| {
+        send_request(Method::GET, &format!("{url}/{period}"), "")
+            .await
+            .unwrap()
+    };
+    assert_eq!(get_period(period).await.json, latest.json);
+    assert_eq!(get_period(period + 1_000).await.status, 404);
 }
 
 #[tokio::test]
