@@ -17,7 +17,7 @@ delay no switch. A false offer therefore costs what one more faulty member would
 archive is unavailable claims nothing (`claim_to_retain_no_blocks_of_an_unavailable_archive`).
 
 **Cost.** One message and two items in peer version 3. The restriction stays while at most `f` members both keep history and speak that
-version, and for good if all have pruned the blocks after the holder's last one. A holder that never runs again still takes its only copy with it.
+version. A holder that never runs again still takes its only copy with it.
 
 **Test.** `fetch_history_of_sole_holder_that_was_offline_during_its_removal` in crates/simulator/tests/history.rs replaces
 `require_blocks_of_sole_holder_that_is_offline_for_two_minutes`, which demanded the impossible wait.
@@ -27,13 +27,8 @@ that had been removed while offline was started; without the fix they still answ
 
 ## Open
 
-A model that attacked this fix found two cases. In both, the holder keeps its restriction, so nobody is told to delete its data.
-No fix was built for either, and both tests are expected to fail.
+A model that attacked this fix found three cases. [Blocks below a pruned range](history-below-pruned-blocks.md) and
+[block signatures](handover-omits-block-signatures.md) have their own files.
 
-- The backfill follows parent hashes down, so it cannot reach the holder's blocks once all have pruned the next one. It would need a
-  second anchor, from a checkpoint: `fetch_blocks_of_sole_holder_below_those_that_all_have_pruned`.
-- The holder's state ends at its removal, so it knows no later member, and those do not accept its connections:
-  `finish_handover_once_members_of_a_later_change_keep_the_history`.
-
-It also noted that block signatures are neither backfilled nor handed over. If less than a quorum of the members keeps a block, nobody
-can sign it again once its holders have left. No fix was built; `keep_block_signature_whose_holders_are_removed` is expected to fail.
+The holder's state ends at its removal, so it knows no later member, and those do not accept its connections. It keeps its restriction,
+so nobody is told to delete its data. No fix was built; `finish_handover_once_members_of_a_later_change_keep_the_history` is expected to fail.

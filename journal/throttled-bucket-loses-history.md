@@ -16,5 +16,5 @@ A first fix gave up after an hour of errors, which only moved the loss; that tim
 archive check stays at it until then, and `doctor` names it.
 
 **Test.** `report_throttled_object_as_unavailable_and_missing_one_as_corrupt` in crates/node/src/archive/store/tests.rs fails
-without the first fix. `keep_claiming_blocks_of_a_bucket_that_keeps_throttling` failed while it could backdate that timer. It no longer
-can, so it would not notice a new one.
+without the first fix. `keep_claiming_blocks_of_a_bucket_that_throttles_for_days` advances all clocks by 99 hours under `faketime`, so it
+notices any such timer. It failed with a timer of one hour put back.

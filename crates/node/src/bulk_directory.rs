@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 
 use vidalia_history::INDEX_PREFIX;
 use vidalia_ledger::LedgerContext;
+use vidalia_replica::SIGNED_STATE_PREFIX;
 use vidalia_storage::{
     FileSystem, MANIFEST_PREFIX, StorageResult, TEMPORARY_SUFFIX, TERMS_PREFIX,
     format_manifest_name, ignore_corruption, move_file, move_intact_file, parse_file_number,
@@ -95,7 +96,12 @@ fn move_manifest(context: &LedgerContext, name: &str) -> StorageResult<()> {
 /// `find_ambiguous_terms` must have found nothing.
 pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<()> {
     let (data, bulk) = (&*context.data, &*context.bulk);
-    for prefix in [TERMS_PREFIX, MANIFEST_PREFIX, INDEX_PREFIX] {
+    for prefix in [
+        TERMS_PREFIX,
+        MANIFEST_PREFIX,
+        INDEX_PREFIX,
+        SIGNED_STATE_PREFIX,
+    ] {
         (data.list_files_with_prefix(prefix)?.iter())
             .filter(|name| is_bulk_separate(context) && name.ends_with(TEMPORARY_SUFFIX))
             .try_for_each(|name| data.remove_file(name))?;
@@ -103,7 +109,9 @@ pub(crate) fn move_to_bulk_directory(context: &LedgerContext) -> StorageResult<(
             tracing::info!(name, "moving a file to bulk_directory");
             let order = match bulk.open_file(&name)? {
                 None => Some(Ordering::Greater),
-                Some(_) if prefix == INDEX_PREFIX => Some(Ordering::Equal),
+                Some(_) if [INDEX_PREFIX, SIGNED_STATE_PREFIX].contains(&prefix) => {
+                    Some(Ordering::Equal)
+                }
                 Some(_) => compare_copies(context, &name)?,
             };
             match order {

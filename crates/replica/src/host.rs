@@ -9,6 +9,7 @@ use vidalia_consensus::{Body, LocalOperator};
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerContext;
 use vidalia_peers::RateLimiter;
+use vidalia_storage::SignatureWriter;
 use vidalia_sync::SyncClient;
 use vidalia_types::{
     BlsPublicKey, Committee, Epoch, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity,
@@ -17,7 +18,6 @@ use vidalia_types::{
 
 use crate::{
     Action, Completion, CompletionKind, Frontend, HaltMessage, Message, PeerDirectory, Settings,
-    block_signatures::SignatureWriter,
     halts::HaltProofs,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
@@ -100,6 +100,13 @@ impl Host {
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());
         status
+    }
+
+    /// Ends a segment after each snapshot interval, if old segments leave the disk.
+    pub fn update_segment_length(&mut self) {
+        self.log.segment_blocks = (self.settings.should_prune_history
+            || self.settings.archive.is_some())
+        .then(|| self.local.parameters.get_snapshot_interval_blocks());
     }
 
     pub fn send_message(&mut self, to: Recipient, message: Message) {
@@ -199,6 +206,9 @@ impl Host {
 
     /// Connects to the operators of `governance`, and makes those that have left former peers.
     pub fn update_peers(&mut self, governance: &Governance) {
+        if let Some(group_key) = governance.get_group_key() {
+            (self.server.sync).set_group_key(self.local.scheme.clone(), &group_key);
+        }
         let known = self.committee_file.get_content();
         self.set_peers((self.peers).merge_governance(governance, known));
     }

@@ -11,7 +11,6 @@
 )]
 
 mod admission;
-mod block_signatures;
 mod executor;
 mod frontend;
 mod halts;
@@ -54,3 +53,4 @@ pub use serving_state::{Capability, Restriction, ServingState};
 pub use signed_block::{SignedBlock, SignedBlockFile};
 pub use status::{Phase, Status};
 pub use versions::{ProtocolStatus, VersionApproval, VersionReport, VersionSupport};
+pub use vidalia_sync::SIGNED_STATE_PREFIX;

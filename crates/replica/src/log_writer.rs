@@ -34,6 +34,8 @@ pub(crate) struct LogWriter {
     should_sync: bool,
     waiting_effects: Vec<Effect>,
     running_effects: Vec<Effect>,
+    /// The argument of `BlockLog::set_segment_blocks`, if segments are pruned or archived.
+    pub segment_blocks: Option<u64>,
     /// The last appended safety state.
     pub safety: SafetyState,
     /// The latest appended batches of the own lane, which outlast a rebuild of the state.
@@ -51,6 +53,7 @@ impl LogWriter {
             should_sync: false,
             waiting_effects: Vec::new(),
             running_effects: Vec::new(),
+            segment_blocks: None,
             own_batches: recovered.own_batches.clone(),
             voted: recovered.voted.clone(),
             safety: recovered.safety.unwrap_or(SafetyState {
@@ -98,6 +101,7 @@ impl LogWriter {
         let mut log = self
             .log
             .take_if(|_| self.should_sync || !self.records.is_empty())?;
+        log.set_segment_blocks(self.segment_blocks.unwrap_or(u64::MAX));
         let (records, should_sync) = (
             std::mem::take(&mut self.records),
             std::mem::take(&mut self.should_sync),

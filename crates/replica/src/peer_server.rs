@@ -54,6 +54,9 @@ impl Request {
                 Item::Checkpoints { start, end } => log.has_archived_period(start..end),
                 _ => false,
             },
+            Self::Sync(vidalia_sync::Message::StoreSignatures { ref slots, .. }) => {
+                slots.iter().any(|slot| log.is_height_archived(slot.height))
+            }
             Self::Sync(_) => false,
         }
     }
@@ -133,6 +136,7 @@ impl PeerServer {
         let last_height = self.catch_up.get_last_height();
         let budget = match &request {
             _ if is_former => Budget::Former,
+            Request::Sync(vidalia_sync::Message::StoreSignatures { .. }) => return,
             Request::CatchUp(
                 catch_up::Request::Blocks { first: height, .. }
                 | catch_up::Request::Batches { height, .. },

@@ -9,14 +9,13 @@ use vidalia_consensus::{Body, LocalOperator};
 use vidalia_devnet_state::write_test_state;
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
 use vidalia_peers::RateLimiter;
-use vidalia_storage::{BlockLog, LogReader, Recovered};
+use vidalia_storage::{BlockLog, LogReader, Recovered, SignatureWriter};
 use vidalia_sync::{SyncClient, SyncServer, catch_up};
-use vidalia_types::{Genesis, Height, Job, Now, OperatorId, Queue, Recipient};
+use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
     Action, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage, Input, Message,
-    PeerDirectory, Restriction, Settings, Status,
-    block_signatures::SignatureWriter,
+    PeerDirectory, Restriction, Status,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
@@ -64,6 +63,7 @@ impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
         let (mut host, recovered) = open_host(environment)?;
+        host.update_segment_length();
         host.server.sync.is_pruning = host.settings.should_prune_history;
         // Without the signed block, the operator cannot tell whether its log was rolled back.
         if let Err(error) = host.signed_block_file.check_integrity() {
@@ -347,15 +347,6 @@ impl Replica {
     }
 }
 
-fn configure_log(log: &mut BlockLog, settings: &Settings, genesis: &Genesis) {
-    if let Some(store) = &settings.archive {
-        log.get_maintenance().set_archive_store(store.clone());
-    }
-    if settings.should_prune_history || settings.archive.is_some() {
-        log.set_segment_blocks(genesis.parameters.get_snapshot_interval_blocks());
-    }
-}
-
 /// Opens the log and the secrets, and also returns what the log held.
 fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> {
     let Environment {
@@ -380,9 +371,11 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         secrets.clone(),
         entropy.split_source(),
     )?;
-    let (mut log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
+    let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
-    configure_log(&mut log, &settings, &genesis);
+    if let Some(store) = &settings.archive {
+        log.get_maintenance().set_archive_store(store.clone());
+    }
     let context = LedgerContext {
         genesis: genesis.clone(),
         data,

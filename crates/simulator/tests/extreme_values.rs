@@ -57,6 +57,7 @@ fn list_other_messages(epoch: Epoch, first: u64, second: u64) -> Vec<Message> {
             Item::ExecutionHashes { start, end },
             Item::HistoryStart(end),
             Item::RetainedHeights(end),
+            Item::SignedState(end),
             Item::RetainedPeriods(Period(second)),
             Item::Terms { start: first, end: second },
             Item::Checkpoints { start: Period(first), end: Period(second) },

@@ -358,51 +358,89 @@ fn finish_handover_once_members_of_a_later_change_keep_the_history() {
     );
 }
 
+/// Restarts `operators` with `prune_history`.
+fn enable_pruning(cluster: &mut Cluster, operators: OperatorSet) -> Result<(), Violation> {
+    for operator in operators {
+        cluster.stop_operator(operator);
+        cluster.get_settings(operator).should_prune_history = true;
+        cluster.start_operator(operator)?;
+        cluster.run_for(3_000)?;
+    }
+    Ok(())
+}
+
+fn run_until_pruned(
+    cluster: &mut Cluster,
+    operators: OperatorSet,
+    height: Height,
+) -> Result<(), Violation> {
+    cluster.run_until(300_000, |cluster| {
+        (operators.iter()).all(|&operator| get_log(cluster, operator).get_first_height() > height)
+    })
+}
+
+fn run_until_handover_ends(cluster: &mut Cluster, holder: OperatorId) -> Result<(), Violation> {
+    cluster.run_until(180_000, |cluster| {
+        get_signing_error(cluster, holder) == Some(Restriction::NotMember)
+    })
+}
+
 #[test]
-#[should_panic(expected = "known issue: a handover omits block signatures")]
-fn keep_block_signature_whose_holders_are_removed() {
-    use vidalia_checkpoint::{Message::Requests, Subject};
+fn fetch_history_of_removed_holder_below_blocks_that_all_have_pruned() -> Result<(), Violation> {
     let scenario = Scenario::new(0, Setup::new(4));
-    let (mut cluster, holders) = (Cluster::open(&scenario).unwrap(), build_set(2..4));
-    let height = get_log(&cluster, OperatorId(2)).get_executed_height();
-    let fetch_signature = |cluster: &mut Cluster, operator: u16| {
-        let request = vidalia_replica::Input::RequestBlockSignature(height);
-        cluster.deliver_input(operator.into(), request).unwrap();
-        cluster.run_for(5_000).unwrap();
-        cluster
-            .get_frontend(OperatorId(operator))
-            .unwrap()
-            .get_block_signature(height)
-    };
-    assert!(fetch_signature(&mut cluster, 2).is_some());
-    cluster.run_for(100_000).unwrap();
-    // Operators 0 and 1 ignore requests for that block, as if they had pruned it.
-    cluster.set_filter(move |envelope| match envelope.message {
-        Message::Signing(Requests(requests))
-            if envelope.to.0 < 2
-                && requests
-                    .iter()
-                    .any(|request| request.subject == Subject::Height(height)) =>
-        {
-            Delivery::Drop
-        }
-        _ => Delivery::Deliver,
-    });
+    let (mut cluster, holder) = (Cluster::open(&scenario)?, OperatorId(3));
+    enable_pruning(&mut cluster, build_set(0..3))?;
+    let history = History::read(&get_log(&cluster, holder));
+    cluster.run_for(3_000)?;
+    let last_height = get_log(&cluster, holder).get_last_height();
+    cluster.stop_operator(holder);
+    run_until_pruned(&mut cluster, build_set(0..3), Height(last_height.0 + 30))?;
+    let newcomers = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &[holder].into());
+    cluster.run_until(4_000_000, |cluster| cluster.has_switched(OperatorId(0)))?;
+    cluster.start_operator(holder)?;
+    run_until_handover_ends(&mut cluster, holder)?;
+    history.check_logs(&cluster, &newcomers);
+    Ok(())
+}
+
+#[test]
+fn keep_block_signature_whose_holders_are_removed() -> Result<(), Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 30_000;
+    let (mut cluster, holders) = (Cluster::open(&scenario)?, build_set(2..4));
+    cluster.run_for(40_000)?;
+    let history = History::read(&get_log(&cluster, OperatorId(2)));
+    let heights = (history.blocks.iter()).map(|(execution, _)| execution.digest.record.height);
+    let frontend = cluster.get_frontend(OperatorId(2)).unwrap();
+    let signatures = Vec::from_iter(
+        heights.filter_map(|height| Some((height, frontend.get_block_signature(height)?))),
+    );
+    // They need more than one message.
+    assert!(signatures.len() > 64, "{} signatures", signatures.len());
+    enable_pruning(&mut cluster, build_set(0..2))?;
+    run_until_pruned(
+        &mut cluster,
+        build_set(0..2),
+        Height(history.blocks.len() as u64),
+    )?;
     let newcomers = OperatorSet::from([(); 2].map(|()| cluster.create_newcomer()));
     cluster.propose_membership(&newcomers, &holders);
-    for holder in holders {
-        let expected = Some(Restriction::NotMember);
-        cluster
-            .run_until(90_000, |cluster| {
-                get_signing_error(cluster, holder) == expected
-            })
-            .unwrap();
+    for &holder in &holders {
+        run_until_handover_ends(&mut cluster, holder)?;
+        cluster.stop_operator(holder);
     }
-    cluster.run_until_checkpoint(&newcomers, 10_000).unwrap();
-    assert!(
-        fetch_signature(&mut cluster, 4).is_some(),
-        "known issue: a handover omits block signatures"
-    );
+    let frontend = cluster.get_frontend(OperatorId(4)).unwrap();
+    for (height, expected) in signatures {
+        cluster.deliver_input(4, vidalia_replica::Input::RequestBlockSignature(height))?;
+        cluster.run_for(1_000)?;
+        assert_eq!(
+            frontend.get_block_signature(height),
+            Some(expected),
+            "height {height}"
+        );
+    }
+    Ok(())
 }
 
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.

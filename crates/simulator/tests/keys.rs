@@ -237,3 +237,18 @@ fn correct_each_extreme_parameter_with_exactly_a_quorum() -> Result<(), Violatio
     }
     Ok(())
 }
+
+#[test]
+fn prune_history_after_the_snapshot_interval_is_shortened() -> Result<(), Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.should_prune_history = true;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 1_000
+    })?;
+    change_parameter(&mut cluster, "snapshot_interval_periods=3")?;
+    cluster.run_for(200_000)?;
+    let log = cluster.get_frontend(OperatorId(0)).unwrap().get_log();
+    let heights = log.get_history_range();
+    assert!(heights.start.0 > heights.end.0 / 2, "heights {heights:?}");
+    Ok(())
+}

@@ -12,6 +12,7 @@
 mod access_monitor;
 mod archive;
 mod atomic_file;
+mod block_signatures;
 mod cache;
 mod disk;
 mod error;
@@ -25,6 +26,7 @@ mod terms;
 pub use access_monitor::AccessMonitor;
 pub use archive::ArchiveStore;
 pub use atomic_file::*;
+pub use block_signatures::*;
 pub use disk::*;
 pub use error::*;
 pub use file_system::*;

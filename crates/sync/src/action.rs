@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use vidalia_ledger::{ChunkId, LedgerResult, Manifest, SnapshotAssembler};
 use vidalia_storage::TermsChunk;
-use vidalia_types::{Job, OperatorId, OperatorIdentity, Recipient};
+use vidalia_types::{Height, Job, OperatorId, OperatorIdentity, Recipient};
 
 use crate::{Item, Message, backfill::BackfillEvent, scrub_cursor::ScrubCursor};
 
@@ -67,7 +67,7 @@ pub(crate) enum Event {
     SnapshotStored,
     Backfill(BackfillEvent),
     Scrubbed(ScrubCursor),
-    HandoverItemSelected(Option<Item>),
+    HandoverItemSelected(Option<Message>, HandoverCursor),
 }
 
 /// The result of a job of a `TermsTransfer`.
@@ -96,4 +96,15 @@ pub(crate) enum TermsEvent {
     },
     /// These full segments of the manifest have no sealed file.
     Listed(Vec<u64>),
+}
+
+/// What a handover has yet to confirm, beside the records below the bound of its item.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HandoverCursor {
+    /// The lowest height of the confirmed blocks whose signatures are being sent.
+    pub(crate) signatures_start: Height,
+    /// The end of the highest blocks with results that were passed without a confirmation.
+    pub(crate) deferred_end: Option<Height>,
+    /// Set after the periods, when the deferred blocks are due.
+    pub(crate) is_last_pass: bool,
 }

@@ -17,7 +17,7 @@ use std::{
 use vidalia_crypto::SignatureScheme;
 use vidalia_ledger::{
     ChunkId, LedgerContext, LedgerResult, Manifest, Section, SnapshotAssembler, decode_governance,
-    verify_chunk,
+    read_served_manifests, verify_chunk,
 };
 use vidalia_storage::StagedTerms;
 use vidalia_types::{
@@ -25,7 +25,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    Action, Completion, Item, Message, Offer, SyncPhase, SyncProgress,
+    Action, Completion, Item, Message, Offer, SignedState, SyncPhase, SyncProgress,
     action::Event,
     discovery::{MAX_PEERS, PeerDiscovery},
     offers::OfferTable,
@@ -78,6 +78,8 @@ pub struct SyncClient {
     /// Whether operators were reported that the committee of the target does not know.
     has_new_peers: bool,
     staged_terms: Option<Arc<StagedTerms>>,
+    /// The last signed state of the ledger beside which the client runs.
+    replaced_state: Option<SignedState>,
     /// The snapshot being fetched.
     target: Option<Offer>,
     /// The peers that have denied a chunk of `target`, if it was agreed when its chunks were first
@@ -120,6 +122,7 @@ impl SyncClient {
             discovery: PeerDiscovery::new(&founders),
             has_new_peers: false,
             staged_terms: None,
+            replaced_state: None,
             context,
             operator,
             worker: Worker::new(Queue::Transfer, operator, seed),
@@ -159,6 +162,11 @@ impl SyncClient {
         target.map(|target| target.summary.height)
     }
 
+    /// Has `install_snapshot` keep `state`, which proves the blocks of the log to other operators.
+    pub fn set_replaced_state(&mut self, state: SignedState) {
+        self.replaced_state = Some(state);
+    }
+
     /// Replaces the local state with the staged snapshot. No ledger may be running.
     ///
     /// # Panics
@@ -173,7 +181,9 @@ impl SyncClient {
     fn publish_snapshot(&mut self, assembler: Arc<SnapshotAssembler>) {
         let staged = self.staged_terms.take().zip(self.target);
         self.step = Step::Publication;
+        let (context, replaced_state) = (self.context.clone(), self.replaced_state);
         self.worker.run_job("finish_snapshot", move || {
+            store_replaced_state(&context, replaced_state)?;
             if let Some((staged_terms, target)) = staged {
                 staged_terms.install_segments(target.summary.terms.size)?;
             }
@@ -607,6 +617,20 @@ impl SyncClient {
             "state sync"
         );
     }
+}
+
+/// Stores `state`, or else that of the newest snapshot, because no peer may have the next block.
+fn store_replaced_state(context: &LedgerContext, state: Option<SignedState>) -> LedgerResult<()> {
+    let snapshot_states = (read_served_manifests(context)?.into_iter()).filter_map(|manifest| {
+        Some(SignedState {
+            checkpoint: manifest.checkpoint?,
+            summary: manifest.summary,
+        })
+    });
+    let highest = snapshot_states
+        .chain(state)
+        .max_by_key(|state| state.summary.height);
+    Ok(highest.map_or(Ok(()), |state| state.write_file(&*context.bulk))?)
 }
 
 /// Returns the manifest in `bytes`, if it is that of `offer`.

@@ -3,20 +3,25 @@
 //! A switch cannot wait for a holder without a deadline, because that holder may be faulty. The
 //! holder itself needs none: it offers its history until `f + 1` members retain each part of it.
 
-use vidalia_storage::{LogReader, StorageResult};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
+
+use vidalia_storage::{FileSystem, LogReader, SignatureSlot, StorageResult};
 use vidalia_types::{Exclusions, Height, OperatorId, Period};
 
 use crate::{
-    Item, Message,
-    action::Event,
-    backfill::{Context, Survey, decode_list},
+    Item, Message, SignedState,
+    action::{Event, HandoverCursor},
+    backfill::{Context, Survey, decode_list, may_be_lost},
+    signature_transfer::MAX_SLOT_COUNT,
 };
 
+/// Most blocks between a `SignedState` and the next gap that are left until the end.
+const MAX_DEFERRED_BLOCKS: u64 = 4_096;
 /// Time after which a survey without enough claims is repeated, and the history is offered.
 const SURVEY_TIMEOUT_MS: u64 = 1_000;
 
-/// Each item is `Item::RetainedHeights` or `Item::RetainedPeriods`. The members retain everything
-/// from its bound on, and the heights are confirmed before the periods.
+/// The members retain everything from the bound of the item on. The block signatures of each range
+/// of heights follow its confirmation, and the periods follow all heights.
 #[derive(Default)]
 pub(crate) enum HistoryHandover {
     #[default]
@@ -25,7 +30,8 @@ pub(crate) enum HistoryHandover {
     Selecting,
     Surveying {
         item: Item,
-        survey: Survey<u64>,
+        cursor: HandoverCursor,
+        survey: Box<Survey<u64>>,
         deadline_ms: u64,
     },
     Finished,
@@ -64,64 +70,141 @@ fn find_periods_end(
 #[derive(Clone)]
 pub(crate) struct OwnHistory {
     pub(crate) log: LogReader,
+    pub(crate) bulk: Arc<dyn FileSystem>,
     pub(crate) exclusions: Exclusions,
     /// The period after that of the last block.
     pub(crate) periods_end: Period,
 }
 
 impl OwnHistory {
-    /// Returns the item for the highest record that the bound of `confirmed` does not cover.
-    fn select_item(&self, confirmed: Item) -> StorageResult<Option<Item>> {
-        let periods_end = match confirmed {
-            Item::RetainedHeights(end) => match find_heights_end(&self.log, end)? {
-                Height(0 | 1) => self.periods_end,
-                end => return Ok(Some(Item::RetainedHeights(end))),
+    /// Returns the request for the highest record that the bound of `confirmed` does not cover.
+    fn select_request(
+        &self,
+        confirmed: Item,
+        cursor: &mut HandoverCursor,
+    ) -> StorageResult<Option<Message>> {
+        let next = match confirmed {
+            Item::RetainedSignatures(end) => {
+                let heights = cursor.signatures_start..end;
+                let slots = SignatureSlot::read_highest(&*self.bulk, heights, MAX_SLOT_COUNT)?;
+                if !slots.is_empty() {
+                    return Ok(Some(Message::StoreSignatures { end, slots }));
+                }
+                Item::RetainedHeights(cursor.signatures_start)
+            }
+            Item::RetainedHeights(bound) => match find_heights_end(&self.log, bound)? {
+                Height(0 | 1) => Item::RetainedPeriods(self.periods_end),
+                mut end => {
+                    if end < bound || end > self.log.get_last_height() {
+                        end = self.defer_unproved_blocks(end, cursor)?;
+                    }
+                    return Ok(Some(Message::Request(Item::RetainedHeights(end))));
+                }
             },
-            Item::RetainedPeriods(end) => end,
+            Item::RetainedPeriods(end) => {
+                if let Some(end) = find_periods_end(&self.log, &self.exclusions, end)? {
+                    return Ok(Some(Message::Request(Item::RetainedPeriods(end))));
+                }
+                let Some(end) = cursor.deferred_end.take() else {
+                    return Ok(None);
+                };
+                cursor.is_last_pass = true;
+                Item::RetainedHeights(end)
+            }
             _ => unreachable!("a handover does not request {confirmed:?}"),
         };
-        Ok(find_periods_end(&self.log, &self.exclusions, periods_end)?.map(Item::RetainedPeriods))
+        self.select_request(next, cursor)
+    }
+
+    /// Lowers `end`, whose block the log lacks, to the height after a `SignedState`. Members that
+    /// lack that block too cannot verify the ones in between, which matter only if they have results.
+    fn defer_unproved_blocks(
+        &self,
+        end: Height,
+        cursor: &mut HandoverCursor,
+    ) -> StorageResult<Height> {
+        let heights = Height(end.0.saturating_sub(MAX_DEFERRED_BLOCKS))..end;
+        let state = SignedState::find_highest(&*self.bulk, &self.log, heights)?
+            .filter(|state| !may_be_lost(&self.exclusions, state.checkpoint.period));
+        let start = state.map_or(end, |state| state.summary.height.get_next());
+        if self.may_have_results(start..end) {
+            if cursor.is_last_pass {
+                return Ok(end);
+            }
+            cursor.deferred_end.get_or_insert(end);
+        }
+        Ok(start)
+    }
+
+    fn may_have_results(&self, heights: Range<Height>) -> bool {
+        !(heights.start.0..heights.end.0).all(|height| {
+            matches!(self.log.read_block(Height(height)), Ok(Some((block, _))) if block.batches.is_empty())
+        })
     }
 }
 
 impl HistoryHandover {
     pub(crate) fn advance_step(&mut self, context: &mut Context, history: OwnHistory) {
-        let confirmed = match self {
+        let (confirmed, mut cursor) = match self {
             Self::Selecting | Self::Finished => return,
-            Self::NotStarted => Item::RetainedHeights(history.log.get_last_height().get_next()),
+            Self::NotStarted => (
+                Item::RetainedHeights(history.log.get_last_height().get_next()),
+                HandoverCursor::default(),
+            ),
             Self::Surveying {
                 item,
+                cursor,
                 survey,
                 deadline_ms,
             } => {
                 let start = (survey.responses)
-                    .find_honest_bound(|starts| starts.first().copied().map(std::cmp::Reverse));
-                let start = start.map_or(u64::MAX, |start| start.0);
-                let claimed = match item {
-                    Item::RetainedHeights(_) => Item::RetainedHeights(Height(start)),
-                    _ => Item::RetainedPeriods(Period(start)),
-                };
-                if claimed >= *item {
-                    if context.now_ms < *deadline_ms {
-                        return survey.send_due_requests(context);
+                    .find_honest_bound(|starts| starts.first().copied().map(Reverse));
+                let confirmed = match (*item, start.map_or(u64::MAX, |start| start.0)) {
+                    (Item::RetainedHeights(end), start) if start < end.0 => {
+                        cursor.signatures_start = Height(start);
+                        Item::RetainedSignatures(end)
                     }
-                    context.worker.broadcast_message(&Message::OfferHistory);
-                }
-                claimed.min(*item)
+                    (Item::RetainedSignatures(end), start) if start < end.0 => {
+                        Item::RetainedSignatures(Height(start))
+                    }
+                    (Item::RetainedPeriods(end), start) if start < end.0 => {
+                        Item::RetainedPeriods(Period(start))
+                    }
+                    _ if context.now_ms < *deadline_ms => return survey.send_due_requests(context),
+                    _ => {
+                        context.worker.broadcast_message(&Message::OfferHistory);
+                        *item
+                    }
+                };
+                (confirmed, *cursor)
             }
         };
         *self = Self::Selecting;
         context.worker.run_job("select_handover_item", move || {
-            Ok(Event::HandoverItemSelected(history.select_item(confirmed)?))
+            let request = history.select_request(confirmed, &mut cursor)?;
+            Ok(Event::HandoverItemSelected(request, cursor))
         });
     }
 
-    /// Handles the result of the job, which is `None` if no record is left.
-    pub(crate) fn start_survey(&mut self, context: &Context, item: Option<Item>) {
-        *self = item.map_or(Self::Finished, |item| Self::Surveying {
-            item,
-            survey: Survey::new(context, item),
-            deadline_ms: context.now_ms + SURVEY_TIMEOUT_MS,
+    /// Handles the result of the job, whose `request` is `None` if no record is left.
+    pub(crate) fn start_survey(
+        &mut self,
+        context: &Context,
+        request: Option<Message>,
+        cursor: HandoverCursor,
+    ) {
+        *self = request.map_or(Self::Finished, |request| {
+            let item = match request {
+                Message::Request(item) => item,
+                Message::StoreSignatures { end, .. } => Item::RetainedSignatures(end),
+                _ => unreachable!("a handover does not send {request:?}"),
+            };
+            Self::Surveying {
+                item,
+                cursor,
+                survey: Box::new(Survey::from_request(context, item, request)),
+                deadline_ms: context.now_ms + SURVEY_TIMEOUT_MS,
+            }
         });
     }
 

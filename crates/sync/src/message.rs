@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ledger::ChunkId;
+use vidalia_storage::SignatureSlot;
 use vidalia_types::{
     Checkpoint, Height, OperatorId, OperatorIdentity, Period, StateRoot, StateSummary,
 };
@@ -46,6 +47,10 @@ pub enum Item {
     RetainedHeights(Height),
     /// A period from which the peer stores all checkpoints before this period, and prunes none.
     RetainedPeriods(Period),
+    /// The lowest height of the `Message::StoreSignatures` with this end, once that is stored.
+    RetainedSignatures(Height),
+    /// The peer's highest `SignedState` below this height.
+    SignedState(Height),
 }
 
 /// A state sync message. Servers keep no session, so any message may be lost or repeated.
@@ -67,6 +72,11 @@ pub enum Message {
     OfferHistory,
     /// The sender's next page of history ends with the block that reaches this number of bytes.
     LimitNextPage(u32),
+    /// The highest block signatures of a removed operator below `end`, by descending height.
+    StoreSignatures {
+        end: Height,
+        slots: Vec<SignatureSlot>,
+    },
 }
 
 impl Message {
@@ -84,9 +94,18 @@ impl Message {
     pub fn needs_peer_version_3(&self) -> bool {
         match self {
             Self::Request(item) | Self::Response { item, .. } => {
-                matches!(item, Item::RetainedHeights(_) | Item::RetainedPeriods(_))
+                matches!(
+                    item,
+                    Item::RetainedHeights(_)
+                        | Item::RetainedPeriods(_)
+                        | Item::RetainedSignatures(_)
+                        | Item::SignedState(_)
+                )
             }
-            _ => matches!(self, Self::OfferHistory | Self::LimitNextPage(_)),
+            _ => matches!(
+                self,
+                Self::OfferHistory | Self::LimitNextPage(_) | Self::StoreSignatures { .. }
+            ),
         }
     }
 
@@ -94,7 +113,11 @@ impl Message {
     pub fn is_request(&self) -> bool {
         matches!(
             self,
-            Self::ListOffers | Self::Request(_) | Self::ListPeers(_) | Self::LimitNextPage(_)
+            Self::ListOffers
+                | Self::Request(_)
+                | Self::ListPeers(_)
+                | Self::LimitNextPage(_)
+                | Self::StoreSignatures { .. }
         )
     }
 }

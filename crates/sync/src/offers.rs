@@ -15,8 +15,9 @@ use vidalia_crypto::{SignatureScheme, VerifyingKey};
 use vidalia_ledger::{LedgerError, LedgerResult, compute_genesis_summary};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
-    BlsPublicKey, CHECKPOINT_DST, Checkpoint, Committee, Epoch, Genesis, Height, OperatorId,
-    RegistryId, StateSummary, build_checkpoint_message, get_fault_limit,
+    ACKNOWLEDGMENT_DST, BlockDigest, BlsPublicKey, BlsSignature, CHECKPOINT_DST, Checkpoint,
+    Committee, Epoch, Genesis, Height, OperatorId, RegistryId, StateSummary,
+    build_checkpoint_message, get_fault_limit,
 };
 
 use crate::Offer;
@@ -38,6 +39,19 @@ impl CheckpointVerifier {
     pub(crate) fn new(scheme: Arc<dyn SignatureScheme>, group_key: &BlsPublicKey) -> Option<Self> {
         let key = VerifyingKey::parse(group_key).ok()?;
         Some(Self { scheme, key })
+    }
+
+    pub(crate) fn verify_block_signature(
+        &self,
+        digest: &BlockDigest,
+        signature: &BlsSignature,
+    ) -> bool {
+        (self.scheme).verify(
+            &[&self.key],
+            ACKNOWLEDGMENT_DST,
+            &digest.build_message(),
+            signature,
+        )
     }
 
     pub(crate) fn verify_checkpoint(&self, checkpoint: &Checkpoint) -> bool {

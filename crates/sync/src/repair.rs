@@ -97,7 +97,7 @@ impl RepairClient {
         let (snapshot_height, snapshot_ms) = snapshot_digest.map_or((Height(0), 0), |digest| {
             (digest.record.height, digest.record.timestamp_ms)
         });
-        let mut blocks = BlockBackfill::new(log.clone(), is_pruning);
+        let mut blocks = BlockBackfill::new(log.clone(), context.bulk.clone(), is_pruning);
         blocks.expected_blocks.extend(snapshot_digest.map(|digest| {
             let expected = ExpectedBlock::Hash(digest.registry_id, digest.record.block_hash);
             (snapshot_height, expected)
@@ -136,6 +136,7 @@ impl RepairClient {
             }
         }
         self.checkpoints.exclusions = governance.get_exclusions().clone();
+        self.blocks.exclusions = governance.get_exclusions().clone();
         let group_key = governance.get_group_key();
         let verifier = group_key.and_then(|key| CheckpointVerifier::new(self.scheme.clone(), &key));
         self.sources = verifier.map(|verifier| Sources {
@@ -201,7 +202,7 @@ impl RepairClient {
     }
 
     /// Returns whether this operator prunes, or `poll_handover` has found that `f + 1` members
-    /// retain each of its blocks and checkpoints.
+    /// retain each of its blocks, block signatures and checkpoints.
     pub fn is_handover_finished(&self) -> bool {
         self.is_pruning || matches!(self.handover, HistoryHandover::Finished)
     }
@@ -213,6 +214,7 @@ impl RepairClient {
         {
             let history = OwnHistory {
                 log: self.log.clone(),
+                bulk: self.context.bulk.clone(),
                 exclusions: self.checkpoints.exclusions.clone(),
                 periods_end: self.checkpoints.max_end,
             };
@@ -260,12 +262,16 @@ impl RepairClient {
             Item::History { .. } if is_needed => {
                 self.blocks.handle_page(context, from, item, bytes)
             }
+            Item::History { .. } if bytes.is_empty() && sources.former_source == Some(from) => {
+                self.blocks.withdraw_claim(from, item)
+            }
+            Item::SignedState(_) => self.blocks.handle_signed_state(from, item, &bytes),
             Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
             Item::HistoryStart(_) => {
                 self.blocks.handle_claim(now_ms, from, item, &bytes);
                 self.checkpoints.handle_claim(from, item, &bytes)
             }
-            Item::RetainedHeights(_) | Item::RetainedPeriods(_) => {
+            Item::RetainedHeights(_) | Item::RetainedPeriods(_) | Item::RetainedSignatures(_) => {
                 self.handover.handle_claim(from, item, &bytes)
             }
             Item::Checkpoints { .. } => {
@@ -298,8 +304,8 @@ impl RepairClient {
             (Event::Backfill(BackfillEvent::Checkpoints(event)), _, Some(sources)) => {
                 (self.checkpoints).handle_event(&mut sources.build_context(now, worker), event)
             }
-            (Event::HandoverItemSelected(item), _, Some(sources)) => {
-                (self.handover).start_survey(&sources.build_context(now, worker), item)
+            (Event::HandoverItemSelected(request, cursor), _, Some(sources)) => {
+                (self.handover).start_survey(&sources.build_context(now, worker), request, cursor)
             }
             _ => unreachable!("each job ends in the step that started it"),
         }

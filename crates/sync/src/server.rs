@@ -3,25 +3,29 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
+use vidalia_crypto::SignatureScheme;
 use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, TERMS_PER_CHUNK};
 use vidalia_storage::{
-    LogReader, SEGMENT_TERMS, StorageResult, TermsChunk, TermsReader, ignore_corruption,
-    salvage_terms_segment,
+    LogReader, SEGMENT_TERMS, SignatureSlot, StorageResult, TermsChunk, TermsReader,
+    ignore_corruption, salvage_terms_segment,
 };
-use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue, encode};
+use vidalia_types::{BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Queue, encode};
 
 use crate::{
-    Item, Message, Offer,
+    Item, Message, Offer, SignedState,
     backfill::{
         read_checkpoints, read_execution_hashes, read_history_start, read_page,
         read_retained_heights, read_retained_periods,
     },
-    offers::MAX_OFFERS,
+    offers::{CheckpointVerifier, MAX_OFFERS},
     served_snapshots::ServedSnapshots,
+    signature_transfer::store_signatures,
 };
 
 /// Time without a request of a snapshot download after which snapshot files are closed.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
+/// What a listing of the bulk directory counts toward a client's rate.
+const CHARGED_BYTES_PER_LISTING: usize = 256 << 10;
 
 /// Serves the local snapshots, terms and history to authenticated peers.
 #[derive(Clone)]
@@ -32,6 +36,7 @@ pub struct SyncServer {
     log: Option<LogReader>,
     /// Whether `prune_history` is set, so that no handover can rely on `log`.
     pub is_pruning: bool,
+    verifier: Option<CheckpointVerifier>,
     peers: Arc<[OperatorIdentity]>,
     snapshots: Arc<Mutex<ServedSnapshots>>,
     /// The time and the client of the last `build_job`.
@@ -50,6 +55,7 @@ impl SyncServer {
             terms: None,
             log: None,
             is_pruning: false,
+            verifier: None,
             peers: Arc::default(),
             snapshots: Arc::default(),
             request_ms: 0,
@@ -73,6 +79,13 @@ impl SyncServer {
     /// Reports `peers` as the current and incoming operators.
     pub fn set_peers(&mut self, peers: &[OperatorIdentity]) {
         self.peers = peers.into();
+    }
+
+    /// Checks the signatures of a `Message::StoreSignatures` under `group_key`, which never changes.
+    pub fn set_group_key(&mut self, scheme: Arc<dyn SignatureScheme>, group_key: &BlsPublicKey) {
+        if self.verifier.is_none() {
+            self.verifier = CheckpointVerifier::new(scheme, group_key);
+        }
     }
 
     /// Serves the history in `log`.
@@ -114,6 +127,7 @@ impl SyncServer {
                 Some(item)
             }
             Message::Request(item) => Some(item),
+            Message::StoreSignatures { end, slots } => return self.build_signature_job(end, slots),
             Message::ListPeers(known) => {
                 let peers = self.peers.clone();
                 return Job::new(Queue::Transfer, "serve_sync", move || {
@@ -131,6 +145,30 @@ impl SyncServer {
             let reply = server.build_reply(item, &mut hashed_bytes);
             let read_bytes = hashed_bytes + reply.as_ref().map_or(0, Message::get_item_bytes);
             (reply, read_bytes)
+        })
+    }
+
+    fn build_signature_job(
+        &self,
+        end: Height,
+        slots: Vec<SignatureSlot>,
+    ) -> Job<(Option<Message>, usize)> {
+        let server = self.clone();
+        Job::new(Queue::Transfer, "serve_sync", move || {
+            let mut charged_bytes = 0;
+            let result = server.read_log(|log| match &server.verifier {
+                Some(verifier) if !server.is_pruning => store_signatures(
+                    (&*server.context.bulk, log),
+                    verifier,
+                    &slots,
+                    &mut charged_bytes,
+                ),
+                _ => Ok(None),
+            });
+            let result =
+                result.inspect_err(|error| tracing::warn!(%error, "cannot store block signatures"));
+            let (item, bytes) = (Item::RetainedSignatures(end), result.unwrap_or_default());
+            (Some(Message::Response { item, bytes }), charged_bytes)
         })
     }
 
@@ -190,6 +228,12 @@ impl SyncServer {
             Item::RetainedPeriods(end) => {
                 self.read_log(|log| read_retained_periods(log, end, hashed_bytes))
             }
+            Item::RetainedSignatures(_) => Ok(None),
+            Item::SignedState(end) => self.read_log(|log| {
+                *hashed_bytes += CHARGED_BYTES_PER_LISTING;
+                let state = SignedState::find_highest(&*self.context.bulk, log, Height(1)..end)?;
+                Ok(state.map(|state| encode(&vec![state])))
+            }),
             Item::Checkpoints { start, end } => {
                 self.read_log(|log| read_checkpoints(log, start..end))
             }

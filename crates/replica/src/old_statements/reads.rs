@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use vidalia_checkpoint::{Statement, StoredStatement, Subject};
-use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
+use vidalia_storage::{
+    FileSystem, LogReader, StorageError, StorageResult, ignore_corruption, read_block_signature,
+};
 use vidalia_types::{Exclusions, Height, Period};
-
-use crate::block_signatures::read_block_signature;
 
 /// Returns the statement about `subject`, or `None` if the log lacks it. A period has a statement
 /// only if it has a checkpoint or a block. The signature of a block comes from `bulk`.

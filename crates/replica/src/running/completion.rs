@@ -3,13 +3,10 @@
 use vidalia_checkpoint::{StoredStatement, Subject};
 use vidalia_consensus::VerifiedBatches;
 use vidalia_ledger::{LedgerResult, SnapshotWriter};
-use vidalia_storage::StorageResult;
+use vidalia_storage::{SignedDigest, StorageResult};
 use vidalia_sync::catch_up::FetchedBatches;
 
-use crate::{
-    block_signatures::SignedDigest, executor::Execution, old_statements::BacklogPage,
-    signed_block::SlotWriteResult,
-};
+use crate::{executor::Execution, old_statements::BacklogPage, signed_block::SlotWriteResult};
 
 pub(crate) struct LoadedStatements {
     pub start_ms: u64,

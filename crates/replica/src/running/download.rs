@@ -3,7 +3,7 @@
 //! A snapshot needs a checkpoint, and a checkpoint may need this operator's share. An operator that
 //! stopped executing to wait for a snapshot could therefore stop checkpoints for ever.
 
-use vidalia_sync::{Action, BlockHolders, Item, Message as SyncMessage};
+use vidalia_sync::{Action, BlockHolders, Item, Message as SyncMessage, SignedState};
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::Download};
@@ -27,6 +27,14 @@ impl Running {
             self.download
                 .take_if(|download| download.running_job_count == 0);
         } else if staged_height.is_some() {
+            if let Some(checkpoint) = host.frontend.get_latest_checkpoint()
+                && let Ok(summary) = self.reader.find_summary(&checkpoint)
+            {
+                download.client.set_replaced_state(SignedState {
+                    checkpoint,
+                    summary,
+                });
+            }
             self.start_rebuild(host, Rebuild::Outdated);
         } else {
             let actions = download.client.poll_actions(now);

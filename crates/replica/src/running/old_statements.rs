@@ -1,19 +1,14 @@
 //! Runs the reads with which the signer reaches periods and blocks of any age.
 
 use vidalia_checkpoint::{GroupSignature, Statement, StoredStatement, Subject};
-use vidalia_storage::StorageResult;
+use vidalia_storage::{SignedDigest, StorageResult, read_block_signature};
 use vidalia_types::{Job, Now, Queue};
 
 use super::{
     Running,
     completion::{LoadedStatements, RunningCompletion},
 };
-use crate::{
-    Action, Capability, Restriction,
-    block_signatures::{SignedDigest, read_block_signature},
-    host::Host,
-    old_statements::read_statement,
-};
+use crate::{Action, Capability, Restriction, host::Host, old_statements::read_statement};
 
 /// With `MIN_LOAD_PAUSE_MS`, at most 80 old statements a second are read and signed.
 const MAX_STATEMENTS_PER_JOB: usize = 8;

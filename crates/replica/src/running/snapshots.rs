@@ -3,11 +3,11 @@
 
 use rand::RngExt;
 use vidalia_ledger::{LedgerError, LedgerResult, SnapshotWriter};
-use vidalia_storage::StagedTerms;
+use vidalia_storage::{StagedTerms, prune_block_signatures};
 use vidalia_types::{Job, Now, Queue, limits::PERIOD_MS};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::PacedSnapshot};
-use crate::{FatalError, block_signatures::prune_block_signatures, host::Host};
+use crate::{FatalError, host::Host};
 
 /// A snapshot takes a third of the snapshot interval, and at most this long. A longer time adds to
 /// the replay after a restart, and shortens the time for which peers can fetch the snapshot.

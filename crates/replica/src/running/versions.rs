@@ -14,6 +14,7 @@ impl Running {
         let parameters = self.governance.get_rules().parameters;
         if host.local.parameters != parameters {
             Arc::make_mut(&mut host.local).parameters = parameters;
+            host.update_segment_length();
         }
     }
 

@@ -65,7 +65,8 @@ impl Cluster<'_> {
             bulk: machine.disks.get_bulk(),
             secrets: Arc::new(machine.disks.secrets.clone()),
             settings: Settings {
-                should_prune_history: self.scenario.should_prune_history,
+                should_prune_history: self.scenario.should_prune_history
+                    || machine.settings.should_prune_history,
                 limits: self.scenario.limits,
                 ..machine.settings.clone()
             },

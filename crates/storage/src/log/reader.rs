@@ -75,6 +75,25 @@ impl LogReader {
         .any(|(_, group)| group.listed.has_any_key(table, &keys))
     }
 
+    /// Reads the lowest archived block of `heights` from the archive itself, not from a cache.
+    pub fn probe_archive(&self, heights: Range<Height>) -> StorageResult<()> {
+        let catalog = self.shared.catalog.read();
+        let lowest = (catalog.manifests.range(..ManifestId::Shard(0)))
+            .flat_map(|(_, group)| &group.intact.commits)
+            .filter_map(|keys| {
+                (keys.start.max(heights.start.0)..keys.end.min(heights.end.0)).next()
+            })
+            .min();
+        drop(catalog);
+        let Some(key) = lowest else {
+            return Ok(());
+        };
+        for copy in self.shared.find_copies(Table::Commits, &(key..key + 1))? {
+            self.shared.open_segments.remove(copy);
+        }
+        self.read_block(Height(key)).map(drop)
+    }
+
     /// Returns a handle for slow maintenance, which runs beside appends.
     pub fn get_maintenance(&self) -> LogMaintenance {
         LogMaintenance {

@@ -3,27 +3,26 @@
 //! Gaps take turns. Each turn asks all members how far down their history reaches, fetches pages
 //! from those that have the next block, and ends with a write of those pages.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use vidalia_peers::Verdict;
-use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
-use vidalia_types::{Block, Hash, Height, OperatorId};
+use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_types::{Block, Exclusions, Hash, Height, OperatorId};
 
 use super::{
     ancestry::{ExpectedBlocks, Mismatch, compare_blocks},
     blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
+    gap::{Gap, update_gaps},
     pacing::{PagePacer, PageTransfer},
     page::{Anchor, Page, verify_page},
-    requirement::{Requirement, is_claim},
+    requirement::is_claim,
     selection::{Selection, find_due_gap},
     source::decode_list,
+    state_survey::StateSurvey,
     survey::{Context, Survey},
 };
-use crate::{Item, action::Event};
+use crate::{Item, SignedState, action::Event};
 
 /// Interval at which the log is checked for gaps.
 const CHECK_INTERVAL_MS: u64 = 2_000;
@@ -38,6 +37,8 @@ const TURN_BYTES: usize = 32 << 20;
 const TURN_MS: u64 = 10_000;
 /// Time for which a confirmation waits for the members beyond a quorum.
 const SURVEY_WAIT_MS: u64 = 5_000;
+/// Each signed state splits a gap. This bounds the gaps whose turns a faulty holder can prolong.
+const MAX_SPLIT_GAP_COUNT: usize = 4;
 
 enum Step {
     /// The next step is due at this time.
@@ -53,36 +54,10 @@ enum Step {
         provider: OperatorId,
         item: Item,
         page: Box<Page>,
-        survey: Survey<Hash>,
+        survey: Box<Survey<Hash>>,
     },
-}
-
-struct Gap {
-    requirement: Requirement,
-    /// The earliest time of the next turn, or 0 before the first.
-    next_turn_ms: u64,
-    /// The members whose last answer lacks the block before `requirement.stored_end`.
-    deniers: BTreeSet<OperatorId>,
-    /// Whether a former operator has sent a page since the last turn without any page.
-    has_former_provider: bool,
-}
-
-impl Gap {
-    fn is_denied_by_all(&self, context: &Context) -> bool {
-        !self.has_former_provider
-            && (context.committee.members.iter()).all(|member| self.deniers.contains(&member.id))
-    }
-
-    /// Takes the claims in `holders`, which were asked for the block before `end`.
-    fn record_denials(&mut self, holders: &Survey<Height>, end: Height) {
-        for (member, starts) in holders.responses.iterate_values() {
-            if is_claim(starts, end) {
-                self.deniers.remove(&member);
-            } else {
-                self.deniers.insert(member);
-            }
-        }
-    }
+    /// Nobody has sent the highest block of a gap.
+    SurveyingStates(Box<StateSurvey>),
 }
 
 /// The work on the gap from `start` to before `anchor`. See `Selection`.
@@ -108,6 +83,10 @@ impl Turn {
 
 pub(crate) struct BlockBackfill {
     log: LogReader,
+    bulk: Arc<dyn FileSystem>,
+    pub(crate) exclusions: Exclusions,
+    /// The state that proves the pages of this turn. It is stored with them.
+    signed_state: Option<SignedState>,
     /// Whether the gap below the oldest stored block is intended.
     is_pruning: bool,
     /// Until when that gap is fetched nevertheless. It never makes the history incomplete.
@@ -134,9 +113,12 @@ pub(crate) struct BlockBackfill {
 }
 
 impl BlockBackfill {
-    pub(crate) fn new(log: LogReader, is_pruning: bool) -> Self {
+    pub(crate) fn new(log: LogReader, bulk: Arc<dyn FileSystem>, is_pruning: bool) -> Self {
         Self {
             log,
+            bulk,
+            exclusions: Exclusions::default(),
+            signed_state: None,
             is_pruning,
             pruned_request_end_ms: 0,
             step: Step::Paused(0),
@@ -217,11 +199,12 @@ impl BlockBackfill {
                     || context.now_ms >= requested_ms + context.get_holder_timeout_ms()
                 {
                     context.worker.fetcher.remove_item(&item);
-                    self.step = Step::Paused(context.now_ms);
+                    self.step = self.select_step_after_missing_page(context);
                     self.end_turn(context);
                 }
             }
             Step::Confirming { .. } => self.advance_confirmation(context),
+            Step::SurveyingStates(..) => self.advance_state_survey(context),
             Step::Paused(_) | Step::Working => {}
         }
         let first_start = Height(if self.is_pruning { 2 } else { 1 });
@@ -231,6 +214,46 @@ impl BlockBackfill {
         });
         self.is_complete =
             gaps.is_some_and(|mut gaps| gaps.all(|(_, gap)| gap.is_denied_by_all(context)));
+    }
+
+    /// A peer may hold lower blocks of a gap that got no page in this turn and delays no switch.
+    fn select_step_after_missing_page(&mut self, context: &Context) -> Step {
+        let may_split =
+            !self.is_pruning && self.gaps.iter().flatten().count() <= MAX_SPLIT_GAP_COUNT;
+        let (turn, gap) = self.edit_turn();
+        if !may_split
+            || turn.byte_count > 0
+            || turn.anchor.height < gap.requirement.stored_end
+            || gap.requirement.is_pending(context.now_ms)
+        {
+            return Step::Paused(context.now_ms);
+        }
+        let selection = Selection {
+            start: turn.start,
+            lowest: turn.lowest,
+            lower_block: turn.lower_block.take(),
+            anchor: turn.anchor.clone(),
+        };
+        gap.state_survey_count += 1;
+        Step::SurveyingStates(Box::new(StateSurvey::new(
+            context,
+            selection,
+            gap.state_survey_count,
+        )))
+    }
+
+    fn advance_state_survey(&mut self, context: &mut Context) {
+        match std::mem::replace(&mut self.step, Step::Working) {
+            Step::SurveyingStates(survey) if survey.is_finished(context) => {
+                let work = survey.into_verification(context, &self.exclusions);
+                self.run_job(context, "verify_signed_state", work);
+            }
+            Step::SurveyingStates(mut survey) => {
+                survey.states.send_due_requests(context);
+                self.step = Step::SurveyingStates(survey);
+            }
+            _ => unreachable!("the step is a survey of states"),
+        }
     }
 
     fn start_step(&mut self, context: &mut Context) {
@@ -248,7 +271,9 @@ impl BlockBackfill {
                 std::mem::take(&mut self.records),
             );
             self.should_add_frontiers = !self.is_pruning;
+            let (bulk, signed_state) = (self.bulk.clone(), self.signed_state.take());
             self.run_job(context, "write_history", move || {
+                signed_state.map_or(Ok(()), |state| state.write_file(&*bulk))?;
                 records.reverse();
                 maintenance
                     .add_history(&records)
@@ -270,7 +295,7 @@ impl BlockBackfill {
     }
 
     fn select_gap(&mut self, context: &mut Context) {
-        let (log, now_ms) = (self.log.clone(), context.now_ms);
+        let (log, bulk, now_ms) = (self.log.clone(), self.bulk.clone(), context.now_ms);
         let is_pruning = self.is_pruning && now_ms >= self.pruned_request_end_ms;
         let gaps = self.gaps.iter().flatten();
         let turn_times_ms =
@@ -289,7 +314,7 @@ impl BlockBackfill {
             if has_added_frontiers == Some(true) {
                 return Ok(BlockEvent::Written);
             }
-            let (gaps, selected) = find_due_gap(&log, is_pruning, &turn_times_ms, now_ms)?;
+            let (gaps, selected) = find_due_gap(&log, &*bulk, is_pruning, &turn_times_ms, now_ms)?;
             Ok(BlockEvent::GapsListed {
                 gaps,
                 selected: selected.map(Box::new),
@@ -321,6 +346,20 @@ impl BlockBackfill {
     pub(crate) fn handle_hashes(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
         if let Step::Confirming { survey, .. } = &mut self.step {
             survey.record_response(peer, item, decode_list(bytes).unwrap_or_default());
+        }
+    }
+
+    /// Handles the response `bytes` of `peer` for `Item::SignedState`.
+    pub(crate) fn handle_signed_state(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+        if let Step::SurveyingStates(survey) = &mut self.step {
+            (survey.states).record_response(peer, item, decode_list(bytes).unwrap_or_default());
+        }
+    }
+
+    /// Records that the former operator `peer` lacks the page `item`. It claims all later blocks too.
+    pub(crate) fn withdraw_claim(&mut self, peer: OperatorId, item: Item) {
+        if matches!(self.step, Step::Fetching { item: needed, .. } if needed == item) {
+            self.edit_turn().0.holders.clear_response(peer);
         }
     }
 
@@ -372,7 +411,8 @@ impl BlockBackfill {
             } => {
                 (self.expected_blocks).retain(|height, _| !compared_heights.contains(height));
                 self.should_add_frontiers = should_add_frontiers;
-                self.update_gaps(gaps);
+                self.gaps = Some(update_gaps(self.gaps.take().unwrap_or_default(), gaps));
+                self.signed_state = None;
                 self.start_turn(context, selected);
             }
             BlockEvent::Verified(peer, item, None) => {
@@ -401,29 +441,14 @@ impl BlockBackfill {
                 }
                 self.step = Step::Paused(context.now_ms + CHECK_INTERVAL_MS);
             }
-            BlockEvent::Written => self.step = Step::Paused(context.now_ms),
-        }
-    }
-
-    fn update_gaps(&mut self, listed: Vec<Range<Height>>) {
-        let mut known = self.gaps.take().unwrap_or_default();
-        let update_gap = |Range { start, end }| {
-            // What a quorum lacked says nothing about the new part of a gap that has grown.
-            let gap = known
-                .remove(&start)
-                .filter(|gap| end <= gap.requirement.stored_end);
-            let mut gap = gap.unwrap_or_else(|| Gap {
-                requirement: Requirement::new(end),
-                next_turn_ms: 0,
-                deniers: BTreeSet::new(),
-                has_former_provider: false,
-            });
-            if std::mem::replace(&mut gap.requirement.stored_end, end) != end {
-                gap.deniers.clear();
+            BlockEvent::StateVerified(Some(verified)) => {
+                self.signed_state = Some(verified.1);
+                self.start_turn(context, Some(Box::new(verified.0)));
             }
-            (start, gap)
-        };
-        self.gaps = Some(listed.into_iter().map(update_gap).collect());
+            BlockEvent::StateVerified(None) | BlockEvent::Written => {
+                self.step = Step::Paused(context.now_ms)
+            }
+        }
     }
 
     fn start_turn(&mut self, context: &Context, selected: Option<Box<Selection>>) {
@@ -478,7 +503,7 @@ impl BlockBackfill {
                     return self.accept_page(context, (provider, item), *page, requested_ms);
                 }
                 let start = page.anchor.height;
-                let survey = Survey::new(context, Item::ExecutionHashes { start, end });
+                let survey = Box::new(Survey::new(context, Item::ExecutionHashes { start, end }));
                 self.step = Step::Confirming {
                     provider,
                     item,

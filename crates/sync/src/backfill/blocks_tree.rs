@@ -66,14 +66,18 @@ pub(super) struct TrustedHead {
 }
 
 impl TrustedHead {
+    pub(super) fn new(head: TreeHead) -> Self {
+        Self {
+            head,
+            last_leaves: Vec::new(),
+        }
+    }
+
     /// Returns the head that proves the records below the trusted `execution`. `later` is the one
     /// that proves `execution` itself.
     pub(super) fn extend_down(later: Option<Self>, execution: &ExecutionRecord) -> Option<Self> {
         if let Some(frontier) = parse_frontier(execution) {
-            return Some(Self {
-                head: frontier.compute_head(),
-                last_leaves: Vec::new(),
-            });
+            return Some(Self::new(frontier.compute_head()));
         }
         let mut head = later.filter(|head| head.last_leaves.len() < FRONTIER_INTERVAL as usize)?;
         head.last_leaves.push(hash_record(execution));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
 use super::{ancestry::Mismatch, page::Page, selection::Selection};
-use crate::Item;
+use crate::{Item, SignedState};
 
 pub(crate) enum BackfillEvent {
     Blocks(BlockEvent),
@@ -22,6 +22,8 @@ pub(crate) enum BlockEvent {
         /// Whether an unavailable archive has kept records from getting their frontiers.
         should_add_frontiers: bool,
     },
+    /// The part of a gap below a peer's signed state; `None` if that state is invalid.
+    StateVerified(Option<Box<(Selection, SignedState)>>),
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),
     /// The valid page for an item, or else an `ExpectedBlock`, differs from a stored block.

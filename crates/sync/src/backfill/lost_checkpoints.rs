@@ -7,6 +7,19 @@ use vidalia_types::{
     Checkpoint, Exclusions, Height, Period, StateRoot, limits::MAX_BACKLOG_PERIODS,
 };
 
+fn is_near_base(exclusions: &Exclusions, period: Period) -> bool {
+    exclusions.0.iter().any(|exclusion| {
+        let end = Period::from_timestamp(exclusion.timestamp_ms);
+        (Period(end.0.saturating_sub(MAX_BACKLOG_PERIODS))..end).contains(&period)
+    })
+}
+
+/// Returns whether a valid checkpoint of `period` can be one of lost blocks.
+pub(crate) fn may_be_lost(exclusions: &Exclusions, period: Period) -> bool {
+    is_near_base(exclusions, period)
+        || (exclusions.0.iter()).any(|exclusion| exclusion.periods.contains(&period))
+}
+
 /// Returns whether `log` has another root for the period of `checkpoint`. Only the last periods
 /// before an exclusion are compared: the group has signed no block of the log above the fork.
 pub(super) fn is_checkpoint_lost(
@@ -14,11 +27,7 @@ pub(super) fn is_checkpoint_lost(
     exclusions: &Exclusions,
     checkpoint: &Checkpoint,
 ) -> StorageResult<bool> {
-    let is_near_base = exclusions.0.iter().any(|exclusion| {
-        let end = Period::from_timestamp(exclusion.timestamp_ms);
-        (Period(end.0.saturating_sub(MAX_BACKLOG_PERIODS))..end).contains(&checkpoint.period)
-    });
-    if !is_near_base {
+    if !is_near_base(exclusions, checkpoint.period) {
         return Ok(false);
     }
     match find_period_root(log, exclusions, checkpoint.period) {

@@ -7,10 +7,11 @@ use std::{ops::Range, sync::Arc};
 
 use vidalia_history::{hash_record, parse_frontier, rebuild_results};
 use vidalia_merkle::Frontier;
-use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
-    RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, is_frontier_height,
+    RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, StateSummary,
+    is_frontier_height,
 };
 
 use super::{
@@ -18,13 +19,15 @@ use super::{
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
+use crate::SignedState;
 
 /// What the trusted records from `height` on say about the history below.
 #[derive(Clone)]
 pub(crate) struct Anchor {
     pub(super) height: Height,
     registry_id: RegistryId,
-    parent: Arc<QuorumCertificate>,
+    /// `None` above a signed state, where only `blocks_head` proves the hash of the block.
+    parent: Option<Arc<QuorumCertificate>>,
     parent_state_root: StateRoot,
     /// `None` among records of log format 1 that have no frontier.
     blocks_head: Option<TrustedHead>,
@@ -35,27 +38,57 @@ impl Anchor {
         Self {
             height: block.height,
             registry_id: execution.digest.registry_id,
-            parent: Arc::new(block.parent),
+            parent: Some(Arc::new(block.parent)),
             parent_state_root: execution.digest.record.parent_state_root,
             blocks_head: TrustedHead::extend_down(later_head, execution),
         }
     }
 
+    /// Returns the anchor above the last block of the trusted `summary`.
+    pub(super) fn from_summary(summary: &StateSummary) -> Self {
+        Self {
+            height: summary.height.get_next(),
+            registry_id: summary.registry_id,
+            parent: None,
+            parent_state_root: summary.compute_root(),
+            blocks_head: Some(TrustedHead::new(summary.blocks)),
+        }
+    }
+
     /// Returns the anchor at `height`, once `log` has executed up to the next frontier.
-    pub(super) fn read(log: &LogReader, height: Height) -> StorageResult<Option<Self>> {
+    pub(super) fn read(
+        log: &LogReader,
+        bulk: &dyn FileSystem,
+        height: Height,
+    ) -> StorageResult<Option<Self>> {
         let frontier_height = (height.0 - 1).next_multiple_of(FRONTIER_INTERVAL) + 1;
         if frontier_height > log.get_executed_height().0 {
             return Ok(None);
         }
         let mut head = None;
         for later_height in (height.0 + 1..=frontier_height).rev() {
-            let execution = read_intact_execution(log, Height(later_height))?;
-            head = execution.and_then(|execution| TrustedHead::extend_down(head, &execution));
+            head = match read_intact_execution(log, Height(later_height))? {
+                Some(execution) => TrustedHead::extend_down(head, &execution),
+                None => read_signed_head(log, bulk, Height(later_height - 1))?,
+            };
         }
         let block = ignore_corruption(log.read_block(height))?.flatten();
         let records = block.zip(read_intact_execution(log, height)?);
         Ok(records.map(|((block, _), execution)| Self::new(&block, &execution, head)))
     }
+}
+
+/// Returns the blocks tree up to `height`, if `bulk` has the summary of the state that `log` names.
+fn read_signed_head(
+    log: &LogReader,
+    bulk: &dyn FileSystem,
+    height: Height,
+) -> StorageResult<Option<TrustedHead>> {
+    let Some(SignedState { summary, .. }) = SignedState::read_file(bulk, height)? else {
+        return Ok(None);
+    };
+    let root = read_intact_execution(log, height)?.map(|execution| execution.digest.state_root);
+    Ok((root == Some(summary.compute_root())).then(|| TrustedHead::new(summary.blocks)))
 }
 
 /// A page that is authentic, except for the execution records in `unproved`.
@@ -98,7 +131,7 @@ impl Page {
         };
         self.records.iter().find_map(compare_record).or_else(|| {
             let lower = lower_block.filter(|lower| lower.height.get_next() == *height)?;
-            find_mismatch(log, lower, (registry_id, parent.data.block_hash))
+            find_mismatch(log, lower, (registry_id, parent.as_ref()?.data.block_hash))
         })
     }
 }
@@ -138,6 +171,8 @@ pub(super) fn verify_page(
     if let Some((index, head)) = proof {
         entries.truncate(index + 1);
         verify_block_records(&mut entries, head)?;
+    } else if anchor.parent.is_none() {
+        return None;
     }
     let has_proved_records = proof.is_some();
     let mut page = Page {
@@ -169,7 +204,8 @@ pub(super) fn verify_page(
         }
         // The descendants of a final block are certified in the next epoch.
         let child_certificate =
-            (certificate.replace(*page.anchor.parent)).filter(|_| !block.is_final);
+            std::mem::replace(&mut certificate, page.anchor.parent.as_deref().copied())
+                .filter(|_| !block.is_final);
         page.anchor = Anchor::new(&block, &execution, page.anchor.blocks_head);
         let block_hash = Some(execution.digest.record.block_hash);
         page.records.push(Record::Executed(execution));
@@ -216,7 +252,8 @@ fn verify_links(
     let (digest, block_hash) = (execution.digest, block.compute_hash(&child.registry_id));
     let request_count: usize = batches.iter().map(|batch| batch.get_request_count()).sum();
     let batch_digests = batches.iter().map(|batch| batch.get_digest());
-    let is_valid = block_hash == child.parent.data.block_hash
+    let is_valid = (child.parent.as_ref())
+        .is_none_or(|parent| parent.data.block_hash == block_hash)
         && batch_digests.eq(block.batches.iter().map(|reference| reference.digest))
         && (digest.record.height, digest.record.block_hash) == (block.height, block_hash)
         && (digest.registry_id, digest.state_root) == (child.registry_id, child.parent_state_root)

@@ -12,6 +12,7 @@ use super::survey::{Context, Survey};
 /// Time for which the members beyond a quorum are awaited before a gap counts as held by nobody.
 const HOLDER_WAIT_MS: u64 = 5_000;
 
+#[derive(Clone)]
 pub(super) struct Requirement {
     /// The end of the gap in the log, at its last listing.
     pub(super) stored_end: Height,

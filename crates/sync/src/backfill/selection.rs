@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use vidalia_storage::{LogReader, StorageResult};
+use vidalia_storage::{FileSystem, LogReader, StorageResult};
 use vidalia_types::{Block, Height};
 
 use super::{ancestry::StoredBlock, page::Anchor};
@@ -20,13 +20,17 @@ pub(crate) struct Selection {
 
 impl Selection {
     /// Returns `None` if no block of `gap` can be verified now.
-    fn read(log: &LogReader, gap: &Range<Height>) -> StorageResult<Option<Self>> {
+    fn read(
+        log: &LogReader,
+        bulk: &dyn FileSystem,
+        gap: &Range<Height>,
+    ) -> StorageResult<Option<Self>> {
         let (lowest, lower_block) = match StoredBlock::read(log, Height(gap.start.0 - 1))? {
             StoredBlock::Intact(block) => (gap.start, Some(*block)),
             StoredBlock::Missing => (gap.start, None),
             StoredBlock::Unavailable => (gap.start.get_next(), None),
         };
-        let anchor = Anchor::read(log, gap.end)?.filter(|_| lowest < gap.end);
+        let anchor = Anchor::read(log, bulk, gap.end)?.filter(|_| lowest < gap.end);
         Ok(anchor.map(|anchor| Self {
             start: gap.start,
             lowest,
@@ -40,6 +44,7 @@ impl Selection {
 /// `turn_times_ms` has the time of the next turn by lowest height, or 0 before the first.
 pub(super) fn find_due_gap(
     log: &LogReader,
+    bulk: &dyn FileSystem,
     is_pruning: bool,
     turn_times_ms: &BTreeMap<Height, u64>,
     now_ms: u64,
@@ -58,6 +63,6 @@ pub(super) fn find_due_gap(
     gaps.retain(|gap| !is_pruning || gap.start > Height(1));
     gaps.sort_by_key(|gap| (get_turn_ms(gap), Reverse(gap.start)));
     let mut due_gaps = gaps.iter().filter(|gap| get_turn_ms(gap) <= now_ms);
-    let selected = due_gaps.find_map(|gap| Selection::read(log, gap).transpose());
+    let selected = due_gaps.find_map(|gap| Selection::read(log, bulk, gap).transpose());
     Ok((gaps, selected.transpose()?))
 }

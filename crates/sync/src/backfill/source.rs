@@ -119,13 +119,13 @@ pub(crate) fn read_history_start(log: &LogReader, end: Height) -> Option<Vec<u8>
     (log.get_last_height() > Height(0)).then(|| encode(&vec![find_history_start(log, end)]))
 }
 
-/// Returns the response for `Item::RetainedHeights(end)`. It reads the lowest claimed block, so it
-/// fails while the archive is unavailable.
+/// Returns the response for `Item::RetainedHeights(end)`. It fails while the archive is unavailable.
 pub(crate) fn read_retained_heights(
     log: &LogReader,
     end: Height,
 ) -> StorageResult<Option<Vec<u8>>> {
     let start = find_history_start(log, end);
+    log.probe_archive(start..end)?;
     let is_retained =
         log.get_executed_height().get_next() >= end && log.read_block(start)?.is_some();
     Ok(is_retained.then(|| encode(&vec![start])))

@@ -31,6 +31,7 @@ impl Context<'_> {
 /// The first response of each member for an item that is a list of `T`.
 pub(crate) struct Survey<T> {
     item: Item,
+    request: Message,
     /// An absent item is an empty list. A local operator that is a member has answered with one.
     pub(crate) responses: Tally<Vec<T>>,
     /// A former operator that is asked too, and its response. It counts toward no threshold.
@@ -41,8 +42,14 @@ pub(crate) struct Survey<T> {
 
 impl<T> Survey<T> {
     pub(crate) fn new(context: &Context, item: Item) -> Self {
+        Self::from_request(context, item, Message::Request(item))
+    }
+
+    /// Returns a survey that sends `request`, which a response for `item` answers.
+    pub(crate) fn from_request(context: &Context, item: Item, request: Message) -> Self {
         Self {
             item,
+            request,
             responses: (context.committee).tally_values([(context.operator, Vec::new())]),
             former: None,
             started_ms: context.now_ms,
@@ -77,7 +84,7 @@ impl<T> Survey<T> {
     /// Requests the item from the members that have not responded. A new committee starts again.
     pub(crate) fn send_due_requests(&mut self, context: &mut Context) {
         if self.responses.get_epoch() != context.committee.epoch {
-            *self = Self::new(context, self.item);
+            *self = Self::from_request(context, self.item, self.request.clone());
         }
         (self.former).take_if(|(peer, _)| context.former_source != Some(*peer));
         if context.now_ms < self.next_send_ms {
@@ -87,7 +94,7 @@ impl<T> Survey<T> {
         let members = context.committee.members.iter().map(|member| member.id);
         let members = members.filter(|peer| self.responses.get_value(*peer).is_none());
         for peer in members.chain(self.find_awaited_former_source()) {
-            (context.worker).push_action(Action::send_to(peer, Message::Request(self.item)));
+            (context.worker).push_action(Action::send_to(peer, self.request.clone()));
         }
     }
 

@@ -6,6 +6,7 @@ mod damage;
 mod deadlines;
 mod forks;
 mod history;
+mod signed_states;
 
 use std::sync::Arc;
 

@@ -162,11 +162,57 @@ fn claim_to_retain_no_blocks_of_an_unavailable_archive() {
     let end = source.log.get_reader().get_executed_height().get_next();
     let mut server = create_server(&source, u64::MAX).sync;
     server.set_log(source.disk.copy_files().open_archived_log(&archive, end));
-    for is_unavailable in [true, false] {
+    // The second request fills the cache of chunks.
+    for is_unavailable in [true, false, true] {
         archive.lock_state().is_unavailable = is_unavailable;
         let request = Message::Request(Item::RetainedHeights(end));
         let (reply, _) = server.build_job(0, CLIENT, request).run();
         assert_eq!(reply.unwrap().get_item_bytes() == 0, is_unavailable);
+    }
+}
+
+#[test]
+fn confirm_only_block_signatures_that_are_valid_and_durable() {
+    use vidalia_crypto::{Bls, SignatureScheme};
+    use vidalia_storage::{SignatureSlot, read_block_signature, write_signatures};
+    let source = Source::create_with_snapshot();
+    let digest = source
+        .log
+        .get_reader()
+        .read_execution(Height(3))
+        .unwrap()
+        .unwrap()
+        .digest;
+    let secret = vidalia_governance::testing::derive_group_secret();
+    let signature = Bls.sign(&secret, ACKNOWLEDGMENT_DST, &digest.build_message());
+    let (mut replaced, mut unknown) = (digest, digest);
+    (replaced.record.timestamp_ms, unknown.record.height) = (0, Height(1_000));
+    let mut server = create_server(&source, u64::MAX).sync;
+    server.set_group_key(std::sync::Arc::new(Bls), &get_group_key());
+    for (signed, is_pruning, is_confirmed, expected) in [
+        (
+            (digest, source.checkpoint.unwrap().signature),
+            false,
+            false,
+            None,
+        ),
+        ((unknown, signature), false, false, None),
+        ((replaced, signature), false, true, None),
+        ((digest, signature), true, false, None),
+        ((digest, signature), false, true, Some(signature)),
+    ] {
+        let (files, end) = (Disk::create_empty().files, Height(2_000));
+        write_signatures(&files, &[signed]).unwrap();
+        let slots = SignatureSlot::read_highest(&files, Height(1)..end, 1).unwrap();
+        assert_eq!(slots.len(), 1);
+        server.is_pruning = is_pruning;
+        let (reply, _) = server
+            .build_job(0, CLIENT, Message::StoreSignatures { end, slots })
+            .run();
+        assert_eq!(reply.unwrap().get_item_bytes() > 0, is_confirmed);
+        let files = source.disk.files.copy_files();
+        files.lose_power(0);
+        assert_eq!(read_block_signature(&files, &digest), expected);
     }
 }
 

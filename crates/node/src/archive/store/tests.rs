@@ -1,4 +1,4 @@
-use std::thread;
+use std::{io::Write, process::Command, thread};
 
 use axum::{Router, http::StatusCode, routing::get};
 use vidalia_storage::MemoryArchive;
@@ -6,6 +6,9 @@ use vidalia_types::Height;
 
 use super::*;
 use crate::log_fixtures::Disks;
+
+/// Names the file from which `faketime` reads the offset of all clocks.
+const CLOCK_OFFSET_VARIABLE: &str = "FAKETIME_TIMESTAMP_FILE";
 
 /// Returns an archive in a mock bucket that answers with `status` for all objects but the marker.
 fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
@@ -65,11 +68,35 @@ fn keep_claiming_blocks_of_a_bucket_that_keeps_throttling() {
     log.get_maintenance().set_archive_store(bucket.clone());
     let reader = log.get_reader();
     let (key, _) = store.lock_state().objects.pop_first().unwrap();
-    for _ in 0..100 {
+    let start = Instant::now();
+    for hour_count in 0..100 {
+        if let Some(path) = env::var_os(CLOCK_OFFSET_VARIABLE) {
+            let mut file = tempfile::NamedTempFile::new().unwrap();
+            write!(file, "+{hour_count}h").unwrap();
+            file.persist(path).unwrap();
+            assert!(start.elapsed().as_secs() >= hour_count * 3_600);
+        }
         let error = reader.read_batches(Height(1)).unwrap_err();
         assert!(error.to_string().contains(&key), "{error}");
         assert_eq!(reader.list_gaps(), []);
     }
+}
+
+/// Runs the previous test in a process whose clocks advance by one hour for each read.
+#[test]
+#[ignore = "needs the program faketime"]
+fn keep_claiming_blocks_of_a_bucket_that_throttles_for_days() {
+    let offset_file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&offset_file, "+0h").unwrap();
+    let output = Command::new("faketime")
+        .args(["-m", "now", "env", "-u", "FAKETIME", "FAKETIME_NO_CACHE=1"])
+        .arg(env::current_exe().unwrap())
+        .arg("keep_claiming_blocks_of_a_bucket_that_keeps_throttling")
+        .env(CLOCK_OFFSET_VARIABLE, offset_file.path())
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("ok. 1 passed"), "{output:?}");
 }
 
 #[test]

@@ -68,24 +68,3 @@ fn list_checkpoints_that_no_peer_has_again_after_a_transient_read_error() {
         assert_eq!(signed.unwrap(), [checkpoint.period]);
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: no backfill passes blocks that nobody holds")]
-fn fetch_blocks_of_sole_holder_below_those_that_all_have_pruned() {
-    let (disk, log) = copy_disk(|height, _| height > 200);
-    let (_, mut client) = start_client(&disk, log.clone());
-    let mut behaviors = [Deny; 9];
-    behaviors[0] = Honest;
-    let mut network = Network::new(&SOURCE, &behaviors, 0);
-    serve_log(
-        &mut network,
-        1,
-        &copy_disk(|height, _| !(101..=128).contains(&height)).1,
-    );
-    network.run_for(&mut client, 180_000);
-    assert_eq!(log.get_first_height(), Height(129));
-    assert!(
-        log.read_block(Height(1)).unwrap().is_some(),
-        "known issue: no backfill passes blocks that nobody holds"
-    );
-}

@@ -209,9 +209,8 @@ fn encode_signing_messages() -> Samples {
     encode_values("signing", &messages)
 }
 
-fn encode_recovery_messages() -> Samples {
-    let (height, end) = (HEIGHT, Height(26));
-    let items = [
+fn list_sync_items(height: Height, end: Height) -> [Item; 11] {
+    [
         Item::Manifest(ROOT),
         Item::Terms { start: 27, end: 28 },
         Item::Chunk(ChunkId {
@@ -229,7 +228,14 @@ fn encode_recovery_messages() -> Samples {
         Item::HistoryStart(end),
         Item::RetainedHeights(end),
         Item::RetainedPeriods(CHECKPOINT.period),
-    ];
+        Item::RetainedSignatures(end),
+        Item::SignedState(end),
+    ]
+}
+
+fn encode_recovery_messages() -> Samples {
+    let (height, end) = (HEIGHT, Height(26));
+    let items = list_sync_items(height, end);
     let sync_messages = [
         sync::Message::ListOffers,
         sync::Message::Offers(vec![Offer {
@@ -245,6 +251,13 @@ fn encode_recovery_messages() -> Samples {
         sync::Message::Peers(Vec::new()),
         sync::Message::OfferHistory,
         sync::Message::LimitNextPage(32),
+        sync::Message::StoreSignatures {
+            end,
+            slots: vec![vidalia_storage::SignatureSlot {
+                height,
+                bytes: [33; _],
+            }],
+        },
     ];
     let history_messages = [
         catch_up::Message::Request(catch_up::Request::Blocks {

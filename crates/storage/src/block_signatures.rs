@@ -3,13 +3,16 @@
 //! Each height has a fixed slot. Its checksum also covers the block's digest, so an empty, torn or
 //! corrupt slot and one of a replaced block all read as absent, and the block is signed on request.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use vidalia_storage::{
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use vidalia_types::{BlockDigest, BlsSignature, Height, Job, Queue, decode, encode};
+
+use crate::{
     CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
     ignore_corruption, move_file, parse_file_number, replace_file,
 };
-use vidalia_types::{BlockDigest, BlsSignature, Height, Job, Queue, decode, encode};
 
 const FILE_PREFIX: &str = "block-signatures-";
 const FORMAT: FileFormat = FileFormat {
@@ -22,7 +25,10 @@ const SLOT_BYTES: usize = SIGNATURE_BYTES + CHECKSUM_BYTES;
 /// Least time between two writes, each of which ends with a sync.
 const WRITE_INTERVAL_MS: u64 = 500;
 
-pub(crate) type SignedDigest = (BlockDigest, BlsSignature);
+/// Held while a file is created, because a handover writes beside the `SignatureWriter`.
+static CREATION_LOCK: Mutex<()> = Mutex::new(());
+
+pub type SignedDigest = (BlockDigest, BlsSignature);
 
 fn format_file_name(height: Height) -> String {
     format!("{FILE_PREFIX}{:06}", height.0 / HEIGHTS_PER_FILE)
@@ -43,34 +49,74 @@ fn check_header(file: &dyn File) -> StorageResult<()> {
 }
 
 /// Returns the signature on `digest` if `directory` has an intact one that can be read.
-pub(crate) fn read_block_signature(
+pub fn read_block_signature(
     directory: &dyn FileSystem,
     digest: &BlockDigest,
 ) -> Option<BlsSignature> {
-    let result = read_slot(directory, digest);
-    result
+    SignatureSlot::read_height(directory, digest.record.height)
         .inspect_err(|error| tracing::warn!(%error, "cannot read a block signature"))
-        .ok()?
+        .ok()??
+        .find_signature(digest)
 }
 
-fn read_slot(
+/// The stored bytes for one height. Those of an intact slot are equal at all operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignatureSlot {
+    pub height: Height,
+    pub bytes: [u8; SLOT_BYTES],
+}
+
+impl SignatureSlot {
+    /// Returns the slot of `height`, unless it is empty or unreadable.
+    pub fn read_height(directory: &dyn FileSystem, height: Height) -> StorageResult<Option<Self>> {
+        let heights = height..Height(height.0.saturating_add(1));
+        Ok(Self::read_highest(directory, heights, 1)?.pop())
+    }
+
+    /// Returns the `max_count` highest of `heights` that are neither empty nor unreadable, descending.
+    pub fn read_highest(
+        directory: &dyn FileSystem,
+        mut heights: Range<Height>,
+        max_count: usize,
+    ) -> StorageResult<Vec<Self>> {
+        let mut slots = Vec::new();
+        while !heights.is_empty() && slots.len() < max_count {
+            let first = Height((heights.end.0 - 1) / HEIGHTS_PER_FILE * HEIGHTS_PER_FILE);
+            if let Some(file) = directory.open_file(&format_file_name(first))? {
+                // Only another version is an error: the slots have their own checksums.
+                ignore_corruption(check_header(&*file))?;
+                let end = (heights.end.0).min(first.0 + file.get_length()? / SLOT_BYTES as u64);
+                for height in (heights.start.max(first).0..end).rev().map(Height) {
+                    let mut bytes = [0; SLOT_BYTES];
+                    let result =
+                        ignore_corruption(file.read_at(get_slot_offset(height), &mut bytes))?;
+                    slots.extend(
+                        result
+                            .filter(|()| bytes != [0; SLOT_BYTES])
+                            .map(|()| Self { height, bytes }),
+                    );
+                    if slots.len() == max_count {
+                        break;
+                    }
+                }
+            }
+            heights.end = first;
+        }
+        Ok(slots)
+    }
+
+    /// Returns the signature, if this slot is intact and was written for `digest`.
+    pub fn find_signature(&self, digest: &BlockDigest) -> Option<BlsSignature> {
+        let signature = decode(&self.bytes[..SIGNATURE_BYTES]).ok()?;
+        (encode_slot(&(*digest, signature)) == self.bytes).then_some(signature)
+    }
+}
+
+/// Durably stores `signatures`.
+pub fn write_signatures(
     directory: &dyn FileSystem,
-    digest: &BlockDigest,
-) -> StorageResult<Option<BlsSignature>> {
-    let height = digest.record.height;
-    let Some(file) = directory.open_file(&format_file_name(height))? else {
-        return Ok(None);
-    };
-    // Only another version is an error: the slots have their own checksums.
-    ignore_corruption(check_header(&*file))?;
-    let slot = ignore_corruption(file.read_bytes(get_slot_offset(height), SLOT_BYTES))?;
-    Ok(slot.and_then(|slot| {
-        let signature = decode(&slot[..SIGNATURE_BYTES]).ok()?;
-        (encode_slot(&(*digest, signature)) == slot).then_some(signature)
-    }))
-}
-
-fn write_signatures(directory: &dyn FileSystem, signatures: &[SignedDigest]) -> StorageResult<()> {
+    signatures: &[SignedDigest],
+) -> StorageResult<()> {
     let get_name = |(digest, _): &SignedDigest| format_file_name(digest.record.height);
     for signatures in signatures.chunk_by(|left, right| get_name(left) == get_name(right)) {
         let write_slots = |file: &dyn File| {
@@ -82,7 +128,12 @@ fn write_signatures(directory: &dyn FileSystem, signatures: &[SignedDigest]) -> 
             })
         };
         let name = get_name(&signatures[0]);
-        match directory.open_writable_file(&name)? {
+        let mut file = directory.open_writable_file(&name)?;
+        let guard = file.is_none().then(|| CREATION_LOCK.lock());
+        if guard.is_some() {
+            file = directory.open_writable_file(&name)?;
+        }
+        match file {
             Some(file) => {
                 ignore_corruption(check_header(&*file))?;
                 write_slots(&*file).and_then(|()| file.sync())?
@@ -111,10 +162,7 @@ fn fill_empty_slots(source: &dyn File, destination: &dyn File) -> StorageResult<
 }
 
 /// Removes the files that have no slot from `height` on.
-pub(crate) fn prune_block_signatures(
-    directory: &dyn FileSystem,
-    height: Height,
-) -> StorageResult<()> {
+pub fn prune_block_signatures(directory: &dyn FileSystem, height: Height) -> StorageResult<()> {
     for name in directory.list_files_with_prefix(FILE_PREFIX)? {
         let number = parse_file_number(&name, FILE_PREFIX, "");
         if number.is_some_and(|number| number < height.0 / HEIGHTS_PER_FILE) {
@@ -125,7 +173,7 @@ pub(crate) fn prune_block_signatures(
 }
 
 /// Collects new signatures, and writes them with one job at a time.
-pub(crate) struct SignatureWriter {
+pub struct SignatureWriter {
     directory: Arc<dyn FileSystem>,
     pending: Vec<SignedDigest>,
     /// `None` while a job runs.
@@ -177,10 +225,10 @@ impl SignatureWriter {
 
 #[cfg(test)]
 mod tests {
-    use vidalia_storage::MemoryFileSystem;
     use vidalia_types::{BlockRecord, RegistryId};
 
     use super::*;
+    use crate::MemoryFileSystem;
 
     fn build_signed_digest(height: u64) -> SignedDigest {
         let (block_hash, parent_state_root, results, state_root) = Default::default();
