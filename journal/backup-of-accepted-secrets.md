@@ -10,9 +10,7 @@
 
 **Test.** `detect_copy_of_a_directory_from_before_the_first_share`; the last assertion of `detect_late_change_of_the_guard_with_and_without_a_record`.
 
-**Open.** A model that attacked this fix showed two cases on real processes. No fix was built for either.
-
-| Case | Cause | Expected failure |
-|---|---|---|
-| Newcomers restore a backup from before their first share with `rsync -a --delete`, and fork. | That origin has only the change time of `identity.secret`, which `rsync` skips. Untried: let `origin.public` name its own creation time. | `detect_restore_from_before_the_first_share_that_skips_the_identity` |
-| A `chown` between the first start and the key generation blocks the founding. This fix caused it. | It changes that same time. | `accept_change_of_owner_before_the_first_share` |
+**Two more faults.** A model that attacked this fix showed them on real processes. Before the first share, the origin had only the change time of
+`identity.secret`. `rsync` skips that file, so newcomers forked; a `chown` changes it, so founders halted. By the present [rule](restore-life-cycle-table.md),
+such an origin names its own creation time instead. `detect_restore_from_before_the_first_share_that_skips_the_identity` and
+`accept_change_of_owner_before_the_first_share` show it.

@@ -15,8 +15,8 @@ block's period [had halted the registry after a power loss](whole-directory-rest
 ## Fix
 
 After each write, `last-write.public` repeats the height, without a sync. A crash can leave it behind or torn but never
-ahead, so it raises no false alarm. It is created anew in each period and names its own creation time, which shows a
-restore in place of both files from an earlier period.
+ahead, so it raises no false alarm. It is created anew for each write and names its own creation time, which shows a
+restore in place of both files.
 
 ## Test
 
@@ -29,4 +29,4 @@ The model has no file times. It refutes an unnoticed copy as the mutation [`Unde
 
 ## Cost
 
-One unsynced write before each share, and one new file in each period.
+Two unsynced writes and one new file before each share.

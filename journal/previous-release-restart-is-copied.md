@@ -13,13 +13,9 @@ write an old block there in a halt.
 
 ## Fix
 
-Such a file counts as a copy only if `identity.secret` has changed since that block too, or if its modification time was set
-back.
+**Undone.** Such a file counted as a copy only if `identity.secret` had changed too, or its modification time was set back. A restore of only the
+differing files then forked the registry. [Both histories leave the same files](restore-life-cycle-table.md), so the halt stays.
 
 ## Test
 
-`accept_late_write_of_an_earlier_release` in `crates/replica/src/secrets_origin.rs`, written with the fix.
-
-## Cost
-
-Without `origin.public`, a copy of only that file, which does not keep its times, is not detected.
+`accept_late_write_of_an_earlier_release` and `accept_restart_block_that_an_earlier_release_has_just_applied` are expected to fail.

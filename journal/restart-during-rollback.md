@@ -35,5 +35,4 @@ The restart model has no file times and no earlier release, so it does not cover
 ## Cost
 
 An operator shows `secrets_copied` after a document during a rollback if its file system has
-no creation times. The previous release keeps no record of its last write. A restore before the next upgrade is therefore unnoticed, as it is
-under that release, if it overwrites only the guard file in place and sets no modification time.
+no creation times. The present [rule](restore-life-cycle-table.md) also detects a guard file that is overwritten in place during a rollback.

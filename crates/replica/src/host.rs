@@ -42,6 +42,7 @@ pub(crate) struct Host {
     pub halt_requests: RateLimiter<OperatorId>,
     pub successor_file: ValueFile<Successor>,
     pub signed_block_file: SignedBlockFile,
+    pub start_monotonic_ms: u64,
     /// The result of `Consensus::get_newcomer_fence`, which outlasts a rebuild of the state.
     pub newcomer_fence: Option<(Epoch, Round)>,
     /// The last document that this operator has endorsed or applied.

@@ -128,6 +128,15 @@ impl CommitteeFile {
         }
     }
 
+    /// Returns the time of the first start for a directory without an origin: `now_ms`, or 0 if
+    /// release 0.1.0 has used it, which signed without a record.
+    pub fn select_first_start_ms(&self, now_ms: u64) -> u64 {
+        match &self.content {
+            Some(KnownCommittee { epoch: None, .. }) => 0,
+            _ => now_ms,
+        }
+    }
+
     /// Returns the latest epoch that this operator has reached, if it is after `epoch`.
     pub fn find_later_epoch(&self, epoch: Epoch) -> Option<&KnownEpoch> {
         (self.get_content()?.epoch.as_ref()).filter(|known| known.committee.epoch > epoch)

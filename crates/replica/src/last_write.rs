@@ -19,17 +19,22 @@ const FORMAT: FileFormat = FileFormat {
 /// The epoch, restart number and height of a block. Each write of the signed block raises it.
 pub(crate) type Position = (Epoch, u16, Height);
 
-/// Records the durable `block`. With `should_recreate`, the file gets a new creation time.
+/// Sets the modification time and keeps the record. That time explains an interrupted write of a block.
+pub(crate) fn record_write_start(directory: &dyn FileSystem) -> StorageResult<()> {
+    let file = match directory.open_writable_file(FILE_NAME)? {
+        Some(file) => file,
+        None => directory.create_file(FILE_NAME)?,
+    };
+    file.write_at(0, &FORMAT.magic)
+}
+
+/// Records the durable `block` in a new file.
 pub(crate) fn record_write(
     directory: &dyn FileSystem,
     registry_id: RegistryId,
     block: Position,
-    should_recreate: bool,
 ) -> StorageResult<()> {
-    let file = match directory.open_writable_file(FILE_NAME)? {
-        Some(file) if !should_recreate => file,
-        _ => directory.create_file(FILE_NAME)?,
-    };
+    let file = directory.create_file(FILE_NAME)?;
     let content = (registry_id, block, file.get_times()?.created_ns);
     let mut bytes = [FORMAT.encode_header(), encode(&content)].concat();
     append_checksum(&mut bytes, HEADER_BYTES);
@@ -47,7 +52,7 @@ pub(crate) fn detect_rollback(
 }
 
 /// Returns the position in an intact record, and whether that was written to this very file.
-fn read_record(
+pub(crate) fn read_record(
     directory: &dyn FileSystem,
     registry_id: RegistryId,
 ) -> StorageResult<Option<(Position, bool)>> {
@@ -75,7 +80,7 @@ mod tests {
         let (directory, registry_id) = (MemoryFileSystem::new(), RegistryId([7; 32]));
         let build_block = |height| (Epoch(2), 0, Height(height));
         let check_height = |height| detect_rollback(&directory, registry_id, build_block(height));
-        record_write(&directory, registry_id, build_block(5), false)?;
+        record_write(&directory, registry_id, build_block(5))?;
         let file = (directory.open_writable_file(FILE_NAME)?).expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
         assert!(check_height(4)? && !check_height(5)? && !check_height(6)?);

@@ -62,7 +62,9 @@ pub struct Replica {
 impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
-        let (mut host, recovered) = open_host(environment)?;
+        let (mut host, recovered) = open_host(environment, now)?;
+        let first_start_ms = host.committee_file.select_first_start_ms(now.unix_ms);
+        host.signed_block_file.record_first_start(first_start_ms)?;
         host.update_segment_length();
         host.server.sync.is_pruning = host.settings.should_prune_history;
         // Without the signed block, the operator cannot tell whether its log was rolled back.
@@ -348,7 +350,7 @@ impl Replica {
 }
 
 /// Opens the log and the secrets, and also returns what the log held.
-fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> {
+fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), FatalError> {
     let Environment {
         genesis,
         operator,
@@ -414,6 +416,7 @@ fn open_host(environment: Environment) -> Result<(Host, Recovered), FatalError> 
         successor_file: Successor::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         signed_block_file,
+        start_monotonic_ms: now.monotonic_ms,
         newcomer_fence: None,
         restart_record,
     };

@@ -1,13 +1,15 @@
 //! Detects a secrets directory whose files were copied or restored since the last share.
 //!
 //! The content of a restored `signed-block.public` is as valid as it was at the backup. But no
-//! program can set the creation time or the change time of a file, so `origin.public` records them.
-//! A snapshot of the volume or of the machine restores those times too.
+//! program can set the creation time or the change time of a file. A directory is a copy unless a
+//! write of a node explains each of those times: one that this release has recorded, or one in the
+//! period of the signed block. A snapshot of the volume or of the machine restores those times too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ceremony::IDENTITY_FILE;
 use vidalia_storage::{
-    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, replace_file,
+    write_value,
 };
 use vidalia_types::{
     Period,
@@ -16,38 +18,35 @@ use vidalia_types::{
 
 const FILE_NAME: &str = "origin.public";
 const FORMAT_VERSION: u32 = 1;
-/// `Origin::write_lag_ms` varies by less than this while periods are signed on time.
-const LAG_TOLERANCE_MS: u128 = MAX_CHECKPOINT_LAG_MS as u128;
+const NANOSECONDS_PER_MS: u128 = 1_000_000;
 
-/// What a copy of the directory changes. `None` stands for a missing file or an unknown time.
+/// The content of `origin.public`. `None` stands for a missing file, so the default matches none.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Origin {
-    /// The creation time of the guard file, which shows a replacement.
+struct Record {
+    /// The times of `origin.public` itself, which a node never overwrites.
+    own_created_ns: Option<u128>,
+    own_modified_ns: u128,
     guard_created_ns: Option<u128>,
-    /// The change time of `IDENTITY_FILE`, which shows a copy over all files.
     identity_changed_ns: Option<u128>,
-    /// The change time of the guard file if it has kept an earlier modification time, which shows a
-    /// restore in place. A write sets both, so no kill or power loss separates them.
-    guard_restored_ns: Option<u128>,
-    /// The time from the end of the signed block's period to the last change of the guard file. It
-    /// is not recorded, because neither that time nor the record is synced with the block.
-    #[borsh(skip)]
-    write_lag_ms: Option<i128>,
-    /// Whether `IDENTITY_FILE` has changed or the guard file was created since that period, or that
-    /// file has kept an earlier modification time. A late write of a node does none of these.
-    #[borsh(skip)]
-    has_restore_evidence: bool,
-    /// The period of the last change of those two files or of their records. A restore of any of
-    /// them ends the lost blocks.
-    #[borsh(skip)]
-    pub changed_period: Period,
-    /// Whether the guard file was created after the last write of this release, and before the period
-    /// of its block. An earlier release has then written that block; a restore follows its block.
-    #[borsh(skip)]
-    should_ignore_creation_time: bool,
-    /// The same for the change of `IDENTITY_FILE`.
-    #[borsh(skip)]
-    should_ignore_identity_time: bool,
+    /// See `Origin::get_first_start_ms`.
+    first_start_ms: u64,
+}
+
+/// The times of the files in a secrets directory. `None` stands for a missing file.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    guard: Option<FileTimes>,
+    identity: Option<FileTimes>,
+    last_write: Option<FileTimes>,
+    record_file: Option<FileTimes>,
+    /// Also `None` if the record is corrupt, or if no node has written it to that file.
+    record: Option<Record>,
+    period_end_ns: u128,
+}
+
+/// Returns whether a write that started at `write_ns` does not explain the change at `changed_ns`.
+fn is_late_change(changed_ns: u128, write_ns: u128) -> bool {
+    changed_ns.saturating_sub(write_ns) > u128::from(MAX_CHECKPOINT_LAG_MS) * NANOSECONDS_PER_MS
 }
 
 impl Origin {
@@ -61,74 +60,72 @@ impl Origin {
             let file = directory.open_file(name)?;
             file.map(|file| file.get_times()).transpose()
         };
-        let guard = read_times(guard_name)?;
-        let last_write = read_times(crate::last_write::FILE_NAME)?;
-        let changed_ms = guard.map(|times| (times.changed_ns / 1_000_000) as i128);
-        let identity_changed_ns = read_times(IDENTITY_FILE)?.map(|times| times.changed_ns);
-        let is_later = |left_ns: u128, right_ns| left_ns > right_ns + LAG_TOLERANCE_MS * 1_000_000;
-        let period_end_ns = u128::from(period.get_end_ms()) * 1_000_000;
-        let restored = guard.filter(|times| is_later(times.changed_ns, times.modified_ns));
-        let period_start_ns = period_end_ns - u128::from(PERIOD_MS) * 1_000_000;
-        let precedes_unrecorded_write = |time_ns: u128| {
-            last_write
-                .is_some_and(|record| record.modified_ns < time_ns && time_ns < period_start_ns)
+        let record_file = read_times(FILE_NAME)?;
+        let is_original = |record: &Record| {
+            record_file.is_some_and(|times| {
+                record.own_created_ns == Some(times.created_ns)
+                    && !is_late_change(times.modified_ns, record.own_modified_ns)
+            })
         };
-        let is_created_late = guard.is_some_and(|times| is_later(times.created_ns, period_end_ns));
-        let changes_ns = [guard, read_times(FILE_NAME)?, last_write]
-            .map(|times| times.map(|times| times.changed_ns));
-        let last_change_ns = changes_ns
-            .into_iter()
-            .fold(identity_changed_ns, Option::max);
+        let record = ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?;
         Ok(Self {
-            changed_period: Period::from_timestamp(
-                (last_change_ns.unwrap_or(0) / 1_000_000) as u64,
-            ),
-            guard_restored_ns: restored.map(|times| times.changed_ns),
-            has_restore_evidence: identity_changed_ns.is_some_and(|ns| is_later(ns, period_end_ns))
-                || is_created_late
-                || restored.is_some(),
-            guard_created_ns: guard.map(|times| times.created_ns),
-            should_ignore_creation_time: guard
-                .is_some_and(|times| precedes_unrecorded_write(times.created_ns)),
-            should_ignore_identity_time: identity_changed_ns.is_some_and(precedes_unrecorded_write),
-            identity_changed_ns,
-            write_lag_ms: (changed_ms.filter(|ms| *ms > 0))
-                .map(|ms| ms - i128::from(period.get_end_ms())),
+            guard: read_times(guard_name)?,
+            identity: read_times(IDENTITY_FILE)?,
+            last_write: read_times(crate::last_write::FILE_NAME)?,
+            record: record.flatten().filter(is_original),
+            record_file,
+            period_end_ns: u128::from(period.get_end_ms()) * NANOSECONDS_PER_MS,
         })
     }
 
-    fn matches_record(self, other: Self) -> bool {
-        self.guard_created_ns == other.guard_created_ns
-            && self.identity_changed_ns == other.identity_changed_ns
-            && (self.guard_restored_ns).is_none_or(|ns| other.guard_restored_ns == Some(ns))
+    fn get_guard_created_ns(&self) -> Option<u128> {
+        self.guard.map(|times| times.created_ns)
     }
 
-    /// Returns whether only a node has changed the files since `recorded`. The default matches no files.
-    fn follows_record(self, mut recorded: Self) -> bool {
-        let has_no_share =
-            recorded.guard_created_ns.is_none() && recorded.identity_changed_ns.is_some();
-        if self.should_ignore_creation_time || has_no_share {
-            recorded.guard_created_ns = self.guard_created_ns;
-        }
-        if self.should_ignore_identity_time {
-            recorded.identity_changed_ns = self.identity_changed_ns;
-        }
-        self.matches_record(recorded)
+    fn get_identity_changed_ns(&self) -> Option<u128> {
+        self.identity.map(|times| times.changed_ns)
     }
 
-    /// Returns whether `origin.public` is corrupt or describes other files. Earlier releases have no
-    /// such file, and wrote the guard late only in a halt.
-    pub fn is_copied(self, directory: &dyn FileSystem) -> StorageResult<bool> {
-        if directory.open_file(FILE_NAME)?.is_none() {
-            return Ok(
-                self.has_restore_evidence && self.write_lag_ms > Some(LAG_TOLERANCE_MS as i128)
-            );
-        }
-        Ok(!Self::read_record(directory)?.is_some_and(|recorded| self.follows_record(recorded)))
+    /// Returns the period of the last change of any of the files. A restore ends the lost blocks.
+    pub fn get_changed_period(&self) -> Period {
+        let files = [self.guard, self.identity, self.last_write, self.record_file];
+        let changes_ns = files.into_iter().flatten().map(|times| times.changed_ns);
+        Period::from_timestamp((changes_ns.max().unwrap_or(0) / NANOSECONDS_PER_MS) as u64)
     }
 
-    fn read_record(directory: &dyn FileSystem) -> StorageResult<Option<Self>> {
-        Ok(ignore_corruption(read_atomic_file(directory, FILE_NAME, FORMAT_VERSION))?.flatten())
+    /// Returns the Unix time from which a directory without a guard file has signed nothing.
+    pub fn get_first_start_ms(&self) -> Option<u64> {
+        (self.record.filter(|_| self.guard.is_none())).map(|record| record.first_start_ms)
+    }
+
+    /// Returns whether another program than a node can have written or removed the guard file.
+    /// `is_block_recorded` tells whether `last-write.public` names the signed block.
+    pub fn is_copied(&self, is_block_recorded: bool) -> bool {
+        let has_invalid_record = self.record_file.is_some() && self.record.is_none();
+        has_invalid_record || self.contradicts_record(is_block_recorded) || self.has_late_change()
+    }
+
+    /// A record without a guard file describes no other file: there was no block to restore.
+    fn contradicts_record(&self, is_block_recorded: bool) -> bool {
+        let Some(record) = (self.record).filter(|record| record.guard_created_ns.is_some()) else {
+            return false;
+        };
+        // An earlier release records nothing, but a restore precedes no block that it restores.
+        let period_start_ns = self.period_end_ns - u128::from(PERIOD_MS) * NANOSECONDS_PER_MS;
+        let precedes_unrecorded_write = |time_ns| time_ns < period_start_ns && !is_block_recorded;
+        let is_explained = |actual: Option<u128>, expected| {
+            actual == expected || actual.is_some_and(precedes_unrecorded_write)
+        };
+        !is_explained(self.get_guard_created_ns(), record.guard_created_ns)
+            || !is_explained(self.get_identity_changed_ns(), record.identity_changed_ns)
+    }
+
+    fn has_late_change(&self) -> bool {
+        let recorded_ns = self.last_write.map_or(0, |times| times.modified_ns);
+        self.guard.is_some_and(|guard| {
+            let changed_ns = (guard.changed_ns).max(self.get_identity_changed_ns().unwrap_or(0));
+            is_late_change(changed_ns, recorded_ns.max(self.period_end_ns))
+        })
     }
 
     /// Durably removes `origin.public` before the guard file is replaced, which is then no copy.
@@ -137,17 +134,40 @@ impl Origin {
         directory.sync_directory()
     }
 
+    /// Durably makes `directory` a copy, whatever happens to its guard file.
+    pub fn invalidate_file(directory: &dyn FileSystem) -> StorageResult<()> {
+        replace_file(directory, FILE_NAME, |file| {
+            write_value(file, FORMAT_VERSION, &Record::default())
+        })
+    }
+
     /// Returns whether neither the guard file nor `origin.public` exists.
-    pub fn is_unguarded(self, directory: &dyn FileSystem) -> StorageResult<bool> {
-        Ok(self.guard_created_ns.is_none() && directory.open_file(FILE_NAME)?.is_none())
+    pub fn is_unguarded(&self) -> bool {
+        self.guard.is_none() && self.record_file.is_none()
     }
 
     /// Makes `origin.public` describe these files, unless it does.
-    pub fn store_file(self, directory: &dyn FileSystem) -> StorageResult<()> {
-        if Self::read_record(directory)?.is_some_and(|recorded| self.matches_record(recorded)) {
+    pub fn store_file(&self, directory: &dyn FileSystem, first_start_ms: u64) -> StorageResult<()> {
+        let (guard_created_ns, identity_changed_ns) =
+            (self.get_guard_created_ns(), self.get_identity_changed_ns());
+        if self.record.is_some_and(|record| {
+            record.guard_created_ns == guard_created_ns
+                && record.identity_changed_ns == identity_changed_ns
+                && record.first_start_ms == first_start_ms
+        }) {
             return Ok(());
         }
-        write_atomic_file(directory, FILE_NAME, FORMAT_VERSION, &self)
+        replace_file(directory, FILE_NAME, |file| {
+            let times = file.get_times()?;
+            let record = Record {
+                own_created_ns: Some(times.created_ns),
+                own_modified_ns: times.modified_ns,
+                guard_created_ns,
+                identity_changed_ns,
+                first_start_ms,
+            };
+            write_value(file, FORMAT_VERSION, &record)
+        })
     }
 }
 
@@ -157,58 +177,20 @@ mod tests {
 
     use super::*;
 
-    fn build_origin(write_lag_ms: i128) -> Origin {
-        Origin {
-            should_ignore_creation_time: false,
-            should_ignore_identity_time: false,
-            guard_created_ns: Some(1),
-            identity_changed_ns: Some(2),
-            guard_restored_ns: None,
-            write_lag_ms: Some(write_lag_ms),
-            has_restore_evidence: true,
-            changed_period: Period(0),
-        }
-    }
-
-    #[test]
-    fn accept_late_write_of_an_earlier_release() -> StorageResult<()> {
-        let origin = Origin {
-            has_restore_evidence: false,
-            ..build_origin(60_000)
-        };
-        assert!(!origin.is_copied(&MemoryFileSystem::new())?);
-        Ok(())
-    }
-
     #[test]
     fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
         let expected = include_bytes!("../../vidalia/tests/fixtures/origin.public");
-        let (directory, origin) = (MemoryFileSystem::new(), build_origin(-3));
-        origin.store_file(&directory)?;
+        let directory = MemoryFileSystem::new();
+        let observe_files = || Origin::observe_files(&directory, "guard", Period(0));
+        directory.create_file(IDENTITY_FILE)?;
+        observe_files()?.store_file(&directory, 5)?;
         let file = directory.open_file(FILE_NAME)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
-        assert!(!origin.is_copied(&directory)?);
-        assert!(directory.flip_bit(FILE_NAME, 200) && origin.is_copied(&directory)?);
-        Ok(())
-    }
-
-    #[test]
-    fn detect_late_change_of_the_guard_with_and_without_a_record() -> StorageResult<()> {
-        let directory = MemoryFileSystem::new();
-        let check_lags = |lags_ms: [i128; 2]| {
-            lags_ms.map(|lag_ms| build_origin(lag_ms).is_copied(&directory).ok())
-        };
-        assert_eq!(check_lags([-2_000, 4_000]), [Some(false), Some(true)]);
-        build_origin(60_000).store_file(&directory)?;
-        // A power loss lowers the lag, and a kill before the record's write raises it.
-        assert_eq!(check_lags([30_000, 90_000]), [Some(false); 2]);
-        let restored = Origin {
-            guard_restored_ns: Some(3),
-            ..build_origin(60_000)
-        };
-        assert!(restored.is_copied(&directory)?);
+        assert_eq!(observe_files()?.get_first_start_ms(), Some(5));
+        assert!(!observe_files()?.is_copied(false));
+        assert!(directory.flip_bit(FILE_NAME, 200) && observe_files()?.is_copied(false));
         directory.create_file(FILE_NAME)?;
-        assert_eq!(check_lags([0, 64_000]), [Some(true); 2]);
+        assert!(observe_files()?.is_copied(false), "the file is empty");
         Ok(())
     }
 }

@@ -12,11 +12,11 @@ use vidalia_storage::{
 };
 use vidalia_types::{
     Block, BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, RestartId, Round, View,
-    decode, encode,
+    decode, encode, limits::MAX_CLOCK_LEAD_MS,
 };
 
 use crate::{
-    last_write::{Position, detect_rollback, record_write},
+    last_write::{Position, detect_rollback, read_record, record_write, record_write_start},
     secrets_origin::Origin,
     write_retry::WriteRetry,
 };
@@ -87,6 +87,8 @@ pub struct SignedBlockFile {
     is_corrupt: bool,
     /// Whether the directory was copied or restored, so that `block` may be an earlier one.
     is_copied: bool,
+    /// Until the file exists, the Unix time before which another copy of the directory can have run.
+    first_start_ms: u64,
     /// When the running write, or the first of the failed ones before it, started.
     pub(crate) pending_since_ms: Option<u64>,
     pub(crate) retry: WriteRetry,
@@ -124,21 +126,14 @@ fn observe_origin(directory: &dyn FileSystem, block: SignedBlock) -> StorageResu
     Origin::observe_files(directory, FILE_NAME, block.period)
 }
 
-/// Records the durable `block` and the file times. See `record_write` for `should_recreate`.
+/// Records the file times, and then the durable `block` in a new file.
 fn record_origin(
     directory: &dyn FileSystem,
     registry_id: RegistryId,
     block: SignedBlock,
-    should_recreate: bool,
 ) -> StorageResult<()> {
-    let result = record_write(
-        directory,
-        registry_id,
-        block.get_position(),
-        should_recreate,
-    );
-    observe_origin(directory, block)?.store_file(directory)?;
-    result
+    let result = observe_origin(directory, block)?.store_file(directory, 0);
+    result.and(record_write(directory, registry_id, block.get_position()))
 }
 
 impl SignedBlockFile {
@@ -161,9 +156,11 @@ impl SignedBlockFile {
         let is_rolled_back =
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
         let origin = observe_origin(&*directory, block)?;
-        let is_replaced = origin.is_copied(&*directory)?;
+        let is_block_recorded = read_record(&*directory, registry_id)?
+            .is_some_and(|(position, _)| position == block.get_position());
         Ok(Self {
-            is_copied: is_replaced || is_rolled_back,
+            is_copied: origin.is_copied(is_block_recorded) || is_rolled_back,
+            first_start_ms: origin.get_first_start_ms().unwrap_or(0),
             directory,
             registry_id,
             block,
@@ -197,28 +194,40 @@ impl SignedBlockFile {
     }
 
     /// Classifies a directory that has neither this file nor its origin. If `are_files_expected`, it is
-    /// a partial restore. Otherwise its origin is recorded.
+    /// a partial restore.
     pub(crate) fn check_missing_files(&mut self, are_files_expected: bool) -> StorageResult<()> {
+        self.is_copied |= are_files_expected && self.observe_origin()?.is_unguarded();
+        Ok(())
+    }
+
+    /// Gives a directory that has neither this file nor an origin one of Unix time `first_start_ms`.
+    pub(crate) fn record_first_start(&mut self, first_start_ms: u64) -> StorageResult<()> {
         let origin = self.observe_origin()?;
-        if origin.is_unguarded(&*self.directory)? {
-            self.is_copied |= are_files_expected;
-            if !self.is_copied {
-                (self.origin_retry).record_result(0, origin.store_file(&*self.directory));
-            }
+        if origin.is_unguarded() && !self.is_copied {
+            self.first_start_ms = first_start_ms;
+            let result = origin.store_file(&*self.directory, first_start_ms);
+            self.origin_retry.record_result(0, result);
         }
         Ok(())
     }
 
+    /// Returns whether a member of `epoch` can have signed descendants of its block of `timestamp_ms`
+    /// before this directory was first started. Epoch 0 has no group key.
+    pub(crate) fn may_lack_shares(&self, epoch: Epoch, timestamp_ms: u64) -> bool {
+        epoch > Epoch(0) && timestamp_ms < self.first_start_ms.saturating_sub(MAX_CLOCK_LEAD_MS)
+    }
+
     /// Records the present files as the original ones, on an administrator's word.
     pub fn accept_copy(&self) -> StorageResult<()> {
-        record_origin(&*self.directory, self.registry_id, self.block, true)?;
+        record_origin(&*self.directory, self.registry_id, self.block)?;
         self.directory.sync_directory()
     }
 
     /// Returns the last period that the files which a copy has replaced can have signed.
-    pub(crate) fn find_copy_period(&self) -> StorageResult<Option<Period>> {
-        let period = self.observe_origin()?.changed_period;
-        Ok(self.is_copied.then_some(period.max(self.block.period)))
+    pub(crate) fn find_copy_period(&self, may_lack_shares: bool) -> StorageResult<Option<Period>> {
+        let period = (self.observe_origin()?.get_changed_period())
+            .max(Period::from_timestamp(self.first_start_ms));
+        Ok((self.is_copied || may_lack_shares).then_some(period.max(self.block.period)))
     }
 
     pub(crate) fn is_copied(&self) -> bool {
@@ -237,26 +246,19 @@ impl SignedBlockFile {
         should_remain_copy: bool,
     ) -> StorageResult<()> {
         let bytes = encode_slot(self.registry_id, block);
-        match should_remain_copy {
-            true => {
-                Origin::default().store_file(&*self.directory)?;
-                record_write(
-                    &*self.directory,
-                    self.registry_id,
-                    block.get_position(),
-                    true,
-                )?
-            }
+        match should_remain_copy || self.is_copied {
+            true => Origin::invalidate_file(&*self.directory)?,
             false => Origin::remove_file(&*self.directory)?,
         }
         replace_file(&*self.directory, FILE_NAME, |file| {
-            SLOT_OFFSETS
-                .into_iter()
-                .try_for_each(|offset| file.write_at(offset, &bytes))
+            (SLOT_OFFSETS.into_iter()).try_for_each(|offset| file.write_at(offset, &bytes))?;
+            // The record explains the time of the rename, which no slow sync may delay.
+            file.sync()?;
+            record_write_start(&*self.directory)
         })?;
         match should_remain_copy {
             true => Ok(()),
-            false => record_origin(&*self.directory, self.registry_id, block, true),
+            false => record_origin(&*self.directory, self.registry_id, block),
         }
     }
 
@@ -271,7 +273,8 @@ impl SignedBlockFile {
         let is_after_restart = block.get_restart_id() > self.block.get_restart_id();
         assert!(is_higher || is_after_restart, "height {}", block.height);
         let should_replace = self.is_corrupt || !is_higher;
-        let (registry_id, is_new_period) = (self.registry_id, block.period != self.block.period);
+        let registry_id = self.registry_id;
+        let is_copied = self.is_copied;
         self.replaced_block = Some(std::mem::replace(&mut self.block, block));
         self.slot_index = 1 - self.slot_index;
         let (directory, offset) = (self.directory.clone(), SLOT_OFFSETS[self.slot_index]);
@@ -280,8 +283,13 @@ impl SignedBlockFile {
             if should_replace {
                 Origin::remove_file(&*directory)?;
             }
+            let result = match is_copied {
+                true => Ok(()),
+                false => record_write_start(&*directory),
+            };
             write_slot(&*directory, offset, &bytes, should_replace)?;
-            Ok(record_origin(&*directory, registry_id, block, is_new_period).err())
+            let origin_result = record_origin(&*directory, registry_id, block);
+            Ok(origin_result.and(result).err())
         })
     }
 
@@ -292,7 +300,7 @@ impl SignedBlockFile {
         self.pending_since_ms.take_if(|_| result.is_ok());
         match self.retry.record_result(now_ms, result) {
             Some(origin_error) => {
-                (self.is_corrupt, self.is_copied) = (false, false);
+                (self.is_corrupt, self.is_copied, self.first_start_ms) = (false, false, 0);
                 (self.origin_retry).record_result(now_ms, origin_error.map_or(Ok(()), Err));
             }
             None => (self.block, self.slot_index) = (replaced_block, 1 - self.slot_index),
@@ -300,6 +308,11 @@ impl SignedBlockFile {
         self.block
     }
 }
+
+#[cfg(test)]
+mod life_cycle_tests;
+#[cfg(test)]
+mod timed_file_system;
 
 #[cfg(test)]
 mod tests {
@@ -405,29 +418,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(
-        expected = "known issue: an earlier release's restart apply looks like a restore"
-    )]
-    fn accept_restart_block_that_an_earlier_release_has_just_applied() {
-        let root = tempfile::tempdir().unwrap();
-        let directory = create_signed_directory(&root).unwrap();
-        let mut block = open_guard(&directory).unwrap().get_block();
-        block.round.view = View(1 << 48);
-        directory.create_file("restart.public").unwrap();
-        write_slot(
-            &*directory,
-            0,
-            &encode_slot(RegistryId::default(), block),
-            true,
-        )
-        .unwrap();
-        assert!(
-            !open_guard(&directory).unwrap().is_copied(),
-            "known issue: an earlier release's restart apply looks like a restore"
-        );
-    }
-
-    #[test]
     fn detect_restore_of_a_restart_block_that_an_earlier_release_has_applied() {
         let root = tempfile::tempdir().unwrap();
         let directory = create_signed_directory(&root).unwrap();
@@ -477,13 +467,14 @@ mod tests {
         let roots = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let directory = Arc::new(DiskFileSystem::open(roots[0].path())?);
         directory.create_file(vidalia_ceremony::IDENTITY_FILE)?;
-        open_guard(&directory)?.check_missing_files(false)?;
+        open_guard(&directory)?.record_first_start(0)?;
         std::thread::sleep(std::time::Duration::from_millis(50));
         for name in directory.list_files()? {
             std::fs::copy(roots[0].path().join(&name), roots[1].path().join(&name)).unwrap();
         }
         assert!(open_guard(&Arc::new(DiskFileSystem::open(roots[1].path())?))?.is_copied());
         // A kill between the first write and its record leaves no copy.
+        record_write_start(&*directory)?;
         write_slot(
             &*directory,
             0,
@@ -495,9 +486,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(
-        expected = "known issue: a restore in place without records looks like a late write"
-    )]
     fn detect_backup_of_an_earlier_release_that_is_restored_in_place() {
         let root = tempfile::tempdir().unwrap();
         let directory = Arc::new(DiskFileSystem::open(root.path()).unwrap());
@@ -515,12 +503,11 @@ mod tests {
         }
         assert!(
             open_guard(&directory).unwrap().is_copied(),
-            "known issue: a restore in place without records looks like a late write"
+            "a restore in place without records looks like a late write"
         );
     }
 
     #[test]
-    #[should_panic(expected = "known issue: an interrupted apply looks like a restore")]
     fn accept_restart_block_whose_origin_was_not_written() {
         let root = tempfile::tempdir().unwrap();
         let directory = record_first_start(&root);
@@ -531,20 +518,19 @@ mod tests {
         std::fs::remove_dir(path).unwrap();
         assert!(
             !open_guard(&directory).unwrap().is_copied(),
-            "known issue: an interrupted apply looks like a restore"
+            "an interrupted apply looks like a restore"
         );
     }
 
     fn record_first_start(root: &tempfile::TempDir) -> Arc<DiskFileSystem> {
         let directory = Arc::new(DiskFileSystem::open(root).unwrap());
         (directory.create_file(vidalia_ceremony::IDENTITY_FILE)).unwrap();
-        (open_guard(&directory).unwrap().check_missing_files(false)).unwrap();
+        (open_guard(&directory).unwrap().record_first_start(0)).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(50));
         directory
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the origin from before the first share still matches")]
     fn detect_restore_from_before_the_first_share_that_skips_the_identity() {
         let root = tempfile::tempdir().unwrap();
         let (directory, path) = (record_first_start(&root), root.path().join("origin.public"));
@@ -559,15 +545,14 @@ mod tests {
         }
         std::fs::write(path, backup).unwrap();
         let mut file = open_guard(&directory).unwrap();
-        file.check_missing_files(false).unwrap();
+        file.record_first_start(0).unwrap();
         assert!(
             file.is_copied(),
-            "known issue: the origin from before the first share still matches"
+            "the origin from before the first share still matches"
         );
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a chown before the first share counts as a copy")]
     fn accept_change_of_owner_before_the_first_share() {
         use std::os::unix::fs::{MetadataExt, chown};
         let root = tempfile::tempdir().unwrap();
@@ -576,7 +561,7 @@ mod tests {
         chown(&path, Some(path.metadata().unwrap().uid()), None).unwrap();
         assert!(
             !open_guard(&directory).unwrap().is_copied(),
-            "known issue: a chown before the first share counts as a copy"
+            "a chown before the first share counts as a copy"
         );
     }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    FileSystem, StorageError, StorageResult,
+    File, FileSystem, StorageError, StorageResult,
     header::{CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, strip_checksum},
     replace_file,
 };
@@ -19,14 +19,23 @@ pub fn write_atomic_file<T: BorshSerialize + ?Sized>(
     version: u32,
     value: &T,
 ) -> StorageResult<()> {
-    let add_context = |cause| StorageError::from_io("encode", name, cause);
+    replace_file(directory, name, |file| write_value(file, version, value))
+}
+
+/// Appends what `write_atomic_file` writes to the empty `file`.
+pub fn write_value<T: BorshSerialize + ?Sized>(
+    file: &dyn File,
+    version: u32,
+    value: &T,
+) -> StorageResult<()> {
+    let add_context = |cause| StorageError::from_io("encode", file.get_name(), cause);
     // The exact capacity prevents a reallocation, which would leave a copy in freed memory.
     let length = borsh::object_length(value).map_err(add_context)?;
     let mut body = Zeroizing::new(Vec::with_capacity(length + CHECKSUM_BYTES));
     value.serialize(&mut *body).map_err(add_context)?;
     append_checksum(&mut body, 0);
     let header = build_format(version).encode_header();
-    replace_file(directory, name, |file| file.append_parts(&[&header, &body]))
+    file.append_parts(&[&header, &body])
 }
 
 /// Reads a value that `write_atomic_file` wrote, or returns `None` if `name` does not exist.

@@ -84,10 +84,13 @@ impl StoppedOperator {
         let operator = operator_secrets.identity.id;
         signed_block_file
             .check_missing_files(committee_file.expects_origin(operator, &recovered))?;
+        let chain = LocalChain::read(context, log.get_reader())?;
+        let may_lack_shares = committee.find_index(operator).is_some()
+            && signed_block_file.may_lack_shares(committee.epoch, chain.committed.timestamp_ms);
         Ok(Self {
             secrets: operator_secrets,
-            copy_period: signed_block_file.find_copy_period()?,
-            chain: LocalChain::read(context, log.get_reader())?,
+            copy_period: signed_block_file.find_copy_period(may_lack_shares)?,
+            chain,
             signed_block_file,
             record: read_restart_record(&*secrets, registry_id)?,
             halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,

@@ -446,16 +446,22 @@ impl Running {
         self.start_catch_up_epoch(host, &position);
         self.signed_chain.handle_epoch_start(&position);
         let signed_block = host.signed_block_file.get_block();
+        let committee = self.governance.get_committee();
+        // The clock may have been wrong at the first start, and no copy has run beside this process.
+        let uptime_ms = now.monotonic_ms - host.start_monotonic_ms;
+        let may_lack_shares = committee.find_index(host.local.id).is_some()
+            && position.timestamp_ms < now.unix_ms.saturating_sub(uptime_ms)
+            && (host.signed_block_file).may_lack_shares(committee.epoch, position.timestamp_ms);
         let previous = self.consensus.take();
         let start = vidalia_consensus::EpochStart {
-            committee: self.governance.get_committee().clone(),
+            committee: committee.clone(),
             schedule: self.governance.get_leader_schedule().clone(),
             position,
             safety: host.log.safety,
             voted: host.log.voted.clone(),
             own_batches: host.log.own_batches.clone(),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
-            is_secrets_copy: host.signed_block_file.is_copied(),
+            is_secrets_copy: host.signed_block_file.is_copied() || may_lack_shares,
             min_parent_round: signed_block
                 .get_min_parent_round(self.governance.get_committee().epoch),
             newcomer_fence: host.newcomer_fence,

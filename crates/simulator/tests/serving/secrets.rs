@@ -60,7 +60,8 @@ fn sync_signed_block_that_a_killed_process_has_only_written() -> Result<(), Viol
         let mut block = open_file().get_block();
         block.height = block.height.get_next();
         let original = secrets.copy_files();
-        secrets.fail_after(Some(1));
+        // The writes of `last-write.public` and of the slot succeed, and the sync fails.
+        secrets.fail_after(Some(2));
         assert!(open_file().start_write(block).run().is_err());
         secrets.fail_after(None);
         cluster.start_operator(OBSERVER)?;

@@ -25,7 +25,6 @@ fn keep_copy_restriction_if_an_old_document_is_applied_again() -> Result<(), Vio
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy from before the first start is unnoticed")]
 fn keep_transfer_if_newcomers_restore_copies_from_before_their_first_start() {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, founders) = (Cluster::open(&scenario).unwrap(), list_operators(0..4));
@@ -52,6 +51,6 @@ fn keep_transfer_if_newcomers_restore_copies_from_before_their_first_start() {
     };
     assert!(
         !is_transfer_lost,
-        "known issue: a copy from before the first start is unnoticed"
+        "a copy from before the first start is unnoticed"
     );
 }
