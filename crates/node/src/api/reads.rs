@@ -14,7 +14,7 @@ use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::{Capability, Frontend, ReadError, ServingState, Status};
 use vidalia_storage::StorageResult;
 use vidalia_types::{
-    AccountId, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
+    AccountId, BlockDigest, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
     api::{
         BlockResponse, ErrorCode, InfoResponse, MAX_READ_RECEIPTS, ProofsResponse, ReceiptsRequest,
         ReceiptsResponse, RegistryOperator,
@@ -106,7 +106,19 @@ impl ProofSource for Api {
         let read = read_log(self, 1, is_archived, true, move |frontend| {
             frontend.get_checkpoint(period)
         });
-        read.await?.ok_or_else(|| build_unsigned_error(period))
+        if let Some(checkpoint) = read.await? {
+            return Ok(checkpoint);
+        }
+        self.check_capability(Capability::ReadLatestCheckpoint)?;
+        let first_height = self.core.frontend.get_log().get_first_height();
+        if first_height > Height(1) {
+            let first = read_block_digest(self, first_height).await?;
+            let timestamp_ms = first.ok_or_else(build_unready_error)?.record.timestamp_ms;
+            if period < Period::from_timestamp(timestamp_ms) {
+                return Err(build_pruned_error(first_height));
+            }
+        }
+        Err(build_unsigned_error(period))
     }
 
     async fn read_proof(
@@ -289,25 +301,35 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
     .await
 }
 
-pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> ApiResult<Response> {
+fn build_pruned_error(first_height: Height) -> ApiError {
+    let message = format!("this operator keeps the history only from height {first_height}");
+    ApiError::new(ErrorCode::PeriodExpired, message)
+}
+
+async fn read_block_digest(api: &Api, height: Height) -> ApiResult<Option<BlockDigest>> {
     let recent = api.core.frontend.get_recent_block_digest(height);
     let is_archived = recent.is_none() && api.core.frontend.get_log().is_height_archived(height);
     let cost = recent.map_or(OLD_BLOCK_COST, |_| 0);
-    let is_behind = api
-        .check_capability(Capability::ReadLatestCheckpoint)
-        .is_err();
-    let may_exist =
-        is_behind || (Height(1)..=api.core.frontend.get_status().height).contains(&height);
-    let read = read_log(&api, cost, is_archived, may_exist, move |frontend| {
+    let may_exist = (Height(1)..=api.core.frontend.get_status().height).contains(&height);
+    read_log(api, cost, is_archived, may_exist, move |frontend| {
         frontend.get_block_digest(height)
-    });
-    let build_error = || {
-        ApiError::new(
-            ErrorCode::NotFound,
-            format!("this operator has no block at height {height}"),
-        )
+    })
+    .await
+}
+
+pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> ApiResult<Response> {
+    // An operator can catch up during the read.
+    let freshness = (api.check_capability(Capability::ReadLatestCheckpoint))
+        .and(api.check_capability(Capability::ReadState));
+    let Some(digest) = read_block_digest(&api, height).await? else {
+        freshness?;
+        let first_height = api.core.frontend.get_log().get_first_height();
+        if (Height(1)..first_height).contains(&height) {
+            return Err(build_pruned_error(first_height));
+        }
+        let message = format!("this operator has no block at height {height}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
     };
-    let digest = read.await?.ok_or_else(build_error)?;
     Ok(build_unproved_response(BlockResponse {
         height,
         state_root: digest.state_root,

@@ -145,8 +145,8 @@ fn get_checked_feed(source: &impl ProofSource) -> ApiResult<&CheckpointFeed> {
     Ok(source.get_feed())
 }
 
-/// Returns the newest checkpoint once it has reached `period`. A `source` that is behind cannot
-/// tell that `period` is unsigned.
+/// Returns the newest checkpoint once it has reached `period`. A `source` that may be behind
+/// cannot tell that `period` is unsigned.
 async fn wait_for_named_period(
     source: &impl ProofSource,
     period: Period,
@@ -156,7 +156,10 @@ async fn wait_for_named_period(
         biased;
         Ok(latest) = source.get_feed().wait_for_period(period, timeout) => Ok(latest),
         Some(checkpoint) = source.find_missed_checkpoint(period) => Ok(checkpoint),
-        else => get_checked_feed(source)?.wait_for_period(period, Duration::ZERO).await,
+        else => {
+            source.get_serving_state().check_capability(Capability::PassHealthCheck)?;
+            get_checked_feed(source)?.wait_for_period(period, Duration::ZERO).await
+        }
     }
 }
 

@@ -90,13 +90,18 @@ async fn tell_pruned_history_from_history_that_is_not_fetched_yet() {
         ..ClusterPlan::default()
     };
     let mut cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let first = cluster.get_path(TARGET, "/v1/checkpoints/latest").await;
+    let checkpoint_path = format!("/v1/checkpoints/{}", first.json["period"]);
+    // A snapshot holds the digests of the result window.
+    let window_ms = vidalia_types::limits::MAX_EXPIRY_MS;
+    tokio::time::sleep(std::time::Duration::from_millis(window_ms + 15_000)).await;
     wait_until("an empty operator would fetch a snapshot", async || {
         let status = cluster.get_path(TARGET, "/v1/status").await.json;
         (status["height"].as_u64() > Some(150)).then_some(())
     })
     .await;
     let request_path = build_unknown_request_path();
-    for (prune_history, expected) in [(true, [410, 410]), (false, [200, 404])] {
+    for (prune_history, expected) in [(true, [410; 4]), (false, [200, 404, 200, 200])] {
         cluster.processes.kill_operators(&[TARGET]).unwrap();
         let config = cluster.edit_config(TARGET, |config| config.prune_history = prune_history);
         fs::remove_dir_all(&config.data_directory).unwrap();
@@ -112,8 +117,14 @@ async fn tell_pruned_history_from_history_that_is_not_fetched_yet() {
         };
         let statuses = tokio::join!(
             fetch_first_answer("/v1/changes?last_height=1"),
-            fetch_first_answer(&request_path)
+            fetch_first_answer(&request_path),
+            fetch_first_answer(&checkpoint_path),
+            fetch_first_answer("/v1/blocks/1")
         );
-        assert_eq!([statuses.0, statuses.1], expected, "{prune_history}");
+        assert_eq!(
+            [statuses.0, statuses.1, statuses.2, statuses.3],
+            expected,
+            "{prune_history}"
+        );
     }
 }

@@ -275,7 +275,7 @@ async fn serve_named_period_from_mirror_that_starts_in_a_halt() {
             .unwrap()
     };
     assert_eq!(get_period(period).await.json, latest.json);
-    assert_eq!(get_period(period + 1_000).await.status, 404);
+    assert_eq!(get_period(period + 1_000).await.status, 503);
 }
 
 #[tokio::test]

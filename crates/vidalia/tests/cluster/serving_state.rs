@@ -89,6 +89,13 @@ async fn refuse_reads_after_missing_a_transfer_while_disconnected() {
     assert_statuses(&url, &CURRENT_STATE_PATHS, 503).await;
     let proof_path = format!("/v1/receipts/1/proof?period={period}");
     assert_statuses(&url, &[&checkpoint_path, &proof_path, "/v1/blocks/1"], 200).await;
+    // The others may have continued without this operator.
+    assert_statuses(
+        &url,
+        &["/v1/checkpoints/9999999999", "/v1/blocks/999999"],
+        503,
+    )
+    .await;
 
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     cluster.processes.start_operator(TARGET).unwrap();

@@ -1,0 +1,16 @@
+# An operator answered 404 for signed periods and committed blocks
+
+**Finders.** A model that tested the core, and one that reran earlier scripts.
+
+**Symptom.** A pruning operator that had rebuilt answered `not_signed` for an old period for ever. An operator that resumed
+after a pause did so for 0.1 s for the periods that it had missed, and `not_found` for their blocks.
+
+**Cause.** Both routes took a miss as absence unless a repair was running or the operator knew that it was behind.
+
+**Fix.** A miss below the first block of the log is `period_expired`. A miss above the newest record is `not_ready` unless the
+server is current, because it cannot tell a halt from its own isolation.
+
+**Cost.** During a halt, a poll for the next checkpoint gets 503 instead of 404.
+
+**Test.** `tell_pruned_history_from_history_that_is_not_fetched_yet`, and the test of a halt in
+crates/vidalia/tests/cluster/serving_state.rs.
