@@ -25,3 +25,6 @@ Three portfolio cases of `packages/vectors/history.json` break two rules each.
 ## Cost
 
 Some invalid proofs get another error code from Rust than before.
+
+A model that tested the clients found one more case: the packages checked a request proof's inclusion before its state, and so gave
+`wrong_request` or `invalid_path` for Rust's `state_root`. They now use Rust's order, which two cases of `history.json` check.

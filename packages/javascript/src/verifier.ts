@@ -155,8 +155,9 @@ export class Verifier {
       this.#checkBlockSignature({ ...digest, record: request.block }, signature);
     } else {
       const { checkpoint, state, block_path } = anchor.blocks_tree;
+      checkState({ format_version, checkpoint, state });
       checkInclusion(request, state, block_path);
-      this.#checkSignedState({ format_version, checkpoint, state }, { period: checkpoint.period });
+      this.#checkCheckpointSignature(checkpoint);
     }
     return proof;
   }

@@ -46,6 +46,14 @@ pub fn add_request_cases(suite: &mut Suite, history: &History) {
             .add_case(name, "another request", "wrong_request")
             .request_id = Some(history.requests[2].result.request_id);
     }
+    for pointer in ["/registry_id", "/blocks/root"] {
+        let mut root: serde_json::Value =
+            serde_json::from_str(&suite.documents["past_request"].text).unwrap();
+        let state = &mut root["anchor"]["blocks_tree"]["state"];
+        *state.pointer_mut(pointer).unwrap() = "ab".repeat(32).into();
+        let name = format!("another state{pointer}");
+        suite.add_text_case("past_request", &name, &root.to_string(), "state_root");
+    }
 }
 
 pub fn add_title_cases(suite: &mut Suite, history: &History, later: &History) {

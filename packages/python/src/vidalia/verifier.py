@@ -149,9 +149,9 @@ class Verifier:
             block = BlockDigest(anchor.registry_id, request.block, anchor.state_root)
             self._check_block_signature(block, anchor.signature)
         else:
+            check_state(SignedState(proof.format_version, anchor.checkpoint, anchor.state))
             check_inclusion(request, anchor.state, anchor.block_path)
-            state = SignedState(proof.format_version, anchor.checkpoint, anchor.state)
-            self._check_signed_state(state, anchor.checkpoint.period)
+            self._check_checkpoint_signature(anchor.checkpoint)
         return proof
 
     def verify_title_proof(
