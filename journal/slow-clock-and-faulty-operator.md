@@ -64,7 +64,8 @@ by that delay. A live read now adds the duration of the measurement, also before
 `require_current_period_with_a_slow_clock_although_the_time_arrives_late`, and `test_allow_for_delay_of_reported_time` with its
 twin in JavaScript. Cost: each live proof arrives later by that duration on average, also with a correct clock.
 
-## Still open
+## The page without a floor
 
-With a slow clock and operators that answer after 3 s, the page shows an old file as green. It cannot tell that from an
-offline check without waiting longer. No fix was built: "show no file as current without the operators' time" is expected to fail.
+With a slow clock and operators that answered after 3 s, the page showed an old file as green. It cannot tell that from an
+offline check, so both are now amber: "show no file as current without the operators' time". Cost: no file is green offline,
+or on a link where the measurement takes over 3 s.

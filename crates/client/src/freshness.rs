@@ -169,9 +169,10 @@ impl Client {
 
     /// Measures the time floor unless it is known. One faulty operator could otherwise confirm a slow
     /// clock, and pass an old proof as current.
-    async fn check_time_floor(&self) -> Result<(), ReadError> {
+    async fn check_time_floor(&self, started_at: Instant) -> Result<(), ReadError> {
         let cache = &self.shared.time_floor;
-        let is_known = || cache.get_floor_ms(self.get_device_ms()).is_some();
+        let is_known =
+            || cache.get_floor_ms(self.get_device_ms()).is_some() && !cache.is_too_slow(started_at);
         // A list of under 4 operators tolerates no fault.
         if self.get_agreement_count() == 1 || is_known() {
             return Ok(());
@@ -208,13 +209,18 @@ impl Client {
 
     fn resolve_target(&self, target: ProofTarget, started_at: Instant) -> PeriodSelector {
         let now_ms = self.get_device_ms().max(self.get_corrected_ms());
-        let now_ms = now_ms.saturating_sub(started_at.elapsed().as_millis() as u64);
+        let elapsed_ms = started_at.elapsed().as_millis() as u64;
+        let now_ms = now_ms.saturating_sub(elapsed_ms);
         let known_period = Period(self.shared.signed_period.load(Relaxed));
         let period = match target {
-            ProofTarget::Current => Period::bound_committed_blocks(
-                now_ms.saturating_add(self.shared.time_floor.get_delay_ms()),
-            )
-            .max(known_period),
+            ProofTarget::Current => {
+                let cache = &self.shared.time_floor;
+                let floor_ms = cache.get_floor_ms(self.get_device_ms()).unwrap_or(0);
+                let floor_ms = floor_ms
+                    .saturating_add(cache.get_delay_ms())
+                    .saturating_sub(elapsed_ms);
+                Period::bound_committed_blocks(now_ms.max(floor_ms)).max(known_period)
+            }
             ProofTarget::Latest => {
                 let current = Period::from_timestamp(now_ms);
                 Period(current.0.saturating_sub(MAX_LATEST_AGE_PERIODS)).max(known_period)
@@ -240,7 +246,7 @@ impl Client {
         }
         if target == ProofTarget::Current {
             let deadline = started_at + self.options.read_timeout;
-            if timeout_at(deadline, self.check_time_floor()).await != Ok(Ok(())) {
+            if timeout_at(deadline, self.check_time_floor(started_at)).await != Ok(Ok(())) {
                 let last_error = "too few operators answer to confirm the time".to_owned();
                 return Err(ReadError::Unavailable { last_error });
             }

@@ -8,7 +8,8 @@ use vidalia_types::get_quorum;
 
 /// Time after which a floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(60);
-/// A slower measurement holds only this long, because it delays each live read by its duration.
+/// A slower measurement serves only reads that begin this soon after its start, because it delays each
+/// by its duration.
 const SLOW_MEASUREMENT: Duration = Duration::from_secs(2);
 /// A larger difference between the device's two clocks is a step or a suspension.
 const MAX_DRIFT_MS: u64 = 500;
@@ -128,6 +129,13 @@ impl FloorCache {
         };
         (elapsed < lifetime && !has_clock_stepped((floor.instant, floor.device_ms), device_ms))
             .then(|| floor.operator_ms.saturating_add(elapsed_ms))
+    }
+
+    /// Returns whether a new measurement would be quicker for a read that began at `started_at`.
+    pub fn is_too_slow(&self, started_at: Instant) -> bool {
+        self.floor.lock().is_some_and(|floor| {
+            floor.delay > SLOW_MEASUREMENT && started_at > floor.instant + SLOW_MEASUREMENT
+        })
     }
 
     pub fn get_delay_ms(&self) -> u64 {

@@ -139,8 +139,8 @@ export class Client {
     this.#registryId = this.registry.registry_id;
   }
 
-  /** Returns the lag of the device's clock behind an honest operator's, or 0 if none is confirmed. */
-  fetchClockLagMs(): Promise<number> {
+  /** Returns the lag of the device's clock behind an honest operator's, if enough answer in 3 s. */
+  fetchClockLagMs(): Promise<number | undefined> {
     return this.#reader.fetchClockLagMs();
   }
 

@@ -47,7 +47,7 @@ interface Read<T> extends Pick<
   readonly minPeriod: bigint;
   readonly isExact: boolean;
   readonly isCurrent?: boolean;
-  /** The result of `TimeFloor.checkLead`. */
+  /** The result of `TimeFloor.checkLead`, at least 0. */
   readonly leadMs?: number;
   /** The duration of the clock measurements before the read. */
   readonly elapsedMs?: number;
@@ -89,9 +89,12 @@ export class FreshReader {
     this.#knownPeriod = getMaximum(this.#knownPeriod, period);
   }
 
-  fetchClockLagMs(): Promise<number> {
+  fetchClockLagMs(): Promise<number | undefined> {
     const timeoutMs = Math.min(MEASUREMENT_TIMEOUT_MS, this.#pool.timeoutMs);
-    return this.#floor.checkLead(timeoutMs).catch(() => 0);
+    return this.#floor.checkLead(timeoutMs).then(
+      (leadMs) => Math.max(leadMs, 0),
+      () => undefined,
+    );
   }
 
   async readCheckpoint<T>({ period }: Freshness, verifyResponse: VerifyResponse<T>): Promise<T> {
@@ -146,7 +149,7 @@ export class FreshReader {
       minPeriod,
       isExact,
       isCurrent,
-      leadMs,
+      leadMs: Math.max(leadMs, 0),
       verifyResponse,
     });
   }
@@ -161,10 +164,12 @@ export class FreshReader {
     return this.#knownPeriod;
   }
 
-  #checkLead(): Promise<number> {
+  async #checkLead(): Promise<number> {
     // A list of under 4 operators tolerates no fault.
     const { agreementCount, timeoutMs } = this.#pool;
-    return agreementCount === 1 ? this.fetchClockLagMs() : this.#floor.checkLead(timeoutMs);
+    return agreementCount === 1
+      ? ((await this.fetchClockLagMs()) ?? 0)
+      : this.#floor.checkLead(timeoutMs);
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */

@@ -8,7 +8,7 @@ import { getField } from "./json.js";
 const LIFETIME_MS = 60_000;
 /** A larger change between the device's two clocks is a step or a suspension. */
 export const MAX_DRIFT_MS = 500;
-/** A slower measurement holds only this long, because it delays each live read by its duration. */
+/** A slower measurement delays each live read by its duration, so it holds only this long from its start. */
 const SLOW_MEASUREMENT_MS = 2_000;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
 
@@ -32,15 +32,16 @@ export class TimeFloor {
   ) {}
 
   /**
-   * Returns by how much an honest operator's clock leads the device's, or 0. Throws
+   * Returns by how much an honest operator's clock leads the device's. Throws
    * `UnavailableError` if too few operators answer within `timeoutMs`.
    */
   async checkLead(timeoutMs: number): Promise<number> {
-    const deadlineMs = getMonotonicMs() + timeoutMs;
+    const startedAtMs = getMonotonicMs();
+    const deadlineMs = startedAtMs + timeoutMs;
     for (let hasMeasured = false; ;) {
       const [nowMs, floor] = [getMonotonicMs(), this.#floor];
       const driftMs = Math.abs(this.getTimeMs() - nowMs - (floor?.originMs ?? 0));
-      if (floor && nowMs < floor.expiresAtMs && driftMs <= MAX_DRIFT_MS) return floor.leadMs;
+      if (floor && startedAtMs < floor.expiresAtMs && driftMs <= MAX_DRIFT_MS) return floor.leadMs;
       if (hasMeasured || nowMs >= deadlineMs)
         throw new UnavailableError("too few operators answer to confirm the time");
       // Concurrent calls share one measurement.
@@ -57,10 +58,9 @@ export class TimeFloor {
     this.#measurement = undefined;
     if (leadMs === undefined) return;
     this.delayMs = Math.min(Math.max(this.getTimeMs() - deviceMs, 0), timeoutMs);
-    const lifetimeMs =
-      this.delayMs > SLOW_MEASUREMENT_MS ? this.delayMs + SLOW_MEASUREMENT_MS : LIFETIME_MS;
+    const lifetimeMs = this.delayMs > SLOW_MEASUREMENT_MS ? SLOW_MEASUREMENT_MS : LIFETIME_MS;
     const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];
-    this.#floor = { leadMs: Math.max(leadMs, 0), originMs, expiresAtMs };
+    this.#floor = { leadMs, originMs, expiresAtMs };
   }
 
   #fetchLead(timeoutMs: number): Promise<number> {

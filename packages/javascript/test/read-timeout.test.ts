@@ -113,3 +113,44 @@ test("keep a known period if the operators' time is unknown", async (context) =>
   await assert.rejects(reader.readCheckpoint({}, String), UnavailableError);
   assert.equal(mock.calls.at(-1)?.arguments[0]?.period, 900_000_030);
 });
+
+for (const [clockErrorMs, expected] of [
+  [0, [16_501, 501]],
+  [8_000, [16_501, 8_501]],
+] as const)
+  test(`add no outage to the period of a clock that is ${clockErrorMs} ms fast`, async (context) => {
+    let [elapsedMs, startedAtMs] = [0, 0];
+    context.mock.method(performance, "now", () => elapsedMs);
+    const [pool, endTimesMs] = [createSilentPool(20_000, () => {}), new Array<number>()];
+    context.mock.method(pool, "runExchange", async ({ path, period = 0 }: Exchange<unknown>) => {
+      await Promise.resolve();
+      elapsedMs = 16_000;
+      if (path === "/v1/status") return -clockErrorMs;
+      endTimesMs.push(2_000 * (period + 1) - NOW_MS - startedAtMs);
+      throw new UnavailableError("no operator answered");
+    });
+    const clock = new DeviceClock(pool, () => NOW_MS + clockErrorMs + elapsedMs);
+    const reader = new FreshReader(pool, clock);
+    for (let index = 0; index < 2; index++) {
+      startedAtMs = elapsedMs;
+      await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
+    }
+    assert.deepEqual(endTimesMs, expected);
+  });
+
+test("accept a current proof although the reported time is delayed", async (context) => {
+  let elapsedMs = 0;
+  context.mock.method(performance, "now", () => elapsedMs);
+  const pool = createSilentPool(20_000, () => {});
+  context.mock.method(pool, "runExchange", async (exchange: Exchange<unknown>) => {
+    await Promise.resolve();
+    if (exchange.path !== "/v1/status") return exchange.acceptResponse({}, "");
+    if (elapsedMs === 0) return 60_000 - (elapsedMs = 10_000);
+    throw new UnavailableError("no operator answered");
+  });
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 70_000 + elapsedMs));
+  const period = await reader.readProof({ path: "/proof" }, {}, (_, select) =>
+    select(900_000_000n),
+  );
+  assert.equal(period, 900_000_000n);
+});

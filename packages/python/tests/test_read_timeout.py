@@ -1,5 +1,6 @@
 """The duration of a live read, and the operators that it needs."""
 
+import json
 import time
 from contextlib import suppress
 
@@ -128,30 +129,58 @@ def test_keep_known_period_if_time_of_operators_is_unknown(create_client: Client
         client.fetch_proof(2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_read_with_fast_clock_after_link_outage(monkeypatch: pytest.MonkeyPatch) -> None:
-    def measure_period_end_ms(outage_ms: int) -> int:
-        """Returns the time from the start of a live read to the end of its required period."""
-        elapsed_ms, periods = 0, list[int | None]()
+def measure_period_ends_ms(outage_ms: int, clock_error_ms: int) -> list[int]:
+    """Returns the time from the start of each of two live reads to the end of its period."""
+    elapsed_ms, started_at_ms, end_times_ms = 0, 0, list[int]()
 
-        def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
-            nonlocal elapsed_ms
-            elapsed_ms = outage_ms
-            if exchange.path == "/v1/status":
-                for api_url in pool.api_urls:
-                    with suppress(UnconfirmedError):
-                        return exchange.accept_response({"unix_ms": NOW_MS + elapsed_ms}, api_url)
-            periods.append(exchange.period)
-            raise UnavailableError("no operator answered")
+    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+        nonlocal elapsed_ms
+        elapsed_ms = outage_ms
+        if exchange.path == "/v1/status":
+            for api_url in pool.api_urls:
+                with suppress(UnconfirmedError):
+                    return exchange.accept_response({"unix_ms": NOW_MS + elapsed_ms}, api_url)
+        assert exchange.period
+        end_times_ms.append(2_000 * (exchange.period + 1) - NOW_MS - started_at_ms)
+        raise UnavailableError("no operator answered")
 
-        monkeypatch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
-        monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
+        patch.setattr(time, "monotonic_ns", lambda: elapsed_ms * 1_000_000)
+        patch.setattr(OperatorPool, "run_exchange", run_exchange)
         registry = build_registry([f"http://{index}.invalid" for index in range(4)])
-        with pytest.raises(UnavailableError):
-            Client(registry, get_time_ms=lambda: NOW_MS + 8_000 + elapsed_ms).fetch_proof(2)
-        assert periods[-1]
-        return 2_000 * (periods[-1] + 1) - NOW_MS
+        client = Client(registry, get_time_ms=lambda: NOW_MS + clock_error_ms + elapsed_ms)
+        for _ in range(2):
+            started_at_ms = elapsed_ms
+            with pytest.raises(UnavailableError):
+                client.fetch_proof(2)
+    return end_times_ms
 
-    assert 0 < measure_period_end_ms(0) < 20_000
-    if (end_ms := measure_period_end_ms(16_000)) >= 20_000:
-        pytest.fail(f"known issue: the required period ends after {end_ms} ms, past the timeout")
+
+def test_read_with_fast_clock_after_link_outage() -> None:
+    assert measure_period_ends_ms(0, 8_000) == [8_501, 8_501]
+    assert measure_period_ends_ms(16_000, 8_000) == [16_501, 8_501]
+
+
+def test_add_no_past_outage_to_live_read() -> None:
+    assert measure_period_ends_ms(16_000, 0) == [16_501, 501]
+
+
+def test_accept_current_proof_despite_delayed_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    elapsed_ms = 0
+
+    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+        nonlocal elapsed_ms
+        if exchange.path != "/v1/status":
+            return exchange.accept_response(json.loads(PROOF), "")
+        if elapsed_ms == 0:
+            elapsed_ms = 10_000
+            for api_url in pool.api_urls:
+                with suppress(UnconfirmedError):
+                    return exchange.accept_response({"unix_ms": NOW_MS - elapsed_ms}, api_url)
+        raise UnavailableError("no operator answered")
+
+    monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+    registry = build_registry([f"http://{index}.invalid" for index in range(4)])
+    client = Client(registry, get_time_ms=lambda: NOW_MS - 70_000 + elapsed_ms)
+    assert client.fetch_proof(2).checkpoint.period == NOW_MS // 2_000

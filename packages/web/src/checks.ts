@@ -14,7 +14,7 @@ import {
 
 import type { ProvedReceipt, ProvedSite } from "./descriptions.js";
 import { getCurrentAgeMs, recordLivePeriod, updateTimeFloor } from "./time.js";
-import type { Question } from "./verdict.js";
+import { type Question, describeUnverifiedAge } from "./verdict.js";
 import {
   type View,
   buildPortfolioView,
@@ -217,6 +217,10 @@ export async function checkProof(client: Client, query: Query, file?: ProofFile)
   // The verdict of a request does not depend on its age.
   const measurement = query.subject === "request" ? undefined : updateTimeFloor(client);
   const view = await checkSubject(client, query, file);
-  await measurement;
-  return view;
+  // The client has checked the period of a fetched proof against the operators' time.
+  if ((await measurement) !== false || !file) return view;
+  return {
+    ...view,
+    describeVerdict: (ageMs) => describeUnverifiedAge(view.describeVerdict(ageMs)),
+  };
 }

@@ -12,12 +12,13 @@ let wallOffsetMs = 0;
 /** The operators' time minus `Date.now()` and minus `performance.now()`, if the clock is slow. */
 let floorOffsets: { wallMs: number; monotonicMs: number } | undefined;
 
-/** Measures the time floor, because one server can hide the newest checkpoints. */
-export async function updateTimeFloor(client: Client): Promise<void> {
+/** Measures the time floor, because one server can hide the newest checkpoints. Returns whether it is known. */
+export async function updateTimeFloor(client: Client): Promise<boolean> {
   const originMs = Date.now() - performance.now();
   floorOffsets = undefined; // The clock may have been corrected since the last measurement.
   const lagMs = await client.fetchClockLagMs();
-  if (lagMs > 0) floorOffsets = { wallMs: lagMs, monotonicMs: originMs + lagMs };
+  if (lagMs) floorOffsets = { wallMs: lagMs, monotonicMs: originMs + lagMs };
+  return lagMs !== undefined;
 }
 
 /** Records that the verified `period` of a live read has ended. */

@@ -164,3 +164,13 @@ export function describeProof(
   }
   return { tone: "valid", title: `✓ ${pledge}`, message: `${identity} It is active.` };
 }
+
+/** Returns `verdict` for a file whose age rests on the device's clock alone. */
+export function describeUnverifiedAge(verdict: Verdict): Verdict {
+  if (verdict.tone !== "valid" && verdict.tone !== "neutral") return verdict;
+  return {
+    tone: "warning",
+    title: `${verdict.title.replace(/^✓ /, "")}, but its age is not verified`,
+    message: `${verdict.message} Too few operators stated the time, so the proof is current only if this device’s clock is correct.`,
+  };
+}

@@ -228,8 +228,7 @@ test("verify a live title and a new file although the clock is slow", async (con
 test("show no file as current without the operators' time", async (context) => {
   const behaviors = listOperators({ ...HONEST_ROUTES, "/v1/status": () => null });
   const { page } = await openPage(context, { behaviors });
-  const { tone, Holder } = await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" });
+  const { tone, verdict, Holder } = await verifyFile(page, PROOF, { receipt: "2", pledgee: "7" });
   assert.equal(Holder, "ACC-42-69");
-  const message = "known issue: a file is green by the device's clock alone";
-  assert.throws(() => assert.notEqual(tone, "valid", message), { message });
+  assert.match(`${tone} ${verdict}`, /^warning Pledged to you, but its age is not verified/);
 });

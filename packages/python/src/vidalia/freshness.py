@@ -135,7 +135,7 @@ class FreshReader:
             verify_document,
             min_period,
             after is None,
-            lead_ms,
+            max(lead_ms, 0),
             time.monotonic() - started_at,
         )
 

@@ -14,7 +14,7 @@ _LIFETIME_MS = 60_000
 MAX_DRIFT_MS = 500
 """A larger change between the device's two clocks is a step or a suspension."""
 _SLOW_MEASUREMENT_MS = 2_000
-"""A slower measurement holds only this long, because it delays each live read by its duration."""
+"""A slower measurement delays each live read by its duration, so it holds only this long."""
 _MAX_PLAUSIBLE_LEAD_MS = 200
 _UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time"
 
@@ -23,33 +23,33 @@ class TimeFloor:
     def __init__(self, pool: OperatorPool, get_time_ms: Callable[[], int]) -> None:
         self._pool, self._get_time_ms = pool, get_time_ms
         self._lead_ms, self._origin_ms, self._expires_at_ms = 0, 0, -math.inf
-        self._lock, self._measurement_count = Lock(), 0
+        self._lock = Lock()
         self.delay_ms = 0
         """The duration of the last measurement, by which its lead can be too low."""
 
     def check_lead(self, timeout_s: float) -> int:
-        """Returns by how much an honest operator's clock leads the device's, or 0.
+        """Returns by how much an honest operator's clock leads the device's.
 
         Raises `UnavailableError` if too few operators answer within `timeout_s`.
         """
-        previous_count, deadline = self._measurement_count, time.monotonic() + timeout_s
+        started_at_ms, deadline = get_monotonic_ms(), time.monotonic() + timeout_s
         if not self._lock.acquire(timeout=max(timeout_s, 0)):
             raise UnavailableError(_UNCONFIRMED_MESSAGE)
         try:
             now_ms = get_monotonic_ms()
             origin_ms = self._get_time_ms() - now_ms
             is_valid = (
-                now_ms < self._expires_at_ms and abs(origin_ms - self._origin_ms) <= MAX_DRIFT_MS
+                started_at_ms < self._expires_at_ms
+                and abs(origin_ms - self._origin_ms) <= MAX_DRIFT_MS
             )
             # Concurrent calls share one measurement.
-            if not is_valid and self._measurement_count == previous_count:
-                self._lead_ms = max(self._fetch_lead(deadline - time.monotonic()), 0)
+            if not is_valid:
+                self._lead_ms = self._fetch_lead(deadline - time.monotonic())
                 delay_ms = self._get_time_ms() - (origin_ms + now_ms)
                 self.delay_ms = int(min(max(delay_ms, 0), 1_000 * timeout_s))
                 is_slow = self.delay_ms > _SLOW_MEASUREMENT_MS
-                lifetime_ms = self.delay_ms + _SLOW_MEASUREMENT_MS if is_slow else _LIFETIME_MS
+                lifetime_ms = _SLOW_MEASUREMENT_MS if is_slow else _LIFETIME_MS
                 self._origin_ms, self._expires_at_ms = origin_ms, now_ms + lifetime_ms
-                self._measurement_count += 1
             return self._lead_ms
         except (RefusedError, UnavailableError) as error:
             raise UnavailableError(f"{_UNCONFIRMED_MESSAGE}: {error}") from None
