@@ -8,7 +8,8 @@
 **Cause.** A regression of 9b3fdd1. Each page waits 3 s for `fetchMaxVersions`. The first 16 calls occupy all workers, so the next page ends at 6 s,
 after the timeout of its calls, and its proved versions are discarded.
 
-**Not fixed.** No fix was built. Untried: pass the page's `deadlineMs` to `fetchMaxVersions`.
+**Fix.** In both packages, a call waits [three timeouts](slow-link-fails-releases.md) for its page, and the read of the quorum ends one timeout before that.
 
-**Test.** "keep proved versions of concurrent releases without a quorum" in `packages/javascript/test/pledges.test.ts` is expected to fail.
-It covers the discarded versions, not the conflict resolution that follows.
+**Cost.** If no operator answers, a queued release fails later.
+
+**Test.** "keep proved versions of concurrent releases without a quorum" in `packages/javascript/test/pledges.test.ts`.

@@ -90,6 +90,19 @@ a former one into a false conflict, so that shortcut is gone: `test_release_pled
 Concurrent calls that used only the feed failed without a quorum, and timed out for 500 lenders; they now use titles there:
 `test_release_concurrently_without_feed`.
 
+## An overstated version
+
+A model that attacked the limit removed it with one operator that overstated the version. The `(f + 1)`-th largest of a quorum would instead
+let liars and lagging operators refuse a valid release. All three clients now read on until one version is both not exceeded by `n - f`
+operators and reached by `f + 1`. That holds once all honest operators agree, or all have answered.
+`keep_backdated_pledge_although_an_operator_overstates_the_version` ended 14 of 20 pledges before. It now has one liar among four operators,
+because its former list of one tolerated no fault.
+
+A stated version of 2^32 - 1 also equalled that of a first request without a proof, whose conflict then passed for a change:
+`test_report_no_change_if_operator_states_version_of_no_pledge` and its twin in JavaScript. Rust has the same guard, without a test.
+
+Cost: more reads while operators disagree, and 3 s if a liar is needed for the quorum.
+
 ## Still open
 
 A pledge that commits between the start of a call and its first reads can be dated only by clocks. If the leader's is behind,
@@ -100,6 +113,7 @@ Likewise, a client cannot tell a delayed response from a delayed request. If eve
 of a pledge, that pledge may be later than the call, and is refused: `test_release_pledge_that_is_younger_than_every_delay` is
 expected to fail. A caller that names the version has neither window.
 
-One operator can overstate the version, which removes the limit. The `(f + 1)`-th largest would instead let liars and lagging
-operators refuse a valid release. `keep_backdated_pledge_although_an_operator_overstates_the_version` is expected to fail, and so is
-`release_pledge_of_the_current_period_without_an_index_and_a_quorum`. No fix was built for either.
+`release_pledge_of_the_current_period_without_an_index_and_a_quorum` is expected to fail too: nothing there dates the pledge.
+
+These cases follow from a call that names no pledge, so no rule removes them all. Programs could already name the version;
+the command line now has `--receipt-version` and `release:ID:VERSION`: `end_only_the_pledge_whose_version_is_named`.

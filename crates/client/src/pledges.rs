@@ -1,7 +1,7 @@
 //! The version of the pledge that existed when a release or an enforcement began
 //! (`docs/protocol/clients.md`).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tokio::{
     sync::OnceCell,
@@ -71,7 +71,7 @@ impl Client {
         conflict: &Acknowledgment,
         range: VersionRange,
     ) -> Result<Option<u32>, ReadError> {
-        if range.max_version == Some(range.version) {
+        if range.version != UNPLEDGED_VERSION && range.max_version == Some(range.version) {
             return Ok(None);
         }
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
@@ -133,33 +133,45 @@ impl Client {
         Ok(versions)
     }
 
-    /// Returns the highest version that a quorum states for each of `ids`, or else none. It includes
-    /// every acknowledged request, and a faulty operator can only raise it.
+    /// Returns the lowest version that a quorum does not exceed for each of `ids`, or else none. It
+    /// includes every acknowledged request. The read continues until an honest operator has stated
+    /// that version or a later one, so that faulty ones cannot raise it.
     pub async fn fetch_max_versions(&self, ids: &[ReceiptId]) -> Vec<u32> {
-        let (mut versions, mut operators) = (vec![0; ids.len()], BTreeSet::new());
+        let (mut max_versions, mut answers) = (Vec::new(), BTreeMap::new());
         if ids.is_empty() {
-            return versions;
+            return max_versions;
         }
         let body = encode(&ReceiptsRequest {
             receipts: ids.to_vec(),
         });
+        let quorum = get_quorum(self.get_operator_count());
         let read = Read::new(Call::build_post("/v1/receipts".to_owned(), body)).with_agreement();
         let read = self.run_read(read, |operator, body| {
             let ReceiptsResponse { receipts } = parse_binary(body).map_err(Verdict::Invalid)?;
-            for (version, record) in versions.iter_mut().zip(receipts) {
-                *version = record.map_or(0, |record| record.version).max(*version);
+            let get_version = |index| {
+                receipts
+                    .get(index)
+                    .copied()
+                    .flatten()
+                    .map_or(0, |record: Receipt| record.version)
+            };
+            answers.insert(operator, Vec::from_iter((0..ids.len()).map(get_version)));
+            let mut is_confirmed = answers.len() >= quorum;
+            if is_confirmed {
+                max_versions = Vec::from_iter((0..ids.len()).map(|index| {
+                    let mut versions = Vec::from_iter(answers.values().map(|answer| answer[index]));
+                    versions.sort_unstable();
+                    is_confirmed &= versions[quorum - 1]
+                        == versions[versions.len() - self.get_agreement_count()];
+                    versions[quorum - 1]
+                }));
             }
-            operators.insert(operator);
-            (operators.len() >= get_quorum(self.get_operator_count()))
-                .then(|| versions.clone())
-                .ok_or(Verdict::Unconfirmed(
-                    "the versions are unconfirmed".to_owned(),
-                ))
+            is_confirmed.then_some(()).ok_or(Verdict::Unconfirmed(
+                "the versions are unconfirmed".to_owned(),
+            ))
         });
-        match timeout(MEASUREMENT_TIMEOUT, read).await {
-            Ok(Ok(versions)) => versions,
-            _ => Vec::new(),
-        }
+        timeout(MEASUREMENT_TIMEOUT, read).await.ok();
+        max_versions
     }
 
     /// Returns the records that the receipts `ids` provably had some seconds before `started_at`, or
@@ -169,18 +181,32 @@ impl Client {
             return Vec::new();
         }
         let client = self.without_mirrors();
-        let fetch_proofs = async {
+        let fetch_target = async {
             let latest = client
                 .fetch_newest_checkpoint(ProofTarget::NotBefore(Period(0)))
-                .await?;
+                .await
+                .ok()?;
             let age_ms = started_at.elapsed().as_millis() as u64 + MAX_CLOCK_LEAD_MS;
             let period = Period(latest.period.0.saturating_sub(age_ms.div_ceil(PERIOD_MS)));
-            client.fetch_proofs(ids, ProofTarget::Period(period)).await
+            Some(ProofTarget::Period(period))
         };
-        match timeout(MAX_LIVE_READ_DURATION, fetch_proofs).await {
-            Ok(Ok(proofs)) => proofs.iter().map(|proof| proof.receipt).collect(),
-            _ => Vec::new(),
-        }
+        let fetch_records = async {
+            let target = fetch_target.await?;
+            if let [id] = *ids {
+                return Some(vec![client.fetch_proof(id, target).await.ok()?.receipt]);
+            }
+            let records = client.fetch_records(ids, target).await.ok()?;
+            Some(records.iter().map(|record| record.receipt).collect())
+        };
+        // After a failure, each receipt needs reads of its own, which is quick only for one.
+        let records = match ids.len() {
+            1 => timeout(MAX_LIVE_READ_DURATION, fetch_records)
+                .await
+                .ok()
+                .flatten(),
+            _ => fetch_records.await,
+        };
+        records.unwrap_or_default()
     }
 
     /// Updates the reports behind `get_reached_ms`, and returns whether a quorum has answered.

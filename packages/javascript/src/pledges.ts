@@ -22,6 +22,8 @@ import { fetchEarlierRecords, fetchMaxVersions, indexReceipts } from "./versions
 const UNPLEDGED_VERSION = 2 ** 32 - 1;
 /** One pass over the feed dates more pledges to one account faster than their titles do. */
 const MAX_TITLE_COUNT = 16;
+/** The timeouts for which a call waits for its range: of the quorum, the checkpoint and the proof. */
+const RANGE_READ_COUNT = 3;
 const UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder";
 
 export interface PledgeCall {
@@ -61,8 +63,8 @@ export class PledgeReader {
   ) {
     this.#calls = new Batcher(
       (calls) => calls.slice(0, MAX_PAGE_RECEIPTS),
-      (calls) => this.#fetchRanges(calls),
-      pool.timeoutMs,
+      (calls, deadlineMs) => this.#fetchRanges(calls, deadlineMs),
+      RANGE_READ_COUNT * pool.timeoutMs,
     );
     this.#conflicts = new Batcher(
       (conflicts) => [...conflicts],
@@ -81,7 +83,7 @@ export class PledgeReader {
     call: PledgeCall & VersionRange,
     conflict: Acknowledgment,
   ): Promise<number | undefined> {
-    if (call.version === call.maxVersion) return undefined;
+    if (call.version !== UNPLEDGED_VERSION && call.version === call.maxVersion) return undefined;
     const { timestamp_ms } = conflict.block.record;
     const leaderMs = Number(timestamp_ms) - (getMonotonicMs() - call.startedAtMs);
     const result = await this.#conflicts
@@ -92,16 +94,16 @@ export class PledgeReader {
     return result === "changed" ? undefined : result;
   }
 
-  async #fetchRanges(calls: PledgeCall[]): Promise<VersionRange[]> {
+  async #fetchRanges(calls: PledgeCall[], deadlineMs: number): Promise<VersionRange[]> {
     const startedAtMs = findMinimum(calls.map((call) => call.startedAtMs));
     const ids = calls.map(({ id }) => id);
     const [earlier, maxVersions] = await Promise.all([
       fetchEarlierRecords(this.pool, this.verifier, ids, startedAtMs).catch(ignoreFailedRead),
-      fetchMaxVersions(this.pool, ids).catch(ignoreFailedRead),
+      fetchMaxVersions(this.pool, ids, deadlineMs - this.pool.timeoutMs),
     ]);
     return calls.map((call) => ({
       version: earlier?.get(call.id)?.version ?? UNPLEDGED_VERSION,
-      maxVersion: maxVersions?.get(call.id) ?? Infinity,
+      maxVersion: maxVersions.get(call.id) ?? Infinity,
     }));
   }
 

@@ -7,10 +7,12 @@ import { setImmediate } from "node:timers/promises";
 import type { DeviceClock } from "../src/clock.js";
 import type { DocumentReader } from "../src/document-reader.js";
 import { UnavailableError } from "../src/errors.js";
-import type { Exchange, OperatorPool } from "../src/failover/driver.js";
+import { type Exchange, type OperatorPool, UnconfirmedError } from "../src/failover/driver.js";
+import type { Acknowledgment } from "../src/formats.js";
 import { PledgeReader } from "../src/pledges.js";
 import type { Roster } from "../src/roster.js";
 import type { Verifier } from "../src/verifier.js";
+import { fetchMaxVersions } from "../src/versions.js";
 
 test("keep proved versions of concurrent releases without a quorum", async (context) => {
   let elapsedMs = 0;
@@ -44,8 +46,82 @@ test("keep proved versions of concurrent releases without a quorum", async (cont
 
   assert.equal(await countProvedVersions(5_000, true), ids.length);
   assert.equal(await countProvedVersions(20_000, false), ids.length);
-  const provedCount = await countProvedVersions(5_000, false);
-  const message = `known issue: only ${provedCount} calls get their proved version`;
-  assert.throws(() => assert.ok(provedCount === ids.length, message), { message });
-  context.diagnostic(message);
+  assert.equal(await countProvedVersions(5_000, false), ids.length);
+});
+
+test("ignore the version that one operator overstates", async () => {
+  for (const [versions, expected] of [
+    [[2 ** 32 - 1, 1, 1, 1], 1],
+    [[0, 0, 1, 1], 1],
+    [[0, 1, 0], 1],
+    [[1, 1], undefined],
+  ] as const) {
+    function runExchange(exchange: Exchange<unknown>): Promise<unknown> {
+      for (const [index, version] of versions.entries()) {
+        try {
+          return Promise.resolve(
+            exchange.acceptResponse({ receipts: [{ version }] }, String(index)),
+          );
+        } catch (error) {
+          assert.ok(error instanceof UnconfirmedError);
+        }
+      }
+      return Promise.reject(new UnavailableError("the versions are unconfirmed"));
+    }
+    const pool = {
+      timeoutMs: 1,
+      quorum: 3,
+      agreementCount: 2,
+      runExchange,
+    } as unknown as OperatorPool;
+    const maxVersions = await fetchMaxVersions(pool, [5n], Infinity).catch(() => undefined);
+    assert.equal(maxVersions?.get(5n), expected);
+  }
+});
+
+test("report no change if an operator states the version that no pledge has", async () => {
+  const failRead = () => Promise.reject(new UnavailableError("no operator answered"));
+  const parts = [
+    { timeoutMs: 1_000 },
+    {},
+    { fetchOperatorTime: failRead },
+    { fetchBatchProof: failRead },
+    {},
+  ];
+  const reader = new PledgeReader(
+    ...(parts as unknown as ConstructorParameters<typeof PledgeReader>),
+  );
+  const [version, conflict] = [2 ** 32 - 1, { block: { record: { timestamp_ms: 0n } } }];
+  const call = { id: 1n, account: 1, startedAtMs: 0, version, maxVersion: version };
+  await assert.rejects(
+    reader.findUnchangedVersion(call, conflict as Acknowledgment),
+    /nothing changed/,
+  );
+});
+
+test("prove the versions of concurrent releases on a slow link", async (context) => {
+  let [elapsedMs, linkFreeAtMs] = [0, 0];
+  context.mock.method(performance, "now", () => elapsedMs);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const [timeoutMs, receiptDownloadMs] = [20_000, 100];
+  async function runExchange(exchange: Exchange<unknown>): Promise<unknown> {
+    if (exchange.path === "/v1/checkpoints/latest") return { period: 900_000_000n };
+    if (exchange.path === "/v1/receipts") throw new UnavailableError("no quorum answered");
+    const { receipts } = exchange.buildBody?.("") as { receipts: number[] };
+    linkFreeAtMs = Math.max(linkFreeAtMs, elapsedMs) + receiptDownloadMs * receipts.length;
+    const durationMs = linkFreeAtMs - elapsedMs;
+    await new Promise((resolve) => setTimeout(resolve, durationMs));
+    if (durationMs > (exchange.timeoutMs ?? timeoutMs)) throw new UnavailableError("timeout");
+    return new Map(receipts.map((id) => [BigInt(id), { version: 1 }]));
+  }
+  const unused = [] as unknown as [Verifier, DeviceClock, DocumentReader, Roster];
+  const reader = new PledgeReader({ timeoutMs, runExchange } as unknown as OperatorPool, ...unused);
+  const ranges = Array.from({ length: 250 }, (_, index) =>
+    reader.fetchRange({ id: BigInt(index), account: 1, startedAtMs: 0 }),
+  );
+  for (; elapsedMs < 70_000; elapsedMs += 100) {
+    await setImmediate();
+    context.mock.timers.tick(100);
+  }
+  assert.equal((await Promise.all(ranges)).filter(({ version }) => version === 1).length, 250);
 });

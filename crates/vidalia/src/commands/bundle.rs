@@ -25,8 +25,8 @@ use super::{
 pub struct BundleArguments {
     #[command(flatten)]
     signer: SignerArguments,
-    /// Operations in order: "transfer ID ACCOUNT", "pledge ID ACCOUNT", "release ID", "enforce ID",
-    /// "cancel ID" or "split ID AMOUNT,…"
+    /// Operations in order: "transfer ID ACCOUNT", "pledge ID ACCOUNT", "release ID [VERSION]",
+    /// "enforce ID [VERSION]", "cancel ID" or "split ID AMOUNT,…"
     #[arg(value_name = "OPERATION", required = true, num_args = 1..=MAX_OPERATIONS)]
     steps: Vec<Step>,
 }
@@ -44,6 +44,8 @@ pub struct SplitArguments {
 struct Step {
     receipt: ReceiptId,
     action: Action,
+    /// The version of `receipt`, if the user names it.
+    version: Option<u32>,
 }
 
 #[derive(Clone, Debug)]
@@ -60,10 +62,15 @@ impl FromStr for Step {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (receipt, action) = match Vec::from_iter(
-            text.split([' ', ':']).filter(|word| !word.is_empty()),
-        )[..]
-        {
+        let words = Vec::from_iter(text.split([' ', ':']).filter(|word| !word.is_empty()));
+        let (words, version) = match words[..] {
+            ["release" | "enforce", _, version] => (
+                &words[..2],
+                Some(version.parse().context("expected an integer version")?),
+            ),
+            _ => (&words[..], None),
+        };
+        let (receipt, action) = match *words {
             ["transfer", receipt, to] => (receipt, Action::Transfer(to.parse()?)),
             ["pledge", receipt, to] => (receipt, Action::Pledge(to.parse()?)),
             ["release", receipt] => (receipt, Action::Release),
@@ -80,6 +87,7 @@ impl FromStr for Step {
         Ok(Self {
             receipt: receipt.parse().context("expected an integer receipt id")?,
             action,
+            version,
         })
     }
 }
@@ -148,6 +156,7 @@ pub async fn split_receipt(arguments: SplitArguments, output: Output) -> Command
     let steps = vec![Step {
         receipt,
         action: Action::Split(arguments.parts),
+        version: None,
     }];
     submit_bundle(BundleArguments { signer, steps }, output).await
 }
@@ -156,7 +165,9 @@ pub async fn submit_bundle(arguments: BundleArguments, output: Output) -> Comman
     let started_at = Instant::now();
     let session = arguments.signer.open_session()?;
     let ids = Vec::from_iter(arguments.steps.iter().map(|step| step.receipt));
-    let ends_pledge = |step: &Step| matches!(step.action, Action::Release | Action::Enforce);
+    let ends_pledge = |step: &Step| {
+        step.version.is_none() && matches!(step.action, Action::Release | Action::Enforce)
+    };
     let pledge_steps = arguments.steps.iter().filter(|step| ends_pledge(step));
     let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
     let (proofs, max_versions) = tokio::join!(
@@ -184,6 +195,7 @@ pub async fn submit_bundle(arguments: BundleArguments, output: Output) -> Comman
     let (mut operations, mut parts) = (Vec::new(), Vec::new());
     for (step, proof) in arguments.steps.iter().zip(proofs) {
         let record = records.entry(step.receipt).or_insert(proof.receipt);
+        record.version = step.version.unwrap_or(record.version);
         let operation = step.action.build_operation(record, &proof.terms)?;
         if let Operation::Split { quantities, .. } = &operation {
             parts.extend(

@@ -59,9 +59,9 @@ enum Command {
     /// Pledge a receipt to an account; it cannot move until that account releases it
     Pledge(writes::RecipientArguments),
     /// Release a pledge, as the pledgee
-    Release(writes::WriteArguments),
+    Release(writes::PledgeeArguments),
     /// Take a pledged receipt, as the pledgee
-    Enforce(writes::WriteArguments),
+    Enforce(writes::PledgeeArguments),
     /// Replace a receipt by smaller ones
     Split(bundle::SplitArguments),
     /// Apply several operations of one account, all or nothing

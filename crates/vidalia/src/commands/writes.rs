@@ -44,6 +44,15 @@ pub struct RecipientArguments {
     proof: Option<PathBuf>,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct PledgeeArguments {
+    #[command(flatten)]
+    write: WriteArguments,
+    /// End the pledge only if the receipt has this version, as its proof shows [default: the version at the start of the command]
+    #[arg(long, value_name = "VERSION")]
+    receipt_version: Option<u32>,
+}
+
 /// Refuses a path that cannot be written or holds another kind of file, before a request is sent.
 fn parse_replaceable_path(text: &str) -> std::io::Result<PathBuf> {
     OutputFile::create_file(text.as_ref(), PUBLIC_MODE, &check_state_proof).map(|_| text.into())
@@ -67,18 +76,29 @@ pub async fn pledge_receipt(arguments: RecipientArguments, output: Output) -> Co
     .await
 }
 
-pub async fn release_receipt(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, None, output, |receipt| Operation::Release {
-        receipt,
-    })
-    .await
+pub async fn release_receipt(arguments: PledgeeArguments, output: Output) -> CommandResult {
+    end_pledge(arguments, output, |receipt| Operation::Release { receipt }).await
 }
 
-pub async fn enforce_pledge(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, None, output, |receipt| Operation::Enforce {
-        receipt,
-    })
-    .await
+pub async fn enforce_pledge(arguments: PledgeeArguments, output: Output) -> CommandResult {
+    end_pledge(arguments, output, |receipt| Operation::Enforce { receipt }).await
+}
+
+async fn end_pledge(
+    arguments: PledgeeArguments,
+    output: Output,
+    build_operation: fn(VersionedReceipt) -> Operation,
+) -> CommandResult {
+    let Some(version) = arguments.receipt_version else {
+        return write_receipt(arguments.write, None, output, build_operation).await;
+    };
+    let (session, id) = (
+        arguments.write.signer.open_session()?,
+        arguments.write.receipt,
+    );
+    let operations = vec![build_operation(VersionedReceipt { id, version })];
+    let acknowledgment = session.submit_operations(operations).await?;
+    Ok(report_acknowledgment(&acknowledgment, output))
 }
 
 pub async fn cancel_receipt(arguments: WriteArguments, output: Output) -> CommandResult {

@@ -237,3 +237,42 @@ async fn end_slow_download_at_a_stated_timeout() {
         .check_failure(command, 3, "the link is too slow");
     assert!(started_at.elapsed() < Duration::from_secs(40));
 }
+
+#[tokio::test]
+async fn count_no_sale_of_a_receipt_that_came_back_and_was_enforced() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(1, "transfer --receipt 1 --to 2", 0);
+    workspace.check_write(2, "bundle transfer:1:1", 0);
+    workspace.check_write(1, "bundle pledge:1:7", 0);
+    workspace.check_write(7, "bundle enforce:1:3", 0);
+    fs::write(workspace.get_path("sales.csv"), "receipt_id,to\n1,2\n").unwrap();
+    let report = workspace.check_write(1, "transfer-file sales.csv", 1);
+    assert_eq!(report["existing_count"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn download_one_title_at_a_time_on_a_slow_link() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(3, "transfer --receipt 3 --to 1", 0);
+    workspace.check_write(1, "bundle transfer:1:2 transfer:3:2", 0);
+    workspace.check_write(2, "bundle transfer:1:4 transfer:3:4", 0);
+    fs::write(workspace.get_path("sales.csv"), "receipt_id,to\n1,2\n3,2\n").unwrap();
+    let title_starts = Arc::new(Mutex::new(Vec::new()));
+    let (proxy_starts, title_duration) = (title_starts.clone(), Duration::from_secs(2));
+    let delay_title = move |path: &str, _: &mut Vec<u8>| {
+        if path.ends_with("/title") {
+            proxy_starts.lock().unwrap().push(Instant::now());
+            tokio::task::block_in_place(|| std::thread::sleep(title_duration));
+        }
+    };
+    let mut registry = start_proxy(&cluster, delay_title, |_| {}).await;
+    registry.operators.truncate(1);
+    write_json(&workspace.get_path("proxy.json"), &registry).unwrap();
+    workspace.check_command("devnet-key --directory net --account 1 --output 1.key", 0);
+    let child = spawn_write(workspace, "transfer-file sales.csv --key 1.key");
+    assert_eq!(wait_for_report(child, 0)["existing_count"], 2);
+    let starts = title_starts.lock().unwrap();
+    assert!(starts[0] + title_duration <= starts[1], "{starts:?}");
+}

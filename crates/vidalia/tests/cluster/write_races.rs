@@ -17,7 +17,7 @@ use tokio::{
 use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, OperatorId, Outcome, ReceiptId, VersionedReceipt,
+    AccountId, Acknowledgment, Operation, OperatorId, Outcome, Period, ReceiptId, VersionedReceipt,
     api::RegistryFile,
 };
 
@@ -297,7 +297,6 @@ async fn release_new_pledge_without_reaching_a_quorum() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an overstated version admits a backdated pledge")]
 async fn keep_backdated_pledge_although_an_operator_overstates_the_version() {
     let cluster = TestCluster::start().await;
     let (client, other_id) = (cluster.create_client(), ReceiptId(NEXT_BORROWER.0.into()));
@@ -309,12 +308,73 @@ async fn keep_backdated_pledge_although_an_operator_overstates_the_version() {
             *body = vidalia_types::encode(&vec![other_id]);
         }
     };
-    let registry = simulate_leader_lag(&cluster, 700, state_other_version).await;
-    assert_eq!(
-        count_ended_pledges(&cluster, &registry).await,
-        0,
-        "known issue: an overstated version admits a backdated pledge"
+    let mut registry = simulate_leader_lag(&cluster, 700, state_other_version).await;
+    for id in (1..4).map(OperatorId) {
+        let mut honest = simulate_leader_lag(&cluster, 700, |_, _| {})
+            .await
+            .operators;
+        honest[0].id = Some(id);
+        registry.operators.extend(honest);
+    }
+    assert_eq!(count_ended_pledges(&cluster, &registry).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn end_only_the_pledge_whose_version_is_named() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_write(1, "pledge --receipt 1 --to 7", 0);
+    workspace.check_write(7, "release --receipt 1 --receipt-version 1", 0);
+    workspace.check_write(1, "bundle pledge:1:7", 0);
+    for command in [
+        "release --receipt 1 --receipt-version 1",
+        "enforce --receipt 1 --receipt-version 1",
+        "bundle release:1:1",
+        "bundle enforce:1:1",
+    ] {
+        assert_eq!(
+            workspace.check_write(7, command, 1)["outcome"],
+            "version_conflict"
+        );
+    }
+    workspace.check_write(7, "bundle enforce:1:3 transfer:1:2", 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn date_old_pledges_of_a_bundle_with_one_slow_read() {
+    let cluster = TestCluster::start().await;
+    let (client, ids) = (cluster.create_client(), [3, 1, 2, 1].map(ReceiptId));
+    for index in 1..4 {
+        commit_operation(
+            &client,
+            AccountId(index),
+            ReceiptId(index.into()),
+            build_pledge,
+        )
+        .await;
+    }
+    let proofs = client
+        .fetch_proofs(&ids, ProofTarget::Current)
+        .await
+        .unwrap();
+    client
+        .fetch_checkpoint(Period(proofs[0].checkpoint.period.0 + 4))
+        .await
+        .unwrap();
+    let (counter, read_count) = watch::channel(0);
+    let delay_proofs = move |path: &str, _: &mut Vec<u8>| {
+        if path.starts_with("/v1/proofs") {
+            counter.send_modify(|count| *count += 1);
+            block_in_place(|| std::thread::sleep(Duration::from_secs(6)));
+        }
+    };
+    let registry = simulate_leader_lag(&cluster, 0, delay_proofs).await;
+    let (client, proofs) = (
+        Client::from_registry(&registry).unwrap(),
+        Vec::from_iter(&proofs),
     );
+    let versions = client.select_pledge_versions(&proofs, &[], tokio::time::Instant::now());
+    assert_eq!((versions.await, *read_count.borrow()), (Ok(vec![1; 4]), 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]

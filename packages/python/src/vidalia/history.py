@@ -1,7 +1,6 @@
 """The outcome of a request: its acknowledgment, or else what the operators' history states."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, fields
 from typing import Literal, TypeVar
@@ -20,6 +19,7 @@ from vidalia.codec import (
 )
 from vidalia.committee import CommitteeReader, ProvedCommittee
 from vidalia.errors import RefusedError, UnavailableError, VerifyError
+from vidalia.executor import ThreadExecutor
 from vidalia.failover.driver import (
     Exchange,
     OperatorPool,
@@ -102,7 +102,7 @@ def _find_signer(committee: ProvedCommittee, request_id: bytes, response: object
 def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
     if count <= 1:
         return list(map(run_item, range(count)))
-    with ThreadPoolExecutor(_MAX_LOOKUP_THREADS) as executor:
+    with ThreadExecutor(_MAX_LOOKUP_THREADS) as executor:
         return list(executor.map(run_item, range(count)))
 
 

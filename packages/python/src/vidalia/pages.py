@@ -2,8 +2,10 @@
 
 import time
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import TypeVar
+
+from vidalia.executor import ThreadExecutor
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -34,7 +36,7 @@ def map_pages(
 
     futures: list[Future[tuple[list[U], float]]] = []
     running: set[Future[tuple[list[U], float]]] = set()
-    with ThreadPoolExecutor(_MAX_WINDOW_PAGES) as executor:
+    with ThreadExecutor(_MAX_WINDOW_PAGES) as executor:
         for page in pages:
             futures.append(executor.submit(measure_page, page))
             running.add(futures[-1])

@@ -5,7 +5,6 @@ Concurrent calls share every read; see `docs/protocol/clients.md`.
 
 import math
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -16,6 +15,7 @@ from vidalia.changes import get_first_cursor
 from vidalia.clock import DeviceClock
 from vidalia.document_reader import DocumentReader
 from vidalia.errors import RefusedError, UnavailableError
+from vidalia.executor import ThreadExecutor
 from vidalia.expectation import get_period
 from vidalia.failover.driver import OperatorPool, get_monotonic_ms
 from vidalia.feed import DEFAULT_PAGE_LENGTH, build_feed_path, fetch_change_page
@@ -33,6 +33,8 @@ _UNPLEDGED_VERSION = 2**32 - 1
 _MAX_TITLE_COUNT = 16
 """One pass over the feed dates more pledges to one account faster than their titles do."""
 _MAX_THREADS = 32
+_RANGE_READ_COUNT = 3
+"""The timeouts for which a call waits for its range: of the quorum, checkpoint and proof."""
 _UNDATED_MESSAGE = "nothing changed: the pledge may be newer than the call; check its holder"
 
 _Resolution = int | Literal["changed", "undated"]
@@ -76,8 +78,8 @@ class PledgeReader:
         self._documents, self._roster = documents, roster
         self._calls = Batcher[PledgeCall, VersionRange](
             lambda calls: calls[:_MAX_PAGE_CALLS],
-            lambda calls, _: self._fetch_ranges(calls),
-            pool.timeout_s,
+            self._fetch_ranges,
+            _RANGE_READ_COUNT * pool.timeout_s,
         )
         self._conflicts = Batcher[_Conflict, _Resolution](
             list,
@@ -94,7 +96,7 @@ class PledgeReader:
         self, call: PledgeCall, versions: VersionRange, conflict: Acknowledgment
     ) -> int | None:
         """Returns the version to sign after `conflict`, or None if the receipt has changed."""
-        if versions.version == versions.max_version:
+        if versions.max_version == versions.version != _UNPLEDGED_VERSION:
             return None
         timestamp_ms = conflict.block.record.timestamp_ms
         leader_ms = timestamp_ms - (get_monotonic_ms() - call.started_at_ms)
@@ -109,9 +111,10 @@ class PledgeReader:
             raise UnavailableError(_UNDATED_MESSAGE)
         return None if result == "changed" else result
 
-    def _fetch_ranges(self, calls: list[PledgeCall]) -> list[VersionRange]:
+    def _fetch_ranges(self, calls: list[PledgeCall], deadline_ms: int) -> list[VersionRange]:
         ids, started_at_ms = [call.id for call in calls], min(call.started_at_ms for call in calls)
-        max_versions = fetch_max_versions(self._pool, ids)
+        timeout_s = (deadline_ms - get_monotonic_ms()) / 1_000 - self._pool.timeout_s
+        max_versions = fetch_max_versions(self._pool, ids, timeout_s)
         earlier = fetch_earlier_records(self._pool, self._verifier, ids, started_at_ms)
         return [
             VersionRange(
@@ -140,7 +143,7 @@ class PledgeReader:
                 return None
             return self._fetch_proved_time(records[call.id], earlier_period, period)
 
-        with ThreadPoolExecutor(_MAX_THREADS) as executor:
+        with ThreadExecutor(_MAX_THREADS) as executor:
             times_ms = dict(zip(calls, executor.map(fetch_time, calls), strict=True))
             # Unlike a title, the feed needs no index, but it needs a quorum.
             accounts = {call.account for call in calls if times_ms[call] is None}

@@ -6,11 +6,11 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use vidalia_book::{Row, RowError, Transfer};
 use vidalia_cli::output::{Progress, get_variant_name};
-use vidalia_client::{ProofTarget, ProvedRecord, ReadError};
+use vidalia_client::{DownloadWindow, ProofTarget, ProvedRecord, ReadError};
 use vidalia_types::{
     AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus,
     api::ErrorCode,
-    queries::{ChangeKind, TitleQuery},
+    queries::{Change, ChangeKind, TitleQuery},
 };
 
 use crate::commands::{
@@ -120,6 +120,7 @@ impl Planner<'_> {
         target: ProofTarget,
     ) -> Result<Vec<(ResolvedRow<'a>, u32)>> {
         let (mut possible, mut impossible) = (Vec::new(), Vec::new());
+        let window = DownloadWindow::default();
         for (index, chunk) in rows.chunks(CHUNK_ROWS).enumerate() {
             let done_count = (index * CHUNK_ROWS) as u64;
             (self.progress).report_step("receipts verified", done_count, rows.len() as u64);
@@ -151,7 +152,7 @@ impl Planner<'_> {
             for titles in std::mem::take(&mut impossible).chunks(CHUNK_TITLES) {
                 let lookups = titles
                     .iter()
-                    .map(|(_, proof, _)| self.find_last_buyer(proof));
+                    .map(|(_, proof, _)| window.run_page(self.find_last_buyer(proof)));
                 for ((row, _, error), buyer) in titles.iter().zip(join_all(lookups).await) {
                     match buyer {
                         Ok(Some(buyer)) if buyer == row.value.to => self.existing_count += 1,
@@ -168,8 +169,8 @@ impl Planner<'_> {
         Ok(possible)
     }
 
-    /// Returns the account to which the signer last transferred the receipt of `proof`. Reads the
-    /// title backwards only as far as that transfer, because older history may be pruned.
+    /// Returns the account to which the signer last transferred the receipt of `proof`, unless it has
+    /// come back since. Reads the title backwards only that far, because older history may be pruned.
     async fn find_last_buyer(&self, proof: &ProvedRecord) -> Result<Option<AccountId>, ReadError> {
         let (id, mut target) = (proof.receipt.id, ProofTarget::NotBefore(proof.period));
         let expected = (ChangeKind::Transfer, Some(id), self.session.account);
@@ -179,10 +180,13 @@ impl Planner<'_> {
                 .fetch_title_page(id, query, target)
                 .await?;
             let mut changes = (page.requests.iter()).flat_map(|entry| entry.request.list_changes());
-            if let Some(sale) =
-                changes.rfind(|change| (change.kind, change.receipt, change.signer) == expected)
-            {
-                return Ok(sale.holder);
+            let is_return = |change: &Change| {
+                (change.receipt, change.holder) == (Some(id), Some(self.session.account))
+            };
+            let is_sale =
+                |change: &Change| (change.kind, change.receipt, change.signer) == expected;
+            if let Some(change) = changes.rfind(|change| is_sale(change) || is_return(change)) {
+                return Ok(change.holder.filter(|_| !is_return(&change)));
             }
             let Some(reached) = walk
                 .0
