@@ -15,7 +15,7 @@ needs a quorum of new ones. The switch still counts as ready for `restart_unconf
 
 **Test.** `replace_newcomers_that_are_lost_after_the_switch_is_ready` and `commit_no_final_block_above_the_cancellation_of_its_switch` in the simulator.
 `crates/governance/src/tests/cancellation.rs` searches all chains of five blocks around such a height, with each approval and each lag of a voter. It refutes
-a missing limit, and one that is a block too high. It has no views or restarts.
+a missing limit, and one that is a block too high. [Another search](restart-undoes-cancellation.md) has views and a restart.
 
 **Cost.** The cancellation waits up to 256 blocks. A leader of the previous release can propose a final block just above such a height, and is then replaced.
 The reports stay if the lost blocks also include the activation of version 3, because clearing them would change the execution of version 2.

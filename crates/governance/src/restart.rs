@@ -1,4 +1,4 @@
-//! The effect of a restart block that excludes periods (`docs/protocol/restart.md`).
+//! The effect of a restart block (`docs/protocol/restart.md`).
 
 use vidalia_types::{Block, Exclusions, Period, ProtocolVersion};
 
@@ -11,7 +11,14 @@ impl Governance {
 
     /// Records the exclusion of `block`, if any, and moves each later time back to its timestamp.
     pub(crate) fn apply_restart(&mut self, block: &Block) {
-        let Some(exclusion) = block.find_exclusion() else {
+        let exclusion = block.find_exclusion();
+        // A document without exclusions can abandon blocks that have committed, but that no endorser has signed.
+        if exclusion.is_some()
+            || (block.round.is_restart() && self.rules.has_version(ProtocolVersion::V3))
+        {
+            self.clear_reports();
+        }
+        let Some(exclusion) = exclusion else {
             return;
         };
         // The state of version 1 cannot hold an exclusion, and a halted registry cannot activate.
@@ -20,11 +27,6 @@ impl Governance {
         }
         // A withdrawal may be lost, and an expiry may be years ahead.
         self.lapse_open_proposals(|_| true);
-        // Lost blocks may have cancelled the switch. It stays ready, because the next committee may have
-        // taken over instead, but a final block needs new reports.
-        if self.is_switch_cancellable() {
-            self.edit_ceremony().reports.clear();
-        }
         let (state, now_ms) = (self.edit_state(), block.timestamp_ms);
         state.extension.exclusions.0.push(exclusion);
         state
@@ -36,14 +38,22 @@ impl Governance {
         }
         if let Some(ceremony) = &mut state.ceremony {
             times_ms.push(&mut ceremony.started_ms);
-            // Lost blocks may have abandoned the attempt, after which its recipients erase their shares.
-            if !ceremony.is_switch_ready {
-                ceremony.reports.clear();
-                ceremony.agreement = None;
-            }
         }
         for time_ms in times_ms {
             *time_ms = now_ms.min(*time_ms);
+        }
+    }
+
+    /// Makes the recipients report again if abandoned blocks may have replaced the running ceremony,
+    /// after which they erase their shares.
+    fn clear_reports(&mut self) {
+        if self.is_switch_cancellable() {
+            // The switch stays ready, because the next committee may have taken over instead.
+            self.edit_ceremony().reports.clear();
+        } else if (self.get_running_ceremony()).is_some_and(|ceremony| !ceremony.is_switch_ready) {
+            let ceremony = self.edit_ceremony();
+            ceremony.reports.clear();
+            ceremony.agreement = None;
         }
     }
 }

@@ -4,6 +4,7 @@
 //! no state: a quorum is any two honest operators. Complaints are non-binding, so an operator may
 //! enter a later view at any time. `docs/simulator.md` lists the bounds and the invariants.
 
+mod cancellation;
 mod restart;
 mod restore;
 mod safety;

@@ -89,6 +89,10 @@ pub enum Violation {
     TwoCertificatesInRound,
     /// Two executed blocks are not on one chain.
     ConflictingCommits,
+    /// A certified final block follows a state in which no switch is ready.
+    InvalidFinalBlock,
+    /// A final block commits although a cancellation has made the recipients erase their shares.
+    SwitchToErasedShares,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

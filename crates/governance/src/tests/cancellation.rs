@@ -50,12 +50,16 @@ fn refuse_dealings_until_the_keys_are_fixed() {
 }
 
 fn declare_loss(chain: &mut TestChain) {
+    execute_restart_block(chain, true);
+}
+
+fn execute_restart_block(chain: &mut TestChain, has_loss: bool) {
     let period = Period::from_timestamp(chain.block.timestamp_ms);
     let document = RestartDocument {
         epoch: get_epoch(chain),
         number: 1,
         timestamp_ms: chain.block.timestamp_ms,
-        excluded_periods: period..period.get_next(),
+        excluded_periods: period..Period(period.0 + u64::from(has_loss)),
         ..RestartDocument::default()
     };
     chain.block = document.build_block();
@@ -90,6 +94,41 @@ fn require_new_reports_for_a_ready_switch_after_a_loss() {
     }
     switch_epoch(&mut chain);
     assert_eq!(list_members(&chain), [1, 2, 3, 4]);
+}
+
+/// Returns whether the reports of a quorum from before a restart block make the switch ready.
+fn uses_reports_after_restart(version: ProtocolVersion, has_loss: bool) -> bool {
+    let mut chain = create_versioned_chain(4, version);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+    chain.advance_block(1_000);
+    run_ceremony_without(&mut chain, &[4]);
+    assert!(
+        chain
+            .governance
+            .get_running_ceremony()
+            .unwrap()
+            .agreement
+            .is_some()
+    );
+    execute_restart_block(&mut chain, has_loss);
+    finish_block_after(&mut chain, DEADLINE_MS);
+    chain.governance.is_switch_ready()
+}
+
+#[test]
+fn require_new_reports_for_an_unready_switch_after_a_restart() {
+    assert!(!uses_reports_after_restart(ProtocolVersion::V2, true));
+    assert!(!uses_reports_after_restart(ProtocolVersion::V3, true));
+    assert!(!uses_reports_after_restart(ProtocolVersion::V3, false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: version 2 keeps the reports at a restart without a loss")]
+fn require_new_reports_after_a_restart_without_a_loss_under_version_2() {
+    assert!(
+        !uses_reports_after_restart(ProtocolVersion::V2, false),
+        "known issue: version 2 keeps the reports at a restart without a loss"
+    );
 }
 
 /// Searches every chain of `block_count` more blocks, each with any approval, for a final block that
