@@ -1,6 +1,6 @@
 //! The administrators who add and remove operators.
 
-use vidalia_governance::{Change, GovernanceOperation, Proposal};
+use vidalia_governance::{Change, GovernanceOperation, Proposal, ProposalStatus};
 use vidalia_types::OperatorId;
 
 use super::{
@@ -68,6 +68,13 @@ impl Cluster<'_> {
                     governance.compute_roster_id(),
                     signatures,
                 );
+                // The activation of a protocol version lapses the open proposals.
+                let has_lapsed = (governance.build_summary().proposals.iter()).any(|summary| {
+                    summary.id == proposal.compute_id() && summary.status == ProposalStatus::Lapsed
+                });
+                if let Some(next) = self.membership_change.as_mut().filter(|_| has_lapsed) {
+                    next.expires_at_ms = change.expires_at_ms + 1;
+                }
                 self.submit_governance(
                     operator,
                     operator,

@@ -1,6 +1,6 @@
 //! What the honest operators must achieve alone, without a restart of those that run.
 
-use vidalia_types::{OperatorId, Period, ProtocolVersion};
+use vidalia_types::{OperatorId, Period};
 
 use super::{Schedule, list_members};
 use crate::{Delivery, Property, Violation};
@@ -55,14 +55,17 @@ impl Schedule<'_> {
         let is_outdated = |id: &&OperatorId| {
             let governance = self.cluster.get_governance(**id);
             governance
-                .is_some_and(|governance| governance.get_rules().version == ProtocolVersion::V1)
+                .is_some_and(|governance| governance.get_rules().version < self.target_version)
         };
         if let Some(id) = members
             .iter()
             .find(is_outdated)
             .filter(|_| self.is_upgrading)
         {
-            return Some(format!("member {id} has not activated version 2"));
+            return Some(format!(
+                "member {id} has not activated {:?}",
+                self.target_version
+            ));
         }
         let former = &(&self.operators - &list_members(&self.governance)) - &self.faulty;
         let has_share =
