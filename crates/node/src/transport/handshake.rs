@@ -1,19 +1,11 @@
 //! Connection setup: TCP, TLS and the hello exchange. It runs on the async runtime, so that
 //! neither name resolution nor an unauthenticated client can delay an established connection.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    io,
-    net::Ipv4Addr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     task::AbortHandle,
     time::{Instant, timeout},
 };
@@ -39,9 +31,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 /// Inbound handshakes in progress; one more aborts the oldest.
 const MAX_PENDING_HANDSHAKES: usize = 512;
-/// Channels to one peer that wait for a TCP connection at once. Each has two sockets for an address,
-/// so an address that drops packets takes as many descriptors as a connected peer.
-const MAX_DIALS_PER_PEER: usize = Channel::ALL.len() / 2;
 
 /// Why a connection was not established.
 #[derive(Debug, thiserror::Error)]
@@ -88,8 +77,6 @@ pub struct Handshaker {
     process_id: u64,
     statistics: Arc<TransportStatistics>,
     dialer: Dialer,
-    /// Has an entry for each peer that was dialed since the process started.
-    dial_permits: Mutex<BTreeMap<PublicKey, Arc<Semaphore>>>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -108,19 +95,9 @@ impl Handshaker {
             process_id: rand::random(),
             statistics,
             dialer: Dialer::default(),
-            dial_permits: Mutex::default(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
-    }
-
-    async fn connect_peer(&self, peer: &Peer) -> io::Result<TcpStream> {
-        let permits = (self.dial_permits.lock().entry(peer.identity_key))
-            .or_insert_with(|| Arc::new(Semaphore::new(MAX_DIALS_PER_PEER)))
-            .clone();
-        let _permit = permits.acquire().await.map_err(io::Error::other)?;
-        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
-        self.dialer.connect_any_name(names.collect()).await
     }
 
     pub async fn dial_peer(
@@ -128,7 +105,8 @@ impl Handshaker {
         peer: &Peer,
         channel: Channel,
     ) -> Result<Session, HandshakeError> {
-        let socket = self.connect_peer(peer).await?;
+        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
+        let socket = self.dialer.connect_any_name(names.collect()).await?;
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
         let handshake = async {
             // The name is neither sent nor checked: the raw public key identifies the server.

@@ -240,6 +240,17 @@ fn deliver_on_every_channel_from_an_operator_that_cannot_dial() {
     }
 }
 
+pub(super) fn count_connecting_sockets(address: std::net::SocketAddr) -> usize {
+    // The remote address and the state `SYN_SENT`.
+    let pattern = format!("0100007F:{:04X} 02 ", address.port());
+    // One read is not atomic, so only the sockets that are in two reads were open together.
+    let [first, second] = [(); 2].map(|()| std::fs::read_to_string("/proc/net/tcp").unwrap());
+    let local_addresses = (first.lines())
+        .filter_map(|line| line.split_once(&pattern)?.0.split_whitespace().last())
+        .filter(|local_address| second.contains(&format!("{local_address} {pattern}")));
+    std::collections::BTreeSet::from_iter(local_addresses).len()
+}
+
 #[test]
 fn open_at_most_one_socket_per_channel_to_a_peer_that_drops_packets() {
     let (mut network, socket) = start_alone(1);
@@ -247,18 +258,10 @@ fn open_at_most_one_socket_per_channel_to_a_peer_that_drops_packets() {
     let listener = (network.runtime.block_on(async { socket.listen(0) })).unwrap();
     let address = listener.local_addr().unwrap();
     let _queued = std::net::TcpStream::connect(address).unwrap();
-    // The remote address and the state `SYN_SENT`.
-    let pattern = format!("0100007F:{:04X} 02 ", address.port());
     let mut max_socket_count = 0;
     for _ in 0..8 {
         network.run_for(Duration::from_millis(350));
-        // One read is not atomic, so only the sockets that are in two reads were open together.
-        let [first, second] = [(); 2].map(|()| std::fs::read_to_string("/proc/net/tcp").unwrap());
-        let local_addresses = (first.lines())
-            .filter_map(|line| line.split_once(&pattern)?.0.split_whitespace().last())
-            .filter(|local_address| second.contains(&format!("{local_address} {pattern}")));
-        let socket_count = std::collections::BTreeSet::from_iter(local_addresses).len();
-        max_socket_count = max_socket_count.max(socket_count);
+        max_socket_count = max_socket_count.max(count_connecting_sockets(address));
     }
     assert!(
         (1..=Channel::ALL.len()).contains(&max_socket_count),
