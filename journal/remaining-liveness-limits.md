@@ -39,7 +39,7 @@ a late period into a halt. Until its deadline, a voter sees the same from a stal
 votes are still on their way. A fix needs a measurement of the votes' path that no leader controls, which is a new peer message.
 
 While votes stay at 800 ms and three of ten members only complain, leave and return, the longest gap in signing is 18 s in one seed and 23 s in the next.
-`keep_signing_with_slow_votes_in_every_seed` is expected to fail for its bound of 20 s. That gap was not traced, and no fix was attempted.
+[That gap](slow-votes-interrupt-signing.md) has since been traced and shortened.
 
 ## The omitted lane
 

@@ -35,6 +35,23 @@ An earlier attempt let every waiting write poll each 50 ms, and left two unknown
 
 **Cost.** The 64 oldest waiting writes poll every 50 ms for as long as they wait. A write behind 320 others waits about 1 s from its first poll on.
 
+## A few old writes still expired
+
+**Symptom.** 5 of 48 seeds left one or two writes unknown.
+
+**Cause.** Polling more often only improved a write's odds. Thousands of later writes, and each new one, took most free calls. One traced write
+got none for 4.9 s after the partition had healed.
+
+**Fix.** A write starts no call while the older ones, counted in whole groups of 64, need all calls that the windows allow. Fewer than 64 sleeping writes
+block nobody, and nothing changes before a refusal. 1 of 200 seeds then left two writes unknown. `leave_the_free_calls_to_earlier_writes` tests it.
+Letting only the 64 oldest call passed 48 seeds, but by calculation drains only a few hundred real writes a second.
+
+**Cost.** A free call can stay unused for up to 1.5 s, until an older write polls.
+
+**Not fixed.** Those two writes went to a faulty operator with 3 s left. The outage had raised the answer timeout to almost 3 s, so their hedges came too late.
+A limit of 1.5 s on that timeout copied 2,343 of 30,000 writes to a saturated registry, and failed `sign_on_time_and_keep_the_rate_under_overload`.
+`hedge_dropped_write_within_2_seconds_after_an_outage` is expected to fail. It replaces a sweep of 100 seeds, all of which pass now.
+
 ## Not fixed: slow operators
 
 With `f` slow operators, the proof p99 can exceed 4 s. A slow leader stays for up to 2.4 s, its successors may be slow too, and clients

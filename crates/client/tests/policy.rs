@@ -305,7 +305,6 @@ fn make_few_refused_calls_at_one_and_a_half_times_the_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refusals delay the oldest write behind later ones")]
 fn send_oldest_write_before_later_ones_after_many_refusals() {
     let mut pool = Pool::new(4, 64, 1);
     let mut oldest = Attempts::new(build_plan(Traffic::Write, 0));
@@ -327,7 +326,47 @@ fn send_oldest_write_before_later_ones_after_many_refusals() {
     let mut later = Attempts::new(build_plan(Traffic::Write, now_ms));
     assert!(
         has_oldest_call || later.poll_calls(&mut pool, now_ms).0.is_empty(),
-        "known issue: refusals delay the oldest write behind later ones"
+        "refusals delay the oldest write behind later ones"
+    );
+}
+
+#[test]
+fn leave_the_free_calls_to_earlier_writes() {
+    let mut pool = Pool::new(1, 1_000, 1);
+    let mut writes = Vec::from_iter((0..200).map(|_| Attempts::new(build_plan(Traffic::Write, 0))));
+    assert_eq!(writes[0].poll_calls(&mut pool, 0).0, [0]);
+    writes[0].finish_call(&mut pool, 0, 0, CallResult::RetryAfter(100));
+    for write in &mut writes {
+        assert!(write.poll_calls(&mut pool, 0).0.is_empty());
+    }
+    let has_call = |index: &usize| !writes[*index].poll_calls(&mut pool, 2_000).0.is_empty();
+    assert_eq!(
+        Vec::from_iter((0..200).rev().filter(has_call)),
+        [63, 62, 61, 60]
+    );
+}
+
+/// After an outage, the oldest writes have about 3 s left, and a loaded commit takes one.
+#[test]
+#[should_panic(expected = "known issue: an outage delays the hedges of later writes")]
+fn hedge_dropped_write_within_2_seconds_after_an_outage() {
+    let (mut pool, healed_ms) = (Pool::new(4, 64, 1), 9_000);
+    let start_write = |pool: &mut Pool, now_ms| {
+        let mut write = Attempts::new(build_plan(Traffic::Write, now_ms));
+        let operator = write.poll_calls(pool, now_ms).0[0];
+        write.record_head(pool, now_ms, operator);
+        (write, operator)
+    };
+    for (mut write, operator) in [(); 8].map(|()| start_write(&mut pool, 0)) {
+        write.finish_call(&mut pool, healed_ms, operator, CallResult::Accepted);
+    }
+    let (mut dropped, _) = start_write(&mut pool, healed_ms);
+    let [early, late] =
+        [2_000, 5_000].map(|delay_ms| dropped.poll_calls(&mut pool, healed_ms + delay_ms).0.len());
+    assert!(early + late > 0);
+    assert!(
+        early > 0,
+        "known issue: an outage delays the hedges of later writes"
     );
 }
 

@@ -9,7 +9,7 @@ use crate::timing::Timing;
 const FREE_FAILURES: u32 = 6;
 /// The timeout grows to 16 times the configured one, and to 128 times while round trips are long.
 const MAX_FAILURES: u32 = FREE_FAILURES + 8;
-pub(crate) const MAX_SLOW_NETWORK_FAILURES: u32 = FREE_FAILURES + 14;
+const MAX_SLOW_NETWORK_FAILURES: u32 = FREE_FAILURES + 14;
 /// Commits within the configured timeout's half that restore the configured timeout.
 const FAST_COMMITS_TO_RESET: u32 = 10;
 
@@ -33,7 +33,8 @@ impl Backoff {
         timing.timeout_ms << self.failure_count.saturating_sub(FREE_FAILURES).div_ceil(2)
     }
 
-    fn get_max_failures(&self) -> u32 {
+    /// Returns the failed views after which the timeout grows no further.
+    pub fn get_max_failures(&self) -> u32 {
         if self.is_network_slow {
             MAX_SLOW_NETWORK_FAILURES
         } else {

@@ -128,6 +128,10 @@ impl LeaderMonitor {
         self.backoff.get_timeout_ms(&self.timing)
     }
 
+    pub fn get_max_failures(&self) -> u32 {
+        self.backoff.get_max_failures()
+    }
+
     fn get_last_progress_ms(&self) -> u64 {
         self.progress_ms[self.progress_ms.len() - 1]
     }

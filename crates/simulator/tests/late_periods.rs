@@ -4,7 +4,7 @@ use vidalia_consensus::Body;
 use vidalia_replica::Message;
 use vidalia_simulator::{
     Cluster, Delivery, FaultKind, LeaderMode, LoadReport, LoadTest, OperatorSet, Property,
-    Scenario, Setup, StallMode, WithholdingMode, run_load_test, run_scenario,
+    Scenario, Setup, StallMode, Violation, WithholdingMode, run_load_test, run_scenario,
 };
 use vidalia_types::{
     OperatorId,
@@ -58,7 +58,7 @@ fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
 #[should_panic(expected = "known issue: an overloaded CPU makes a period late")]
 fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
     // Any change of the order of events moves the late periods to other seeds.
-    for seed in 0..150 {
+    for seed in (43..400).chain(0..43) {
         for name in ["overload-frozen", "overload"] {
             let report = run_case(name, 7, |test| {
                 (test.seed, test.hardware.cpu_millicores) = (seed, 300)
@@ -105,6 +105,13 @@ fn sign_on_time_while_faulty_peers_flood_the_incoming_link_of_each_leader() {
     }
 }
 
+/// Returns whether operator 0 gives `leader` a timeout of at least 9.6 s.
+fn has_long_timeout(cluster: &Cluster, leader: OperatorId) -> bool {
+    let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
+    let status = status.consensus.as_ref().unwrap();
+    status.leader == leader && status.leader_timeout_ms >= 9_600
+}
+
 /// Returns the time from the end of an outage until a checkpoint. Messages for which `is_delayed` holds
 /// take 4 s, until the timeout is 9.6 s and a faulty member leads, which stalls.
 fn measure_recovery_ms(is_delayed: fn(&Message) -> bool) -> u64 {
@@ -117,12 +124,7 @@ fn measure_recovery_ms(is_delayed: fn(&Message) -> bool) -> u64 {
     cluster.set_filter(move |envelope| Delivery::Delay {
         delay_ms: 4_000 * u64::from(is_delayed(envelope.message)),
     });
-    let has_faulty_leader_and_long_timeout = |cluster: &mut Cluster| {
-        let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
-        let status = status.consensus.as_ref().unwrap();
-        status.leader == faulty && status.leader_timeout_ms >= 9_600
-    };
-    (cluster.run_until(300_000, has_faulty_leader_and_long_timeout)).unwrap();
+    (cluster.run_until(300_000, |cluster| has_long_timeout(cluster, faulty))).unwrap();
     cluster.set_filter(|_| Delivery::Deliver);
     let healed_ms = cluster.get_unix_ms();
     cluster.run_until_checkpoint(&honest, 60_000).unwrap();
@@ -148,6 +150,33 @@ fn replace_faulty_leader_on_time_after_a_slow_network() {
         recovery_ms <= PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
         "{recovery_ms} ms"
     );
+}
+
+#[test]
+fn replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned()
+-> Result<(), Violation> {
+    let [observer, absent, faulty] = [0, 2, 3].map(OperatorId);
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    (scenario.load_ms, scenario.faulty) = (0, [faulty].into());
+    for kind in [
+        FaultKind::SilentLeader(LeaderMode::Stall(StallMode::PublicOpening)),
+        FaultKind::WithheldVotes(WithholdingMode::AllPeers),
+    ] {
+        scenario.add_fault(&[faulty].into(), 0, None, kind);
+    }
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.stop_operator(absent);
+    let silence_ms = cluster.get_unix_ms() + 20_000..cluster.get_unix_ms() + 23_000;
+    cluster.set_filter(move |envelope| {
+        match envelope.from == faulty && silence_ms.contains(&envelope.unix_ms) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        }
+    });
+    cluster.run_for(24_000)?;
+    cluster.run_until(300_000, |cluster| has_long_timeout(cluster, faulty))?;
+    cluster.start_operator(absent)?;
+    cluster.run_until_checkpoint(&[observer].into(), PERIOD_MS + MAX_CHECKPOINT_LAG_MS)
 }
 
 #[test]

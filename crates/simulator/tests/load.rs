@@ -187,19 +187,6 @@ fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a few writes expire after a partition")]
-fn commit_every_write_after_a_partition_in_every_seed() {
-    // Any change of the order of events moves the expired writes to other seeds.
-    for seed in 16..116 {
-        let unknown_count = run_long_partition(seed).count_unknown_outcomes();
-        assert!(
-            unknown_count == 0,
-            "known issue: a few writes expire after a partition: {unknown_count} in seed {seed}"
-        );
-    }
-}
-
-#[test]
 fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
     let runs = Runs::run_case("degraded-banned", |test| {
         (test.requests_per_second, test.load_ms) = (45_000, 15_000)

@@ -66,16 +66,23 @@ fn refuse_old_state_but_prove_named_periods_on_a_slow_network() -> Result<(), Vi
     Ok(())
 }
 
-/// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain, and
-/// every 5 s another pair of a faulty and an honest member has 2.2 s of silence.
+/// Which links have 2.2 s of silence every 5 s.
+#[derive(Clone, Copy)]
+enum Silence {
+    /// Another pair of a faulty and an honest member.
+    OneLink,
+    /// Those of another faulty member.
+    AllLinks,
+}
+
+/// Returns the longest time without a new checkpoint in 150 s. The faulty members only complain.
 fn measure_signing_gap_ms(
     seed: u64,
     operator_count: u16,
+    silence: Silence,
     compute_delay_ms: fn(&Message) -> u64,
 ) -> Result<u64, Violation> {
     let mut scenario = Scenario::new(seed, Setup::new(operator_count));
-    // The version is part of the registry id, which seeds the order of the leaders.
-    scenario.setup.protocol_version = vidalia_types::ProtocolVersion::V2;
     scenario.load_ms = 0;
     let mut cluster = Cluster::open(&scenario)?;
     let quorum = operator_count - (operator_count - 1) / 3;
@@ -97,7 +104,14 @@ fn measure_signing_gap_ms(
     let (mut last_period, mut signed_ms, mut max_gap_ms) = (None, 0, 0);
     for now_ms in (0..150_000).step_by(100) {
         for (index, &(faulty, honest)) in pairs.iter().enumerate() {
-            if index == (now_ms / 5_000) as usize % pairs.len() && now_ms % 5_000 < 2_200 {
+            let interval = now_ms / 5_000;
+            let is_selected = match silence {
+                Silence::OneLink => index == interval as usize % pairs.len(),
+                Silence::AllLinks => {
+                    faulty.0 - quorum == interval as u16 % (operator_count - quorum)
+                }
+            };
+            if is_selected && now_ms % 5_000 < 2_200 {
                 continue;
             }
             let status = cluster.get_frontend(honest).unwrap().get_status();
@@ -121,7 +135,8 @@ fn measure_signing_gap_ms(
 
 #[test]
 fn keep_signing_on_a_slow_network_while_faulty_members_leave_and_return() {
-    let gaps_ms = [4, 7, 10].map(|count| measure_signing_gap_ms(0, count, |_| 400).unwrap());
+    let gaps_ms = [4, 7, 10]
+        .map(|count| measure_signing_gap_ms(0, count, Silence::OneLink, |_| 400).unwrap());
     assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
 }
 
@@ -138,20 +153,27 @@ fn compute_vote_delay_ms(message: &Message) -> u64 {
 
 #[test]
 fn keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return() {
-    let gaps_ms =
-        [4, 7, 10].map(|count| measure_signing_gap_ms(0, count, compute_vote_delay_ms).unwrap());
+    let gaps_ms = [4, 7, 10].map(|count| {
+        measure_signing_gap_ms(0, count, Silence::OneLink, compute_vote_delay_ms).unwrap()
+    });
     assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 20_000), "{gaps_ms:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: slow votes interrupt signing")]
 fn keep_signing_with_slow_votes_in_every_seed() {
     for seed in 0..20 {
-        let gap_ms = measure_signing_gap_ms(seed, 10, compute_vote_delay_ms).unwrap();
-        println!("seed {seed}: {gap_ms} ms");
-        assert!(
-            gap_ms < 20_000,
-            "known issue: slow votes interrupt signing: {gap_ms} ms"
-        );
+        let gap_ms =
+            measure_signing_gap_ms(seed, 10, Silence::OneLink, compute_vote_delay_ms).unwrap();
+        assert!(gap_ms < 20_000, "{gap_ms} ms in seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: each returning member restarts the backoff")]
+fn keep_signing_with_slow_votes_while_faulty_members_return_to_all_in_turn() {
+    let gap_ms = measure_signing_gap_ms(0, 13, Silence::AllLinks, compute_vote_delay_ms).unwrap();
+    assert!(
+        gap_ms < 20_000,
+        "known issue: each returning member restarts the backoff: {gap_ms} ms"
+    );
 }

@@ -184,6 +184,18 @@ impl Attempts {
         Some(pool.write_queue.insert_sequence(sequence) / WRITES_PER_BACKOFF_STEP)
     }
 
+    /// Returns whether earlier writes wait for all free calls of `candidates`. Otherwise the many later
+    /// writes would take most calls, although each polls less often.
+    fn should_yield(&self, pool: &mut Pool, candidates: &[usize]) -> bool {
+        let free_count = (candidates.iter())
+            .map(|index| {
+                pool.operators[*index].admissions[Traffic::Write as usize].count_free_calls()
+            })
+            .fold(0, usize::saturating_add);
+        (self.enqueue_write(pool))
+            .is_some_and(|exponent| exponent * WRITES_PER_BACKOFF_STEP >= free_count)
+    }
+
     fn delay_retry(&mut self, pool: &mut Pool, now_ms: u64, exponent: usize) {
         let mean_ms = MAX_BACKOFF_MS.min(MIN_BACKOFF_MS << exponent.min(5));
         self.retry_at_ms = now_ms + mean_ms / 2 + pool.draw_number(mean_ms);
@@ -245,7 +257,7 @@ impl Attempts {
         if candidates.is_empty() {
             candidates = self.list_operators(pool, now_ms);
         }
-        if candidates.is_empty() {
+        if candidates.is_empty() || self.should_yield(pool, &candidates) {
             return None;
         }
         retain_if_any(&mut candidates, |index| !self.tried.contains(index));
@@ -421,7 +433,12 @@ impl Attempts {
             .failure_count
             .checked_sub(IMMEDIATE_RETRY_COUNT * answer_count + 1)
         {
-            self.delay_retry(pool, now_ms, exponent);
+            // `Retry-After` paces the calls, and the oldest writes have the most refusals.
+            let queue_exponent = match result {
+                CallResult::RetryAfter(_) => self.enqueue_write(pool),
+                _ => None,
+            };
+            self.delay_retry(pool, now_ms, queue_exponent.unwrap_or(exponent));
         }
     }
 

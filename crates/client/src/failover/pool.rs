@@ -64,7 +64,12 @@ pub(super) struct Admission {
 
 impl Admission {
     pub fn is_open(&self, now_ms: u64) -> bool {
-        self.retry_at_ms <= now_ms && self.window.is_none_or(|window| self.open_count < window)
+        self.retry_at_ms <= now_ms && self.count_free_calls() > 0
+    }
+
+    /// Returns the further calls that the window allows; `usize::MAX` without a window.
+    pub fn count_free_calls(&self) -> usize {
+        (self.window).map_or(usize::MAX, |window| window.saturating_sub(self.open_count))
     }
 
     pub fn record_refusal(&mut self, retry_at_ms: u64) {

@@ -4,8 +4,7 @@ use vidalia_types::{ComplaintCertificate, Now, Round, View};
 
 use super::Consensus;
 use crate::{
-    Body, Statement, backoff::MAX_SLOW_NETWORK_FAILURES, leader::Leader,
-    leader_monitor::Observations, omission::OmissionMonitor,
+    Body, Statement, leader::Leader, leader_monitor::Observations, omission::OmissionMonitor,
 };
 
 impl Consensus {
@@ -135,7 +134,7 @@ impl Consensus {
             .get_view()
             .0
             .saturating_sub(self.chain.committed.round.view.0);
-        let may_join = view_count <= MAX_SLOW_NETWORK_FAILURES.into();
+        let may_join = view_count <= self.monitor.get_max_failures().into();
         Observations {
             now_ms,
             leader,

@@ -36,12 +36,12 @@ impl WindowScale {
     }
 
     /// Records a write that took `excess_ms` longer than the quickest recent one. Above the limit, the
-    /// scale falls in proportion, at most once in a leader timeout, because the batches in flight remain.
+    /// scale falls in proportion, at most twice in a leader timeout, because the batches in flight remain.
     pub fn record_write(&mut self, timing: &Timing, now_ms: u64, excess_ms: u64) {
         if excess_ms > timing.max_write_excess_ms && now_ms >= self.next_decrease_ms {
             let permille = self.permille as u64 * timing.max_write_excess_ms / excess_ms;
             self.permille = (permille as usize).max(MIN_PERMILLE);
-            self.next_decrease_ms = now_ms + timing.timeout_ms;
+            self.next_decrease_ms = now_ms + timing.timeout_ms / 2;
         }
     }
 

@@ -68,8 +68,6 @@ fn draw_rank(rng: &mut ChaCha8Rng, operator_count: u16) -> Option<usize> {
 
 fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
     let setup = Setup {
-        // Version 3 changes only resharings, and its registry id would draw other leaders for each seed.
-        protocol_version: vidalia_types::ProtocolVersion::V2,
         request_weight: Some(test.request_weight),
         ..Setup::new(test.operator_count)
     };

@@ -133,7 +133,9 @@ export class Attempts {
     }
     const answerCount = this.plan.needsAgreement ? this.pool.agreementCount : 1;
     const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT * answerCount;
-    if (exponent >= 0) this.#delayRetry(nowMs, exponent);
+    if (exponent < 0) return;
+    const queueExponent = typeof result === "number" ? this.#enqueueWrite() : undefined;
+    this.#delayRetry(nowMs, queueExponent ?? exponent);
   }
 
   /** Ends the exchange. The driver cancels the open calls, which closes their connections. */
@@ -171,6 +173,16 @@ export class Attempts {
     if (this.plan.traffic !== "write" || !isWaiting) return undefined;
     const earlierCount = this.pool.writeQueue.insertSequence(this.#queueSequence);
     return Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP);
+  }
+
+  /** Returns whether earlier writes wait for all free calls of `candidates`. */
+  #shouldYield(candidates: Operator[]): boolean {
+    const freeCount = candidates.reduce(
+      (sum, { admissions }) => sum + admissions.write.countFreeCalls(),
+      0,
+    );
+    const exponent = this.#enqueueWrite();
+    return exponent !== undefined && exponent * WRITES_PER_BACKOFF_STEP >= freeCount;
   }
 
   #delayRetry(nowMs: number, exponent: number): void {
@@ -224,7 +236,7 @@ export class Attempts {
     const { pool, plan } = this;
     const mirrors = this.#listMirrors(nowMs);
     const available = mirrors.length > 0 ? mirrors : this.#listOperators(nowMs);
-    if (available.length === 0) return undefined;
+    if (available.length === 0 || this.#shouldYield(available)) return undefined;
     const candidates = filterIfAny(available, (operator) => !this.#tried.has(operator));
     const preferred = this.#tried.size === 0 ? plan.firstOperator : undefined;
     const operator =

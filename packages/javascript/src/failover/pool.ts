@@ -28,7 +28,11 @@ class Admission {
   #retryAtMs = 0;
 
   isOpen(nowMs: number): boolean {
-    return this.#retryAtMs <= nowMs && this.openCount < this.#window;
+    return this.#retryAtMs <= nowMs && this.countFreeCalls() > 0;
+  }
+
+  countFreeCalls(): number {
+    return Math.max(this.#window - this.openCount, 0);
   }
 
   hasRefusedAfter(timeMs: number): boolean {

@@ -127,7 +127,8 @@ class Attempts:
         exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT * answer_count
         self._failure_count += 1
         if exponent >= 0:
-            self._delay_retry(now_ms, exponent)
+            queue_exponent = self._enqueue_write() if isinstance(result, int) else None
+            self._delay_retry(now_ms, exponent if queue_exponent is None else queue_exponent)
 
     def close_calls(self, now_ms: int) -> None:
         """Ends the exchange. The driver abandons the open calls, with their connections."""
@@ -156,6 +157,12 @@ class Attempts:
             return None
         earlier_count = self._pool.write_queue.insert_sequence(self._queue_sequence)
         return earlier_count // _WRITES_PER_BACKOFF_STEP
+
+    def _should_yield(self, candidates: list[Operator]) -> bool:
+        """Returns whether earlier writes wait for all free calls of `candidates`."""
+        free_count = sum(operator.admissions["write"].count_free_calls() for operator in candidates)
+        exponent = self._enqueue_write()
+        return exponent is not None and exponent * _WRITES_PER_BACKOFF_STEP >= free_count
 
     def _delay_retry(self, now_ms: int, exponent: int) -> None:
         mean_ms = min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent)
@@ -208,7 +215,8 @@ class Attempts:
 
     def _try_start_call(self, now_ms: int, *, is_hedge: bool) -> _OpenCall | None:
         pool, plan = self._pool, self._plan
-        if not (available := self._list_mirrors(now_ms) or self._list_operators(now_ms)):
+        available = self._list_mirrors(now_ms) or self._list_operators(now_ms)
+        if not available or self._should_yield(available):
             return None
         candidates = filter_if_any(available, lambda operator: operator not in self._tried)
         preferred = None if self._tried else plan.first_operator

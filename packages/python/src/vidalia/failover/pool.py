@@ -37,7 +37,10 @@ class Admission:
         self.open_count, self._window, self._retry_at_ms = 0, math.inf, 0
 
     def is_open(self, now_ms: int) -> bool:
-        return self._retry_at_ms <= now_ms and self.open_count < self._window
+        return self._retry_at_ms <= now_ms and self.count_free_calls() > 0
+
+    def count_free_calls(self) -> float:
+        return max(self._window - self.open_count, 0)
 
     def has_refused_after(self, time_ms: int) -> bool:
         return self._window != math.inf and self._retry_at_ms > time_ms
