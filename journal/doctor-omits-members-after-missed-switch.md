@@ -12,4 +12,7 @@
 
 **Undone.** A model that attacked this fix showed that cost on real processes: `doctor` exited with 0 in a halted registry. It also still
 failed after a larger replacement. False health is worse than a false alarm, so the fix is removed, and the test above now requires
-the failure. Untried: ask each newcomer for its committee. `find_quorum_after_a_missed_replacement` is expected to fail.
+the failure.
+
+**Second fix.** A stopped member's `doctor` asks the operators that it knows for their committee. If `f + 1` report the same later one, it checks that
+one and warns. Before a switch nobody reports one. `find_quorum_after_a_missed_replacement` shows it, and then stops that committee's quorum.

@@ -24,6 +24,8 @@ One peer's report of an epoch after the next therefore suffices too.
 **Still open: a faulty holder can send that report.** The operator's inputs then equal those of a member whose other peers have all
 left, which must follow its one honest peer. The rule also needs the ceremony in the executed state.
 `follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch` is the expected failure.
+Requiring a group signature of that later epoch was not built. By reasoning, it only narrows the case: the holder can send a real one once the
+restarted chain has switched twice.
 
 An operator that had heard that quorum before the document existed still follows, as one that received the commit then would.
 The checks of [abandoned blocks](../docs/protocol/sync.md#abandoned-blocks) halt it. Four tests need such a holder, and now deliver delayed reports to it.

@@ -8,4 +8,4 @@
 
 **Fix.** The runbook sets `group_public_key` before the backup. With an older backup, the log already names that setting. No code changed.
 
-**Test.** The finder's script, with the key set before the backup.
+**Test.** `rebuild_founder_from_its_backup_after_half_of_the_founders_have_left` follows the runbook. No code changed, so it never failed.

@@ -14,4 +14,5 @@ The voting rule is unchanged.
 **Test.** `replace_stopped_member_while_the_secrets_volume_of_another_is_full`.
 
 **Still open.** A model that attacked this fix filled the volume before the first start of this release, which then cannot allocate the file. No fix was
-attempted. `replace_stopped_member_if_a_secrets_volume_is_full_since_the_upgrade` is expected to fail.
+built. The only allocated space is the padding of `signed-block.public`, where a torn write could destroy a signed block; the bug only delays a switch.
+`replace_stopped_member_if_a_secrets_volume_is_full_since_the_upgrade` is expected to fail.

@@ -19,4 +19,4 @@ a missing limit, and one that is a block too high. [Another search](restart-undo
 
 **Cost.** The cancellation waits up to 256 blocks. A leader of the previous release can propose a final block just above such a height, and is then replaced.
 The reports stay if the lost blocks also include the activation of version 3, because clearing them would change the execution of version 2.
-`require_new_reports_after_a_loss_that_undoes_version_3` is expected to fail; the loss of the key follows by reading only.
+[Recipients retract them](loss-undoes-version-3.md) instead.

@@ -234,7 +234,7 @@ impl Ceremony {
                 .map(|job| job.map(JobResult::Stored)),
             // Only a completion can end the process.
             std::mem::take(&mut self.has_foreign_entry)
-                .then(|| Job::new(Queue::Transfer, "refuse_entry", || JobResult::ForeignEntry)),
+                .then(|| Job::new(Queue::Secrets, "refuse_entry", || JobResult::ForeignEntry)),
         ];
         actions.extend(
             jobs.into_iter()
@@ -297,6 +297,18 @@ impl Ceremony {
     /// after a switch, and when a missing share has been recovered.
     pub fn get_keys(&self) -> Option<Arc<EpochKeys>> {
         self.shares.keys.clone()
+    }
+
+    /// Returns whether `governance` counts this operator as ready for a switch whose share it has
+    /// erased, together with the key that decrypts it.
+    pub fn has_erased_reported_share(&self, governance: &Governance) -> bool {
+        let ring = self.shares.store.get_ring();
+        governance.get_running_ceremony().is_some_and(|ceremony| {
+            ceremony.reports.contains_key(&self.operator)
+                && !ring.has_share(ceremony.id)
+                && !(ceremony.find_encryption_key(self.operator))
+                    .is_some_and(|key| ring.has_decryption_key(key))
+        })
     }
 
     pub fn get_status(&self) -> CeremonyStatus {

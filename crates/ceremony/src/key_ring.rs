@@ -147,6 +147,10 @@ impl KeyRing {
         access_secrets(|| BlsSecretKey::from_bytes(secret.get_bytes()))
     }
 
+    pub fn has_share(&self, ceremony: CeremonyId) -> bool {
+        self.shares.contains_key(&ceremony)
+    }
+
     pub fn remove_share(&mut self, ceremony: CeremonyId) {
         self.shares.remove(&ceremony);
     }

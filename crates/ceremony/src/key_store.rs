@@ -242,7 +242,7 @@ impl KeyStore {
         let (identity_file, has_rewritten_copies) =
             (self.identity_file.clone(), self.has_rewritten_copies);
         let (directory, file) = (self.directory.clone(), self.file.clone());
-        Some(Job::new(Queue::Transfer, name, move || {
+        Some(Job::new(Queue::Secrets, name, move || {
             access_secrets(|| {
                 run_disk_job(
                     &*directory,

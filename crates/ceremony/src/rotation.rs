@@ -40,6 +40,8 @@ pub(crate) struct KeyRotation {
     epoch: Epoch,
     causes: BTreeSet<Cause>,
     key: Option<EncryptionKey>,
+    /// The registered key at the last pass.
+    registered: Option<EncryptionKey>,
 }
 
 /// Returns why a member replaces the usable key `registered`. Faulty members alone add no cause.
@@ -94,6 +96,16 @@ impl KeyRotation {
                     .extend(self.key.map(|_| Cause::StaleKey(previous)));
             }
         }
+        // A registration names the key that it replaces, so it can commit until that key changes.
+        if self
+            .registered
+            .replace(previous)
+            .is_some_and(|key| key != previous)
+        {
+            for _ in MAX_SECRET_COUNT..store.get_ring().count_secrets() {
+                (store.edit_ring()).remove_replaced_key(governance, operator, self.key);
+            }
+        }
         let is_usable = store.get_ring().has_decryption_key(&previous)
             && !governance.is_registered_key_used(operator);
         let causes = match is_usable {
@@ -106,9 +118,6 @@ impl KeyRotation {
         if !causes.is_subset(&self.causes) {
             let key = access_secrets(|| DecryptionKey::generate(&mut pass.entropy.create_rng()));
             let ring = store.edit_ring();
-            if ring.count_secrets() >= MAX_SECRET_COUNT {
-                ring.remove_replaced_key(governance, operator, self.key);
-            }
             self.key = Some(ring.add_decryption_key(operator, epoch, &key));
             self.causes.extend(causes);
         } else if let Some(key) = self.key.filter(|key| *key != previous) {

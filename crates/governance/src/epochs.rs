@@ -304,17 +304,20 @@ impl Governance {
     /// Returns when a ceremony for the roster yields to an interim one, or the reverse. A roster
     /// change can wait for days, and lost shares count toward `f` until they are replaced.
     fn find_interruption_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
-        let request_due_ms = (self.find_request_due_ms())
-            .filter(|_| ceremony.agreement.is_none() && self.has_competing_changes())?;
+        let request_due_ms =
+            (self.find_request_due_ms()).filter(|_| self.has_competing_changes())?;
         let due_ms = compute_attempt_end_ms(ceremony, MIN_INTERRUPTION_TIMEOUT_MS);
-        Some(if self.is_interim_ceremony(ceremony) {
-            due_ms
-        } else {
-            due_ms.max(request_due_ms)
-        })
+        if self.is_interim_ceremony(ceremony) {
+            return ceremony.agreement.is_none().then_some(due_ms);
+        }
+        let due_ms = due_ms.max(request_due_ms);
+        let is_awaiting_newcomer = self.rules.has_version(ProtocolVersion::V3)
+            && (ceremony.iterate_unready()).any(|operator| self.require_member(operator).is_err())
+            && self.find_switch_due_ms(ceremony) > Some(due_ms);
+        (ceremony.agreement.is_none() || is_awaiting_newcomer).then_some(due_ms)
     }
 
-    /// Returns when another attempt replaces `ceremony`, unless it has an agreement by then.
+    /// Returns when another attempt replaces `ceremony`, unless it has the missing reports by then.
     pub(crate) fn find_restart_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
         let due_times_ms = [
             self.find_rekeying_due_ms(ceremony),

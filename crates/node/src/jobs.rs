@@ -12,7 +12,7 @@ use prometheus_client::{
 };
 use vidalia_types::{Job, Queue};
 
-/// The niceness of `Verify` and `Execute` threads, which are always runnable on a saturated machine.
+/// The niceness of `Verify`, `Execute` and `Secrets` threads, of which some are always runnable on a saturated machine.
 /// A vote passes through the core and the log several times, and would wait for them each time.
 const WORKER_NICENESS: i32 = 4;
 /// The niceness of `Background`, `Transfer` and `Archive` threads: a tenth of a worker's CPU share.
@@ -84,6 +84,7 @@ impl<T: 'static> JobPools<T> {
             (Queue::Verify, "verify", cpu_count),
             (Queue::Log, "log", 1),
             (Queue::SignedBlock, "signed-block", 1),
+            (Queue::Secrets, "secrets", 1),
             (Queue::Execute, "execute", 1),
             (Queue::Transfer, "transfer", cpu_count.clamp(2, 24)),
             // With two threads, a snapshot does not hold up a resharing.
@@ -104,7 +105,9 @@ impl<T: 'static> JobPools<T> {
                             Queue::Background | Queue::Transfer | Queue::Archive => {
                                 lower_thread_priority()
                             }
-                            Queue::Verify | Queue::Execute => add_niceness(WORKER_NICENESS),
+                            Queue::Verify | Queue::Execute | Queue::Secrets => {
+                                add_niceness(WORKER_NICENESS)
+                            }
                             Queue::Log | Queue::SignedBlock => {}
                         }
                         while let Some((job, submitted_at)) = jobs.take_job() {

@@ -71,7 +71,7 @@ pub(crate) struct HaltProofs(Vec<HaltProof>);
 impl StoredValue for HaltProofs {
     const FILE_NAME: &'static str = "halts.public";
     const FORMAT_VERSION: u32 = 1;
-    const QUEUE: Queue = Queue::Transfer;
+    const QUEUE: Queue = Queue::Secrets;
 }
 
 impl HaltProofs {

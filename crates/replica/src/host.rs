@@ -18,6 +18,7 @@ use vidalia_types::{
 
 use crate::{
     Action, Completion, CompletionKind, Frontend, HaltMessage, Message, PeerDirectory, Settings,
+    finished_handover::FinishedHandover,
     halts::HaltProofs,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
@@ -37,6 +38,7 @@ pub(crate) struct Host {
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
     pub exclusion_file: ValueFile<Exclusions>,
+    pub handover_file: ValueFile<FinishedHandover>,
     pub halt_file: ValueFile<HaltProofs>,
     /// Limits the requests of each peer for a proof from `halt_file`.
     pub halt_requests: RateLimiter<OperatorId>,
@@ -66,9 +68,18 @@ impl Host {
             .or(known.map(|known| known.group_key))
     }
 
-    /// Stores `exclusions`, those of an executed state, unless a later state has had more.
-    pub fn record_exclusions(&mut self, exclusions: &Exclusions) {
-        if !self.exclusion_file.get_value().0.starts_with(&exclusions.0) {
+    /// Stores `exclusions`, those of the executed state at `height` in consensus epoch `id`, unless a
+    /// later state has had more. A state that has passed an exclusion by another restart supersedes it.
+    pub fn record_exclusions(&mut self, exclusions: &Exclusions, height: Height, id: RestartId) {
+        let follows_last_restart =
+            id.number > 0 && id >= self.signed_block_file.get_block().get_restart_id();
+        let stored = &self.exclusion_file.get_value().0;
+        if stored.strip_prefix(&exclusions.0[..]).is_none_or(|later| {
+            follows_last_restart
+                && later
+                    .first()
+                    .is_some_and(|exclusion| exclusion.height <= height)
+        }) {
             self.exclusion_file.edit_value().clone_from(exclusions);
         }
     }
@@ -96,6 +107,7 @@ impl Host {
             &self.committee_file.retry,
             &self.exclusion_file.retry,
             &self.halt_file.retry,
+            &self.handover_file.retry,
             &self.successor_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());

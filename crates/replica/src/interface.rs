@@ -70,6 +70,7 @@ pub(crate) enum CompletionKind {
     CommitteeWritten(StorageResult<()>),
     HaltsWritten(StorageResult<()>),
     ExclusionsWritten(StorageResult<()>),
+    HandoverWritten(StorageResult<()>),
     SuccessorWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),

@@ -69,6 +69,8 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
 }
 
 pub struct KnownPeers {
+    /// `None` in format version 1.
+    pub committee: Option<Committee>,
     pub current: Vec<OperatorIdentity>,
     pub former: Vec<OperatorIdentity>,
     /// Those of `current` that are not yet members.
@@ -93,6 +95,7 @@ pub fn read_known_peers(
         (
             content.registry_id,
             KnownPeers {
+                committee: content.epoch.map(|known| known.committee),
                 current,
                 former,
                 incoming,
@@ -157,7 +160,7 @@ impl CommitteeFile {
             || (self.retry.get_error().is_some() && self.retry.is_write_allowed(now_ms));
         let content = self.get_content().filter(|_| self.is_writing)?.clone();
         let directory = self.directory.clone();
-        Some(Job::new(Queue::Transfer, "write_committee", move || {
+        Some(Job::new(Queue::Secrets, "write_committee", move || {
             write_atomic_file(&*directory, FILE_NAME, FORMAT_VERSION, &content)
         }))
     }

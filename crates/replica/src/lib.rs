@@ -12,6 +12,7 @@
 
 mod admission;
 mod executor;
+mod finished_handover;
 mod frontend;
 mod halts;
 mod host;
@@ -41,7 +42,7 @@ pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
 pub use halts::{HaltMessage, HaltProof};
 pub use interface::*;
-pub use known_committee::read_known_peers;
+pub use known_committee::{KnownPeers, read_known_peers};
 pub use log_writer::initialize_log;
 pub use message::Message;
 pub use old_statements::find_unsigned_height;

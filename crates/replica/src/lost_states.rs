@@ -10,7 +10,7 @@ use crate::{Message, value_file::StoredValue};
 impl StoredValue for Exclusions {
     const FILE_NAME: &'static str = "exclusions.public";
     const FORMAT_VERSION: u32 = 1;
-    const QUEUE: Queue = Queue::Transfer;
+    const QUEUE: Queue = Queue::Secrets;
 }
 
 /// Removes from `message` the signatures and snapshots that `get_exclusions` rules out.

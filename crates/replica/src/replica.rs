@@ -63,6 +63,7 @@ impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
         let (mut host, recovered) = open_host(environment, now)?;
+        host.signed_block_file.sync_block()?;
         let first_start_ms = host.committee_file.select_first_start_ms(now.unix_ms);
         host.signed_block_file.record_first_start(first_start_ms)?;
         host.update_segment_length();
@@ -267,6 +268,9 @@ impl Replica {
             (CompletionKind::ExclusionsWritten(result), _) => {
                 (self.host.exclusion_file).finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::HandoverWritten(result), _) => {
+                (self.host.handover_file).finish_write(now.monotonic_ms, result)
+            }
             (CompletionKind::HaltsWritten(result), _) => {
                 self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
@@ -365,7 +369,6 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
     let keys = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
-    signed_block_file.sync_block()?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
     let ceremony = Ceremony::open(
         genesis.clone(),
@@ -412,6 +415,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         ceremony,
         committee_file,
         exclusion_file: ValueFile::open_file(secrets.clone(), registry_id)?,
+        handover_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         successor_file: Successor::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
@@ -515,6 +519,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.exclusion_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::ExclusionsWritten);
+        }
+        if let Some(job) = self.host.handover_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::HandoverWritten);
         }
         if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HaltsWritten);

@@ -217,8 +217,17 @@ impl SignedBlockFile {
         epoch > Epoch(0) && timestamp_ms < self.first_start_ms.saturating_sub(MAX_CLOCK_LEAD_MS)
     }
 
-    /// Records the present files as the original ones, on an administrator's word.
+    /// Records the present files as the original ones, on an administrator's word. Fails if they show a later block.
     pub fn accept_copy(&self) -> StorageResult<()> {
+        if let Some((position, _)) = read_record(&*self.directory, self.registry_id)?
+            && position > self.block.get_position()
+        {
+            let reason = format!(
+                "it has height {}, but last-write.public shows a later block at height {}; put back the newest file, start intact operators, or restart the registry",
+                self.block.height, position.2
+            );
+            return Err(StorageError::from_corruption(FILE_NAME, reason));
+        }
         record_origin(&*self.directory, self.registry_id, self.block)?;
         self.directory.sync_directory()
     }

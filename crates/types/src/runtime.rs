@@ -58,6 +58,8 @@ pub enum Queue {
     Log,
     /// The write that precedes a share; it does not wait behind the log.
     SignedBlock,
+    /// Other access to the secrets directory; it waits for no other disk.
+    Secrets,
     /// Execution of blocks; jobs run one at a time, in order.
     Execute,
     /// Short reads and writes for state sync and old history, at low priority; jobs may run in parallel.

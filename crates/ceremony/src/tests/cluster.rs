@@ -204,6 +204,8 @@ impl Cluster {
                 match action {
                     Action::Submit(request) => requests.push((id, request)),
                     Action::Run(job) => {
+                        // Hung reads of old history can block every thread of that queue.
+                        assert_ne!(job.queue, vidalia_types::Queue::Transfer, "{}", job.name);
                         *self.job_counts.entry(job.name).or_default() += 1;
                         operator.jobs.push(job);
                     }

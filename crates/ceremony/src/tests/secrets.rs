@@ -184,3 +184,29 @@ fn refuse_missing_foreign_and_corrupt_secrets() {
         );
     }
 }
+
+#[test]
+fn keep_each_key_whose_registration_can_still_commit() {
+    let mut cluster = Cluster::create_keyed(0, 4);
+    cluster.run_steps(10);
+    cluster.submissions.clear();
+    cluster.filter = Box::new(|_, id, operation| (id != 0).then_some(operation));
+    for _ in 0..20 {
+        cluster.chain.approve_change(Change::Refresh).unwrap();
+        cluster.run_steps(12);
+    }
+    let read_ring = |cluster: &Cluster| read_key_file(&cluster.operators[&0].directory).ring;
+    let (ring, mut key_count) = (read_ring(&cluster), 0);
+    for submission in &cluster.submissions {
+        if let (0, _, vidalia_governance::GovernanceOperation::RegisterKey { key, .. }) = submission
+        {
+            assert!(ring.has_decryption_key(key), "key {key_count} is erased");
+            key_count += 1;
+        }
+    }
+    assert!(key_count >= 20);
+    cluster.filter = Box::new(|_, _, operation| Some(operation));
+    cluster.chain.approve_change(Change::Refresh).unwrap();
+    cluster.run_steps(12);
+    assert_eq!(read_ring(&cluster).count_secrets(), 12);
+}

@@ -281,8 +281,14 @@ fn alternate_between_roster_change_and_share_recovery_while_neither_has_an_agree
 }
 
 #[test]
-fn interrupt_roster_change_for_one_member_ever_less_often_and_never_after_the_agreement() {
-    let mut chain = create_keyed_chain(4);
+fn interrupt_roster_change_for_one_member_ever_less_often() {
+    check_interruptions(ProtocolVersion::V2, 4);
+    check_interruptions(ProtocolVersion::V3, 3);
+}
+
+/// After the agreement, no lost share interrupts the wait for `unready_id`.
+fn check_interruptions(version: ProtocolVersion, unready_id: u16) {
+    let mut chain = create_versioned_chain(4, version);
     chain.approve_change(build_replacement(&[4], &[0])).unwrap();
     let mut interruption_count = 0;
     for _ in 0..24 * 60 {
@@ -297,7 +303,27 @@ fn interrupt_roster_change_for_one_member_ever_less_often_and_never_after_the_ag
         (interruption_count, list_members(&chain)),
         (3, vec![0, 1, 2, 3])
     );
-    run_ceremony_without(&mut chain, &[4]);
+    run_ceremony_without(&mut chain, &[unready_id]);
     request_reshare(&mut chain, 1).unwrap();
-    assert_switch_deadline(&mut chain, DEADLINE_MS);
+    let deadline_ms = match unready_id {
+        4 => DEADLINE_MS,
+        _ => crate::epochs::MAX_MEMBER_DEADLINE_MS,
+    };
+    assert_switch_deadline(&mut chain, deadline_ms);
+}
+
+#[test]
+fn interrupt_wait_for_an_absent_newcomer_only_from_version_3() {
+    for (version, expected) in [(ProtocolVersion::V2, 0), (ProtocolVersion::V3, 1)] {
+        let mut chain = create_versioned_chain(4, version);
+        chain.governance.rules.parameters.switch_deadline_ms = 3_600_000;
+        chain.approve_change(build_replacement(&[4], &[])).unwrap();
+        chain.advance_block(1_000);
+        run_ceremony_without(&mut chain, &[4]);
+        request_reshare(&mut chain, 1).unwrap();
+        finish_block_after(&mut chain, 540_000);
+        assert_eq!(get_attempt(&chain), Some(0));
+        finish_block_after(&mut chain, 60_000);
+        assert_eq!(get_attempt(&chain), Some(expected));
+    }
 }

@@ -3,7 +3,7 @@
 use vidalia_consensus::CommittedBlock;
 use vidalia_governance::compute_max_final_height;
 use vidalia_storage::Record;
-use vidalia_types::{Height, Now, SealedPeriods};
+use vidalia_types::{Height, Now, RestartId, SealedPeriods};
 
 use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{
@@ -121,9 +121,9 @@ impl Running {
                 Event::ReplayEnded => self.read_recent_signatures(host),
             }
         }
+        self.record_exclusions(host);
         if is_new_governance || has_replay_ended {
             host.update_peers(&self.governance);
-            host.record_exclusions(self.governance.get_exclusions());
             host.frontend.publish_governance(self.governance.clone());
             host.log
                 .defer_effect(Effect::ApplyGovernance(self.governance.clone()));
@@ -135,8 +135,22 @@ impl Running {
         self.report_executed_state(host, now);
     }
 
+    fn record_exclusions(&self, host: &mut Host) {
+        let restart_id = RestartId::from_view(
+            self.governance.get_committee().epoch,
+            self.executed_round.view,
+        );
+        host.record_exclusions(
+            self.governance.get_exclusions(),
+            self.summary.height,
+            restart_id,
+        );
+    }
+
     pub(super) fn report_executed_state(&mut self, host: &mut Host, now: Now) {
-        let is_switch_ready = self.try_record_successor(host) && self.governance.is_switch_ready();
+        let is_switch_ready = self.try_record_successor(host)
+            && self.governance.is_switch_ready()
+            && !(self.may_have_undone_cancellation() && self.should_defer_switch(host, now));
         let max_final_height =
             (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
         if let Some(consensus) = &mut self.consensus {

@@ -1,9 +1,10 @@
 //! Makes sure that the next committee obtains the last blocks of the previous one.
 
+use vidalia_consensus::{Body, Message};
 use vidalia_types::{Committee, Height, Now, OperatorId, RestartId};
 
 use super::Running;
-use crate::{host::Host, successor::Successor};
+use crate::{finished_handover::FinishedHandover, host::Host, successor::Successor};
 
 impl Running {
     /// Returns the next committee, if it has other members and the switch to it is ready.
@@ -34,10 +35,33 @@ impl Running {
     /// Returns whether a change of the members is ready, but too few of the next committee follow
     /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
     pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
-        let followers = (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
+        let (chain, claims) = (&self.signed_chain, self.catch_up.get_claims());
         self.find_ready_successor().is_some_and(|committee| {
-            !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
+            let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
+                .filter(|peer| (chain.restart_claims).has_passed_restart(*peer, chain.restart_id))
+                .chain((!self.has_outdated_report(host)).then_some(host.local.id));
+            !committee.count_members(followers).has_quorum()
         })
+    }
+
+    /// Returns whether a restart may have undone the cancellation of the ready switch.
+    pub(super) fn may_have_undone_cancellation(&self) -> bool {
+        self.signed_chain.restart_id.number > 0 && self.find_ready_successor().is_some()
+    }
+
+    /// A restart under protocol version 2 keeps the reports, also if it has undone version 3.
+    fn has_outdated_report(&self, host: &Host) -> bool {
+        self.may_have_undone_cancellation()
+            && host.ceremony.has_erased_reported_share(&self.governance)
+    }
+
+    /// Makes the progress in `message` name no block if this operator must not count toward the switch.
+    pub(super) fn retract_outdated_report(&self, host: &Host, message: &mut Message) {
+        if let Body::Progress(progress) = &mut message.body
+            && self.has_outdated_report(host)
+        {
+            progress.committed_height = Height(0);
+        }
     }
 
     /// Records the report of `peer`, which regards this operator as a former one, of its `height`.
@@ -51,6 +75,25 @@ impl Running {
     pub(super) fn is_handover_pending(&self, host: &Host) -> bool {
         let committee = self.governance.get_committee();
         self.governance.is_retired(host.local.id)
+            && !host.handover_file.get_value().includes_last_block
             && !(committee.count_members(self.successors.iter().copied())).has_quorum()
+    }
+
+    pub(super) fn is_history_handover_pending(&self, host: &Host) -> bool {
+        self.governance.is_retired(host.local.id)
+            && !host.handover_file.get_value().includes_history
+            && !self.repair.is_handover_finished()
+    }
+
+    /// Stores what this operator, which has left, has handed over.
+    pub(super) fn record_finished_handover(&self, host: &mut Host) {
+        let finished = FinishedHandover {
+            includes_last_block: !self.is_handover_pending(host),
+            includes_history: !host.settings.should_prune_history
+                && !self.is_history_handover_pending(host),
+        };
+        if *host.handover_file.get_value() != finished {
+            *host.handover_file.edit_value() = finished;
+        }
     }
 }

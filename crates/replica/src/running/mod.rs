@@ -392,9 +392,11 @@ impl Running {
             match action {
                 vidalia_consensus::Action::Send { to, mut message } => {
                     host.report_endorsed_view(&mut message);
+                    self.retract_outdated_report(host, &mut message);
                     host.send_message(to, Message::Consensus(message))
                 }
-                vidalia_consensus::Action::SendToFollowers(committee, message) => {
+                vidalia_consensus::Action::SendToFollowers(committee, mut message) => {
+                    self.retract_outdated_report(host, &mut message);
                     host.send_to_followers(&committee, &Message::Consensus(message))
                 }
                 vidalia_consensus::Action::Persist {

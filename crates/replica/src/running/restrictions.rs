@@ -77,7 +77,7 @@ impl Running {
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::HandoverPending, self.is_handover_pending(host)),
-            (Restriction::HistoryHandoverPending, self.governance.is_retired(host.local.id) && !self.repair.is_handover_finished()),
+            (Restriction::HistoryHandoverPending, self.is_history_handover_pending(host)),
             (Restriction::NotMember, !is_member),
             (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host.local.id)),
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),

@@ -159,6 +159,15 @@ impl RestartClaims {
         (self.0.iter()).filter_map(move |(peer, claim)| is_match(claim).then_some(*peer))
     }
 
+    /// Returns whether `peer` has committed the restart `id`, or `id` names no restart.
+    pub fn has_passed_restart(&self, peer: OperatorId, id: RestartId) -> bool {
+        id.number == 0
+            || self
+                .0
+                .get(&peer)
+                .is_some_and(|claim| claim.committed_id >= id)
+    }
+
     pub fn has_epoch_above(&self, epoch: Epoch) -> bool {
         (self.0.values()).any(|claim| claim.committed_id.epoch > epoch)
     }

@@ -341,6 +341,23 @@ const CHECKSUM_RESTORE: RestoreMethod = RestoreMethod {
     should_delete: true,
 };
 
+#[test]
+fn refuse_to_accept_a_guard_file_below_the_last_write() {
+    let signed = Operator::new().run_events(&[CurrentRelease(Write::Share)]);
+    let method = RestoreMethod {
+        scope: Scope::GuardFile,
+        ..CHECKSUM_RESTORE
+    };
+    let mut restored = (signed.run_events(&[CurrentRelease(Write::Share)]))
+        .restore_backup(&signed.copy_files(), method);
+    let error = restored.run_event(AcceptSecrets).unwrap_err().to_string();
+    assert!(
+        error.contains("height 1") && error.contains("height 2"),
+        "{error}"
+    );
+    assert!(restored.detect_copy());
+}
+
 fn assert_equal_files(left: &Operator, right: &Operator) {
     let [left, right] = [left, right].map(|operator| format!("{:?}", operator.copy_files()));
     assert!(left == right, "the content or the times differ");

@@ -263,3 +263,25 @@ fn commit_no_final_block_above_the_cancellation_of_its_switch() -> Result<(), Vi
     );
     Ok(())
 }
+
+#[test]
+fn keep_handover_finished_after_a_restart_without_its_successors() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, MEMBER_COUNT);
+    let mut cluster = Cluster::open(&scenario)?;
+    let has_finished = |cluster: &mut Cluster| {
+        let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+        let restrictions = status.restrictions.get_restrictions();
+        restrictions.contains(&Restriction::NotMember)
+            && !restrictions.contains(&Restriction::HandoverPending)
+            && !restrictions.contains(&Restriction::HistoryHandoverPending)
+    };
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &[OBSERVER].into());
+    cluster.run_until(120_000, has_finished)?;
+    cluster.run_for(1_000)?;
+    stop_operators(&mut cluster, &list_operators(0..MEMBER_COUNT));
+    cluster.start_operator(OBSERVER)?;
+    cluster.run_for(10_000)?;
+    assert!(has_finished(&mut cluster), "the handover is pending again");
+    Ok(())
+}

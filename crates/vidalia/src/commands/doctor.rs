@@ -1,6 +1,7 @@
 //! `doctor`: checks of an operator's files, machine and network. The operator need not run.
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::Write,
     net::TcpListener,
@@ -38,9 +39,13 @@ use vidalia_node::{
     load_secrets,
     preflight::{check_stored_data, open_archive},
 };
-use vidalia_replica::{Capability, SignedBlockFile, read_known_peers, read_restart_record};
+use vidalia_replica::{
+    Capability, KnownPeers, SignedBlockFile, read_known_peers, read_restart_record,
+};
 use vidalia_storage::{DiskFileSystem, FileSystem};
-use vidalia_types::{Genesis, OperatorIdentity, api::StatusResponse, limits::MAX_CLOCK_OFFSET_MS};
+use vidalia_types::{
+    Genesis, OperatorIdentity, RegistryId, api::StatusResponse, limits::MAX_CLOCK_OFFSET_MS,
+};
 
 use super::{
     capacity::CpuCosts,
@@ -115,42 +120,52 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         let (config, genesis) = (config.clone(), genesis.clone());
         move || check_secrets(&config, &genesis, repair_error)
     });
-    let has_timeout = [&data_disk, &bulk_disk, &secrets]
-        .into_iter()
-        .any(|result| {
-            result
-                .as_ref()
-                .is_err_and(|error| error.is::<RecvTimeoutError>())
-        });
-    let require_disks = || {
-        ensure!(!has_timeout, "not checked, because a disk does not answer");
-        Ok(())
+    let is_timeout = |result: &Result<Finding>| {
+        (result.as_ref()).is_err_and(|error| error.is::<RecvTimeoutError>())
     };
+    let mut has_timeout = [&data_disk, &bulk_disk, &secrets]
+        .into_iter()
+        .any(is_timeout);
+    let data = require_disks(has_timeout).and_then(|()| {
+        let (config, genesis, is_running) =
+            (config.clone(), genesis.clone(), diagnostics.is_some());
+        run_with_timeout(DISK_TIMEOUT, move || {
+            check_data(&config, &genesis, is_running)
+        })
+    });
+    has_timeout |= is_timeout(&data);
+    let later_finding = match diagnostics.is_none() && !has_timeout {
+        true => check_later_peers(&config, &probe).await,
+        false => None,
+    };
+    let peer_finding = check_peers(&peers, diagnostics).await;
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", secrets),
         ("data disk", data_disk),
         ("bulk disk", bulk_disk),
-        (
-            "data",
-            require_disks().and_then(|()| check_data(&config, &genesis, diagnostics.is_some())),
-        ),
+        ("data", data),
         (
             "archive",
-            require_disks().and_then(|()| check_archive(&config, &genesis, diagnostics)),
+            require_disks(has_timeout).and_then(|()| check_archive(&config, &genesis, diagnostics)),
         ),
         ("ports", check_ports(&config, diagnostics.is_some())),
         (
             "api",
             check_api(&config, own.first(), &probe, diagnostics.is_some()).await,
         ),
-        ("peers", check_peers(&peers, diagnostics).await),
+        ("peers", later_finding.unwrap_or(peer_finding)),
         ("clock", check_clock(&peers, &probe, diagnostics).await),
         ("signing", check_signing(diagnostics)),
         ("tcp", check_congestion_control()),
         ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
     report_checks(results, output)
+}
+
+fn require_disks(has_timeout: bool) -> Result<()> {
+    ensure!(!has_timeout, "not checked, because a disk does not answer");
+    Ok(())
 }
 
 /// Runs `check` on another thread, which a hung disk can block for ever.
@@ -209,9 +224,7 @@ async fn list_operators(
     if let Ok(summary) = summary {
         return Ok(summary.members);
     }
-    let directory = config.secrets_directory.clone();
-    let read_peers = move || Ok(read_known_peers(&*open_existing_directory(&directory)?)?);
-    let known = run_with_timeout(DISK_TIMEOUT, read_peers).unwrap_or_default();
+    let known = find_known_peers(config);
     let mut configured = config.peers.read_identities()?;
     let mut operators = match known {
         Some((_, peers)) => {
@@ -224,6 +237,38 @@ async fn list_operators(
     operators.sort_by_key(|operator| operator.id);
     operators.dedup_by_key(|operator| operator.id);
     Ok(operators)
+}
+
+fn find_known_peers(config: &Config) -> Option<(RegistryId, KnownPeers)> {
+    let directory = config.secrets_directory.clone();
+    let read_peers = move || Ok(read_known_peers(&*open_existing_directory(&directory)?)?);
+    run_with_timeout(DISK_TIMEOUT, read_peers).unwrap_or_default()
+}
+
+/// Checks this operator's peers in a committee after the stored one, if `f + 1` of the operators that
+/// it knows report that committee.
+async fn check_later_peers(config: &Config, probe: &Probe) -> Option<Result<Finding>> {
+    let (registry_id, known) = find_known_peers(config)?;
+    let (committee, configured) = (known.committee?, config.peers.read_identities().ok()?);
+    let urls = BTreeMap::from_iter(
+        (known.current.iter().chain(&configured)).map(|peer| (peer.id, &peer.api_url)),
+    );
+    let requests =
+        (urls.values()).map(|url| probe.fetch_json::<GovernanceSummary>(url, "/v1/governance"));
+    let reports: Vec<_> = (join_all(requests).await.into_iter().flatten())
+        .filter(|summary| summary.registry_id == registry_id && summary.epoch > committee.epoch)
+        .map(|summary| summary.members)
+        .collect();
+    let mut members = (reports.iter())
+        .find(|members| {
+            **members != committee.members
+                && reports.iter().filter(|other| other == members).count()
+                    > committee.get_fault_limit()
+        })?
+        .clone();
+    members.remove((members.iter()).position(|member| member.id == config.operator)?);
+    let finding = check_peers(&members, None).await;
+    Some(finding.and_then(|(_, text)| warn_if(true, format!("the members have changed; {text}"))))
 }
 
 fn open_existing_directory(path: &Path) -> Result<Arc<DiskFileSystem>> {

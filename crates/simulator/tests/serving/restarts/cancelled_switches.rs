@@ -1,5 +1,7 @@
 //! Restart documents after the cancellation of a ready switch.
 
+use vidalia_governance::{Change, GovernanceOperation, Proposal};
+
 use super::*;
 use crate::handover::open_with_deferred_switch;
 
@@ -98,4 +100,90 @@ fn keep_members_if_a_loss_restores_newcomers_with_erased_vote_keys() -> Result<(
         "a committee without a quorum of vote keys has taken over"
     );
     run_until_signing(&mut cluster, &members)
+}
+
+fn approve_change(cluster: &mut Cluster, change: Change) -> Result<(), Violation> {
+    let roster_id = cluster
+        .get_governance(OBSERVER)
+        .unwrap()
+        .compute_roster_id();
+    let proposal = Proposal::new(
+        change,
+        cluster.get_unix_ms() + 60_000,
+        roster_id,
+        Vec::new(),
+    );
+    let operation = GovernanceOperation::Propose(proposal);
+    for operator in list_operators(0..3) {
+        assert!(cluster.submit_governance(operator, operator, &operation)?);
+    }
+    cluster.run_for(1_000)
+}
+
+/// Makes a switch to four newcomers ready under version 2, activates version 3, and cancels the switch
+/// with the change of `build_change`. Declares both lost, starts all operators and returns the newcomers.
+fn undo_activation_and_cancellation(
+    scenario: &Scenario,
+    build_change: fn(&OperatorSet) -> Change,
+) -> Result<(Cluster<'_>, OperatorSet), Violation> {
+    let mut cluster = Cluster::open_with(scenario, |genesis| {
+        genesis.format_version = ProtocolVersion::V2.0;
+        genesis.parameters.switch_deadline_ms = 6_000;
+    })?;
+    let is_ready =
+        |cluster: &mut Cluster| cluster.get_governance(OBSERVER).unwrap().is_switch_ready();
+    let (members, newcomers) = (
+        list_operators(0..4),
+        handover::prepare_switch(&mut cluster)?,
+    );
+    stop_operators(&mut cluster, &newcomers);
+    cluster.run_until(10_000, is_ready)?;
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    cluster.run_for(1_000)?;
+    let all = &members | &newcomers;
+    let backups = copy_disks(&mut cluster, &all);
+    approve_change(&mut cluster, Change::ProtocolVersion(ProtocolVersion::V3))?;
+    let absent = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    stop_operators(&mut cluster, &absent);
+    cluster.propose_membership(&absent, &OperatorSet::new());
+    cluster.run_until(60_000, |cluster| !is_ready(cluster))?;
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    start_operators(&mut cluster, &newcomers)?;
+    cluster.run_for(10_000)?;
+    approve_change(&mut cluster, build_change(&newcomers))?;
+    cluster.run_for(10_000)?;
+    restore_disks(&mut cluster, &all, backups);
+    start_operators(&mut cluster, &members)?;
+    cluster.run_until_halted(&members)?;
+    stop_operators(&mut cluster, &members);
+    cluster.restart_registry(&members)?;
+    start_operators(&mut cluster, &all)?;
+    Ok((cluster, newcomers))
+}
+
+#[test]
+fn switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, newcomers) =
+        undo_activation_and_cancellation(&scenario, |_| Change::Refresh)?;
+    run_until_signing(&mut cluster, &newcomers)
+}
+
+#[test]
+fn keep_members_if_a_loss_undoes_version_3_and_a_removal() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, _) =
+        undo_activation_and_cancellation(&scenario, |newcomers| Change::Membership {
+            added: Vec::new(),
+            removed: newcomers.iter().copied().collect(),
+        })?;
+    cluster.run_for(30_000)?;
+    assert!(
+        !cluster
+            .get_governance(OBSERVER)
+            .unwrap()
+            .is_retired(OBSERVER),
+        "a committee without shares has taken over"
+    );
+    run_until_signing(&mut cluster, &list_operators(0..4))
 }

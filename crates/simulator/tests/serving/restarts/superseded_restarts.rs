@@ -144,3 +144,44 @@ fn follow_document_together_while_the_faulty_endorsers_are_silent() -> Result<()
     start_operators(&mut cluster, &honest)?;
     run_until_signing(&mut cluster, &honest)
 }
+
+#[test]
+fn remove_stored_exclusion_of_a_superseded_document() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    halt_by_wiping(&mut cluster, &all, 2)?;
+    let mut first = cluster.draft_restart(&all)?;
+    first.document.lost_height = vidalia_replica::UNKNOWN_HEIGHT;
+    first.document.excluded_periods = Period::from_timestamp(first.document.timestamp_ms)
+        ..Period::from_timestamp(cluster.get_unix_ms() + 58_000);
+    let first_endorsements = [0, 1, 3].map(|id| endorse_document(&cluster, id, &first).unwrap());
+    let second = cluster.draft_restart(&all)?;
+    let endorsements = [1, 2, 3].map(|id| endorse_document(&cluster, id, &second).unwrap());
+    (cluster.open_stopped_operator(OBSERVER)?).apply_document(&first, &first_endorsements)?;
+    for operator in list_operators(1..4) {
+        (cluster.open_stopped_operator(operator)?).apply_document(&second, &endorsements)?;
+    }
+    // The checker allows one block at each height, and this operator has the first restart block.
+    cluster.mark_byzantine(OBSERVER);
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(5_000)?;
+    discard_lost_blocks(&mut cluster, OBSERVER, &second, &endorsements)?;
+    cluster.run_for(30_000)?;
+    let periods = [OBSERVER, OperatorId(1)].map(|id| {
+        let proof = cluster
+            .get_frontend(id)
+            .unwrap()
+            .prove_receipt(ReceiptId(1), None);
+        proof.unwrap().checkpoint.period
+    });
+    assert!(periods[0].get_next() >= periods[1], "{periods:?}");
+    let stored: Option<(vidalia_types::RegistryId, vidalia_types::Exclusions)> =
+        vidalia_storage::read_atomic_file(
+            &cluster.get_disks(OBSERVER).secrets,
+            "exclusions.public",
+            1,
+        )
+        .unwrap();
+    assert_eq!(stored.unwrap().1.0, []);
+    Ok(())
+}

@@ -222,3 +222,29 @@ async fn approve_proposal_that_own_node_lists_only_later() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn rebuild_founder_from_its_backup_after_half_of_the_founders_have_left() {
+    let mut consortium = Consortium::found_registry().await;
+    // The runbook sets the key before the backup.
+    consortium.edit_config(0, |config| {
+        config.group_public_key = Some(consortium.group_key)
+    });
+    for (key_epoch, removed, added) in [(1, 3, 4), (2, 2, 5)] {
+        consortium.replace_operator([0, 1, 2], removed, added);
+        consortium
+            .wait_until_signing(&[0, 1, added], key_epoch)
+            .await;
+        consortium.kill_node(removed);
+    }
+    consortium.kill_node(0);
+    fs::remove_dir_all(consortium.get_path("0/data")).unwrap();
+    for entry in fs::read_dir(consortium.get_path("0/secrets")).unwrap() {
+        let path = entry.unwrap().path();
+        if !path.ends_with("identity.secret") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    consortium.start_node(0);
+    consortium.wait_until_signing(&[0], 3).await;
+}

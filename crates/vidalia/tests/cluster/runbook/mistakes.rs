@@ -237,7 +237,6 @@ async fn approve_newcomers() -> (TestCluster, std::net::TcpListener) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: doctor counts the replaced committee")]
 async fn find_quorum_after_a_missed_replacement() {
     let plan = ClusterPlan {
         parameters: vec!["switch_deadline_ms=2000".parse().unwrap()],
@@ -287,8 +286,11 @@ async fn find_quorum_after_a_missed_replacement() {
     let finding = cluster.workspace.run_doctor(TARGET, "peers");
     assert!(
         !finding.contains("no quorum"),
-        "known issue: doctor counts the replaced committee: {finding}"
+        "doctor counts the replaced committee: {finding}"
     );
+    (cluster.workspace).check_doctor(TARGET, "peers", "warning", "3 of 3");
+    cluster.processes.kill_operators(&added[1..]).unwrap();
+    (cluster.workspace).check_doctor(TARGET, "peers", "failure", "no quorum");
 }
 
 #[tokio::test]

@@ -79,3 +79,13 @@ async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
     cluster.wait_until_signing().await;
     cluster.workspace.check_receipt(1, "--holder 2");
 }
+
+#[tokio::test]
+async fn end_doctor_although_a_read_of_the_data_blocks() {
+    let mut cluster = TestCluster::start().await;
+    cluster.processes.stop_cluster().unwrap();
+    let path = (cluster.edit_config(TARGET, |_| {}).get_bulk_directory()).join("registry-id");
+    // Opening a FIFO without a writer blocks.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR).unwrap();
+    (cluster.workspace).check_doctor(TARGET, "data", "failure", "has not answered");
+}

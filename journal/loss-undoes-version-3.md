@@ -1,0 +1,17 @@
+# A committee without shares took over after a loss had undone version 3
+
+**Finder.** A model that reviewed the [cancellation of a switch](lost-newcomers-block-governance.md).
+
+**Symptom.** In the simulator, a restart undid the activation of version 3, a cancellation and the removal of four newcomers. They took over, although they had erased their secrets.
+
+**Cause.** Version 2 keeps the reports of a ready switch, and its execution is released.
+
+**Fix.** A voting rule, which changes no execution. After a restart in the epoch, a member votes for a change of members only while a quorum of the recipients
+reports a block since that restart. A recipient without its share and its decryption key reports height 0. Administrators can then activate version 3 and cancel again.
+
+Rejected: never cancelling a switch that became ready under version 2 would leave such a registry without resharings if its newcomers are lost. Keeping the
+shares would leave a sharing of the group key with removed operators. The rule only forbids votes, so it adds no chain to those of the model checks.
+
+**Test.** `keep_members_if_a_loss_undoes_version_3_and_a_removal`. `switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3` is the control. Neither has a faulty leader.
+
+**Cost.** Nobody fetches blocks from such a recipient until the switch or its cancellation.
