@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vidalia_types::{
-    Height, ReceiptId,
+    Height, Period, ReceiptId,
     queries::{Change, ChangePage, PageQuery, get_cursor_height},
 };
 use vidalia_verify::{AccountTracker, PortfolioProof};
@@ -40,8 +40,8 @@ impl Client {
         tokio::time::timeout(Duration::from_millis(WAIT_MS + 1_000), long_poll)
             .await
             .ok();
-        self.advance_tracker(tracker, self.fetch_height(ProofTarget::Current).await?)
-            .await
+        let (last_height, period) = self.fetch_height_and_period(ProofTarget::Current).await?;
+        self.advance_tracker(tracker, last_height, period).await
     }
 
     /// Advances `tracker` to a current portfolio proof, compares the two, and restarts `tracker` at
@@ -53,8 +53,9 @@ impl Client {
         let portfolio = self
             .fetch_portfolio(tracker.account, ProofTarget::Current)
             .await?;
+        let proof = &portfolio.receipts;
         let changes = self
-            .advance_tracker(tracker, portfolio.receipts.state.height)
+            .advance_tracker(tracker, proof.state.height, Some(proof.checkpoint.period))
             .await?;
         let mismatches = tracker.reconcile_portfolio(&portfolio);
         Ok(Reconciliation {
@@ -68,6 +69,7 @@ impl Client {
         &self,
         tracker: &mut AccountTracker,
         last_height: Height,
+        period: Option<Period>,
     ) -> Result<Vec<Change>, ReadError> {
         if get_cursor_height(tracker.cursor) > last_height.get_next() {
             // The operators refuse such a cursor if it is of lost blocks.
@@ -75,18 +77,27 @@ impl Client {
                 cursor: Some(tracker.cursor),
                 limit: Some(1),
             };
-            (self.fetch_changes(query, tracker.build_filter(), last_height)).await?;
+            self.fetch_changes_since(
+                query,
+                tracker.cursor_period,
+                tracker.build_filter(),
+                last_height,
+            )
+            .await?;
         }
         let (mut advanced, mut changes) = (tracker.clone(), Vec::new());
+        let mut filter = advanced.build_filter();
         while get_cursor_height(advanced.cursor) <= last_height {
             let query = PageQuery {
                 cursor: Some(advanced.cursor),
                 limit: Some(PAGE_LENGTH),
             };
             let page = self
-                .fetch_changes(query, advanced.build_filter(), last_height)
+                .fetch_changes_since(query, advanced.cursor_period, filter.clone(), last_height)
                 .await?;
-            changes.extend(advanced.apply_page(page));
+            changes.extend(advanced.apply_filtered_page(page, &filter));
+            advanced.cursor_period = period;
+            filter = advanced.extend_filter(&filter);
         }
         *tracker = advanced;
         Ok(changes)

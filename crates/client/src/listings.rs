@@ -152,26 +152,58 @@ impl Client {
 
     /// Returns the height up to which the verified checkpoint `target` includes all changes.
     pub async fn fetch_height(&self, target: ProofTarget) -> Result<Height, ReadError> {
+        Ok(self.fetch_height_and_period(target).await?.0)
+    }
+
+    /// Like [`Client::fetch_height`], and also returns the `cursor_period` of the pages up to that
+    /// height.
+    pub async fn fetch_height_and_period(
+        &self,
+        target: ProofTarget,
+    ) -> Result<(Height, Option<Period>), ReadError> {
         match self.fetch_account_proof(AccountId(0), target).await {
             // Nothing has changed in a registry that has no account yet.
-            Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => Ok(Height(0)),
-            result => Ok(result?.state.height),
+            Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound => {
+                Ok((Height(0), None))
+            }
+            result => result.map(|proof| (proof.state.height, Some(proof.checkpoint.period))),
         }
     }
 
     /// Returns a page of the change feed up to `last_height`, which [`Client::fetch_height`] gives.
-    /// Without a cursor the feed starts at the first block.
+    /// Without a cursor the feed starts at the first block. For a stored cursor, use
+    /// [`Client::fetch_changes_since`].
     pub async fn fetch_changes(
         &self,
         query: PageQuery,
         filter: ChangeFilter,
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        let path = build_changes_path(query, &filter);
+        self.fetch_changes_since(query, None, filter, last_height)
+            .await
+    }
+
+    /// Like [`Client::fetch_changes`], but operators refuse the cursor of `query` if it was read at
+    /// the checkpoint of `cursor_period` from blocks that a restart has declared lost.
+    pub async fn fetch_changes_since(
+        &self,
+        query: PageQuery,
+        mut cursor_period: Option<Period>,
+        filter: ChangeFilter,
+        last_height: Height,
+    ) -> Result<ChangePage, ReadError> {
         let (first, mut end) = (get_cursor_height(query.cursor.unwrap_or(0)), last_height);
         loop {
+            let mut path = build_changes_path(query, &filter);
+            path.extend(cursor_period.map(|period| format!("&cursor_period={period}")));
             let span = end.0.saturating_sub(first.0);
             match self.fetch_change_page(&path, query, end).await {
+                // Operators of earlier releases refuse the parameter itself.
+                Err(ReadError::Refused(error))
+                    if cursor_period.is_some() && error.code == ErrorCode::MalformedRequest =>
+                {
+                    cursor_period = None;
+                }
                 // An operator without the index scans only a limited range for an account.
                 Err(ReadError::Refused(error))
                     if filter.account.is_some()

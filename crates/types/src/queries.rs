@@ -6,14 +6,16 @@
 //! | `GET /v1/accounts/{id}/receipts` | [`PageQuery`], `ProofQuery`, [`DigestQuery`] | [`ReceiptPage`] |
 //! | `GET /v1/sites/{id}/receipts` | the same | [`ReceiptPage`] |
 //! | `GET /v1/sites/{id}/serials` | [`SerialRange`], `ProofQuery` | `ReceiptsRequest` |
-//! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
+//! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`CursorPeriodQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
 //! | `GET /v1/changes` | the same, and [`ChangeFilter`] | [`ChangePage`] |
 //! | `GET /v1/requests/{id}/history` | | [`crate::signed_history::SignedHistory`] |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, CommodityId, Hash, Height, Outcome, ReceiptId, RequestId, SiteId, Unit};
+use crate::{
+    AccountId, CommodityId, Hash, Height, Outcome, Period, ReceiptId, RequestId, SiteId, Unit,
+};
 
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Most receipts in a [`ReceiptPage`].
@@ -46,6 +48,13 @@ impl PageQuery {
 pub struct HeightRange {
     pub from_height: Option<Height>,
     pub last_height: Option<Height>,
+}
+
+/// Tells a cursor of lost blocks from the equal one of the chain that has replaced them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct CursorPeriodQuery {
+    /// The period of the checkpoint up to which the page or portfolio of the cursor was read.
+    pub cursor_period: Option<Period>,
 }
 
 /// With `digest`, the response is the [`AnswerDigest`] of the answer.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
-    AccountId, Receipt, ReceiptId, ReceiptStatus,
+    AccountId, Period, Receipt, ReceiptId, ReceiptStatus,
     queries::{Change, ChangeFilter, ChangeKind, ChangePage, MAX_FILTER_PLEDGEES},
 };
 
@@ -15,6 +15,8 @@ use crate::{PortfolioProof, changes::iterate_changed_receipts, is_in_portfolio};
 pub struct AccountTracker {
     pub account: AccountId,
     pub cursor: u64,
+    /// The period at which `cursor` was read, by which operators recognize one of lost blocks.
+    pub cursor_period: Option<Period>,
     pub receipts: BTreeMap<ReceiptId, Receipt>,
     /// The receipts with a change that did not follow their tracked version.
     gaps: BTreeSet<ReceiptId>,
@@ -43,6 +45,7 @@ impl AccountTracker {
         Self {
             account: portfolio.account,
             cursor: portfolio.get_feed_cursor(),
+            cursor_period: Some(portfolio.receipts.checkpoint.period),
             receipts: receipts.map(|receipt| (receipt.id, *receipt)).collect(),
             gaps: BTreeSet::new(),
         }
@@ -62,12 +65,29 @@ impl AccountTracker {
         }
     }
 
+    /// Like `build_filter`, but keeps the pledgees of `previous` if all fit, so that another pledge
+    /// to one of them does not end a page.
+    pub fn extend_filter(&self, previous: &ChangeFilter) -> ChangeFilter {
+        let mut filter = self.build_filter();
+        let pledgees = filter.released_by.iter().chain(&previous.released_by);
+        let pledgees = BTreeSet::from_iter(pledgees.copied());
+        if filter.account.is_some() && pledgees.len() <= MAX_FILTER_PLEDGEES {
+            filter.released_by = Vec::from_iter(pledgees);
+        }
+        filter
+    }
+
     /// Applies `page`, which starts at `cursor` and has the filter of `build_filter`, and returns
     /// the changes that concern the account. It stops after a pledge whose release that filter would
-    /// miss.
+    /// miss. It clears `cursor_period`, which the caller sets to the period of the page.
     pub fn apply_page(&mut self, page: ChangePage) -> Vec<Change> {
-        let (filter, mut applied) = (self.build_filter(), Vec::new());
-        self.cursor = page.next_cursor;
+        self.apply_filtered_page(page, &self.build_filter())
+    }
+
+    /// Like `apply_page`, for a page with `filter`, which `extend_filter` has returned.
+    pub fn apply_filtered_page(&mut self, page: ChangePage, filter: &ChangeFilter) -> Vec<Change> {
+        let mut applied = Vec::new();
+        (self.cursor, self.cursor_period) = (page.next_cursor, None);
         for change in page.changes {
             if !self.apply_change(&change) {
                 continue;
@@ -122,7 +142,7 @@ mod tests {
 
     use super::*;
 
-    fn build_filter(pledgee_count: u32) -> ChangeFilter {
+    fn build_tracker(pledgee_count: u32) -> AccountTracker {
         let build_receipt = |pledgee: u32| Receipt {
             id: ReceiptId(pledgee.into()),
             holder: AccountId(0),
@@ -136,18 +156,30 @@ mod tests {
             status: ReceiptStatus::Active,
         };
         let receipts = (1..=pledgee_count).map(build_receipt);
-        let tracker = AccountTracker {
+        AccountTracker {
             account: AccountId(0),
             cursor: 0,
+            cursor_period: None,
             receipts: receipts.map(|receipt| (receipt.id, receipt)).collect(),
             gaps: BTreeSet::new(),
-        };
-        tracker.build_filter()
+        }
     }
 
     #[test]
     fn select_whole_feed_if_pledgees_exceed_the_filter_limit() {
-        assert_eq!(build_filter(256).released_by.len(), 256);
-        assert_eq!(build_filter(257), ChangeFilter::default());
+        assert_eq!(build_tracker(256).build_filter().released_by.len(), 256);
+        assert_eq!(build_tracker(257).build_filter(), ChangeFilter::default());
+    }
+
+    #[test]
+    fn keep_former_pledgees_within_the_filter_limit() {
+        let previous = ChangeFilter {
+            account: Some(AccountId(0)),
+            released_by: vec![AccountId(300)],
+        };
+        let filters = [1, 256, 257].map(|count| build_tracker(count).extend_filter(&previous));
+        assert_eq!(filters[0].released_by, [1, 300].map(AccountId));
+        assert_eq!(filters[1], build_tracker(256).build_filter());
+        assert_eq!(filters[2], ChangeFilter::default());
     }
 }

@@ -13,7 +13,7 @@ const portfolio = client.verifier.verifyPortfolioProof(
   { period: BigInt(period) },
 );
 const tracker = AccountTracker.fromPortfolio(portfolio);
-// A service repeats this call, and stores the changes together with `tracker.cursor`.
+// A service repeats this call, and stores the changes with `cursor` and `cursorPeriod`.
 const polled = await client.pollAccountChanges(tracker);
 const { changes, mismatches } = await client.reconcileAccount(tracker);
 console.log(formatJson({ changes: [...polled, ...changes], mismatches }));

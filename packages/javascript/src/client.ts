@@ -204,8 +204,9 @@ export class Client {
 
   /** Returns a page of the change feed up to a current checkpoint. */
   async fetchChanges(query: ChangeQuery = {}, options: ReadOptions = {}): Promise<ChangePage> {
-    const { state } = await this.fetchAccountProof(0, options);
-    return fetchChangePage(this.#pool, this.#roster, query, state.height);
+    const { state, checkpoint } = await this.fetchAccountProof(0, options);
+    const page = await fetchChangePage(this.#pool, this.#roster, query, state.height);
+    return { ...page, cursor_period: checkpoint.period };
   }
 
   /**
@@ -214,9 +215,9 @@ export class Client {
    */
   async pollAccountChanges(tracker: AccountTracker): Promise<Change[]> {
     await waitForChange(this.#pool, tracker);
-    const { state } = await this.fetchAccountProof(tracker.account);
+    const proof = await this.fetchAccountProof(tracker.account);
     return getTrackerLock(tracker).runTask(() =>
-      advanceTracker(this.#pool, this.#roster, tracker, state.height),
+      advanceTracker(this.#pool, this.#roster, tracker, proof),
     );
   }
 
@@ -238,11 +239,11 @@ export class Client {
       let proof = await this.fetchAccountProof(tracker.account);
       if (getFirstCursor(proof.state.height + 1n) < tracker.cursor) {
         // This only checks the cursor.
-        await advanceTracker(this.#pool, this.#roster, tracker, proof.state.height);
+        await advanceTracker(this.#pool, this.#roster, tracker, proof);
         proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
       }
       const portfolio = await this.#documents.fetchPortfolio(proof);
-      const changes = await advanceTracker(this.#pool, this.#roster, tracker, proof.state.height);
+      const changes = await advanceTracker(this.#pool, this.#roster, tracker, proof);
       return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };
     });
   }

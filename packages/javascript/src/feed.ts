@@ -5,7 +5,7 @@ import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "
 import { RefusedError } from "./errors.js";
 import type { Integer } from "./expectation.js";
 import { type OperatorPool, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
-import { HASH } from "./formats.js";
+import { type AccountProof, HASH } from "./formats.js";
 import { getField, parseResponseJson } from "./json.js";
 import { hashParts } from "./merkle.js";
 import type { Roster } from "./roster.js";
@@ -21,6 +21,8 @@ const TRACKER_LOCKS = new WeakMap<AccountTracker, Semaphore>();
 export interface ChangeQuery {
   /** The `next_cursor` of a page or the cursor of a portfolio; by default the first block. */
   readonly cursor?: Integer;
+  /** The `cursor_period` of that page, or the period of that portfolio. */
+  readonly cursorPeriod?: Integer | null | undefined;
   /** At most 5,000; by default 1,000. */
   readonly limit?: number;
   /** Only the changes that name this account, and every enforcement. */
@@ -31,18 +33,24 @@ export interface ChangeQuery {
 
 function buildPath(query: ChangeQuery): string {
   const unchecked: unknown = query;
-  checkFieldNames(unchecked, ["cursor", "limit", "account", "releasedBy"], "query");
-  const { cursor = 0, limit = 1_000, account, releasedBy = [] } = query;
-  const path = `/v1/changes?cursor=${U64.parseValue(cursor, "cursor")}&limit=${U32.parseValue(limit, "limit")}`;
+  checkFieldNames(unchecked, ["cursor", "cursorPeriod", "limit", "account", "releasedBy"], "query");
+  const { cursor = 0, cursorPeriod = null, limit = 1_000, account, releasedBy = [] } = query;
+  let path = `/v1/changes?cursor=${U64.parseValue(cursor, "cursor")}&limit=${U32.parseValue(limit, "limit")}`;
+  if (cursorPeriod !== null)
+    path += `&cursor_period=${U64.parseValue(cursorPeriod, "cursorPeriod")}`;
   if (account === undefined) return path;
   const pledgees = defineList(U32).parseValue(releasedBy, "releasedBy");
   return `${path}&account=${U32.parseValue(account, "account")}&released_by=${pledgees.join()}`;
 }
 
-function buildQuery(tracker: AccountTracker): ChangeQuery {
-  const [{ cursor, account }, releasedBy] = [tracker, tracker.listPledgees()];
+function buildQuery(tracker: AccountTracker, releasedBy = tracker.listPledgees()): ChangeQuery {
+  const { cursor, cursorPeriod, account } = tracker;
   // The whole feed has the releases of any number of pledgees.
-  return releasedBy.length <= MAX_PLEDGEES ? { cursor, account, releasedBy } : { cursor };
+  return {
+    cursor,
+    cursorPeriod,
+    ...(releasedBy.length <= MAX_PLEDGEES && { account, releasedBy }),
+  };
 }
 
 export function parseChangePage(value: unknown): ChangePage {
@@ -69,8 +77,11 @@ export async function fetchChangePage(
       const page = await fetchAgreedPage(pool, roster, query, endHeight);
       return { ...page, has_more: page.has_more || endHeight < lastHeight };
     } catch (error) {
-      // An operator without the index scans only a limited range for an account.
       if (!(error instanceof RefusedError)) throw error;
+      // Operators of earlier releases refuse the parameter itself.
+      if (error.code === "malformed_request" && (query.cursorPeriod ?? null) !== null)
+        return fetchChangePage(pool, roster, { ...query, cursorPeriod: null }, lastHeight);
+      // An operator without the index scans only a limited range for an account.
       if (span <= (error.code === "disabled" ? 0n : MAX_SCANNED_HEIGHTS)) throw error;
       endHeight = firstHeight + (span / 2n < MAX_SCANNED_HEIGHTS ? span / 2n : MAX_SCANNED_HEIGHTS);
     }
@@ -113,7 +124,7 @@ export async function waitForChange(
   tracker: AccountTracker,
 ): Promise<void> {
   const apiUrl = apiUrls[Math.floor(Math.random() * apiUrls.length)] as string;
-  const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), limit: 1 })}&wait_ms=${WAIT_MS}`;
+  const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), cursorPeriod: null, limit: 1 })}&wait_ms=${WAIT_MS}`;
   await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
 }
 
@@ -124,24 +135,27 @@ export function getTrackerLock(tracker: AccountTracker): Semaphore {
   return lock;
 }
 
-/** Applies the changes up to `lastHeight` and returns them. After an error, `tracker` is unchanged. */
+/** Applies the changes up to the proof and returns them. After an error, `tracker` is unchanged. */
 export async function advanceTracker(
   pool: OperatorPool,
   roster: Roster,
   tracker: AccountTracker,
-  lastHeight: bigint,
+  { state: { height: lastHeight }, checkpoint }: AccountProof,
 ): Promise<Change[]> {
   // The operators refuse such a cursor if it is of lost blocks.
   if (tracker.cursor >= getFirstCursor(lastHeight + 2n))
     await fetchChangePage(pool, roster, buildQuery(tracker), lastHeight);
-  const advanced = new AccountTracker(tracker.account, tracker.cursor, []);
+  const advanced = new AccountTracker(tracker.account, tracker.cursor, [], tracker.cursorPeriod);
   advanced.receipts = new Map(tracker.receipts);
   advanced.gaps = new Set(tracker.gaps);
   const pages: Change[][] = [];
+  let pledgees = advanced.listPledgees();
   while (advanced.cursor < getFirstCursor(lastHeight + 1n)) {
-    pages.push(
-      advanced.applyPage(await fetchChangePage(pool, roster, buildQuery(advanced), lastHeight)),
-    );
+    const page = await fetchChangePage(pool, roster, buildQuery(advanced, pledgees), lastHeight);
+    pages.push(advanced.applyPage({ ...page, cursor_period: checkpoint.period }, pledgees));
+    // Former pledgees stay if all fit, so that another pledge to one does not end a page.
+    pledgees = [...new Set([...pledgees, ...advanced.listPledgees()])];
+    if (pledgees.length > MAX_PLEDGEES) pledgees = advanced.listPledgees();
   }
   Object.assign(tracker, advanced);
   return pages.flat();

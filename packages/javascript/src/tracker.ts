@@ -12,6 +12,8 @@ export interface ChangePage {
   /** Continues after this page, now or later. */
   readonly next_cursor: bigint;
   readonly has_more: boolean;
+  /** Send it with `next_cursor`, so that operators recognize a cursor of lost blocks. */
+  readonly cursor_period?: bigint;
 }
 
 export interface Reconciliation {
@@ -45,14 +47,22 @@ function buildTemplate({
 export class AccountTracker {
   readonly account: number;
   cursor: bigint;
+  /** The period at which `cursor` was read, by which operators recognize one of lost blocks. */
+  cursorPeriod: bigint | null;
   receipts: Map<bigint, Receipt>;
   /** The receipts with a change that did not follow their tracked version. */
   gaps = new Set<bigint>();
 
   /** Resumes from stored values, whose integers may be numbers, as `JSON.parse` returns them. */
-  constructor(account: number, cursor: Integer, receipts: Iterable<Receipt>) {
+  constructor(
+    account: number,
+    cursor: Integer,
+    receipts: Iterable<Receipt>,
+    cursorPeriod: Integer | null = null,
+  ) {
     this.account = U32.parseValue(account, "account");
     this.cursor = U64.parseValue(cursor, "cursor");
+    this.cursorPeriod = cursorPeriod === null ? null : U64.parseValue(cursorPeriod, "cursorPeriod");
     // `Array.from` takes any other object for an empty list.
     if (typeof receipts !== "object" || !(Symbol.iterator in (Object(receipts) as object)))
       throwMalformed("receipts", "an array or another iterable");
@@ -66,6 +76,7 @@ export class AccountTracker {
       portfolio.account,
       getFeedCursor(portfolio),
       listReceipts(portfolio.receipts),
+      portfolio.receipts.checkpoint.period,
     );
   }
 
@@ -80,11 +91,14 @@ export class AccountTracker {
 
   /**
    * Applies `page`, which starts at `cursor` and has the releases of `listPledgees`, and returns the
-   * changes that concern the account. It stops after a pledge to another account than those.
+   * changes that concern the account. It stops after a pledge to another account than those
+   * and `releasedBy`, whose releases `page` must have too.
    */
-  applyPage(page: ChangePage): Change[] {
-    const [pledgees, applied] = [[this.account, ...this.listPledgees()], [] as Change[]];
+  applyPage(page: ChangePage, releasedBy: readonly number[] = []): Change[] {
+    const pledgees = [this.account, ...this.listPledgees(), ...releasedBy];
+    const applied: Change[] = [];
     this.cursor = page.next_cursor;
+    this.cursorPeriod = page.cursor_period ?? null;
     for (const change of page.changes) {
       if (!this.#applyChange(change)) continue;
       applied.push(change);

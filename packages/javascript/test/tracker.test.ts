@@ -121,3 +121,57 @@ test("throw the refusal of a cursor above the checkpoint", async (context) => {
   const reconciliation = client.reconcileAccount(new AccountTracker(1, 2n * END_CURSOR, []));
   await assert.rejects(reconciliation, { code: "malformed_request" });
 });
+
+test("send the period at which the cursor was read", async (context) => {
+  const { period } = (JSON.parse(ACCOUNT_PROOF) as { checkpoint: { period: number } }).checkpoint;
+  const operator = buildFeedOperator((query) =>
+    query.get("cursor_period") === String(period) ? "not_found" : undefined,
+  );
+  const [client, tracker] = [
+    await createClient(context, [operator]),
+    new AccountTracker(1, 0n, []),
+  ];
+  await client.pollAccountChanges(tracker);
+  // The chain has passed this cursor.
+  tracker.cursor -= 1n;
+  for (const lost of [tracker, new AccountTracker(1, 1n, [], tracker.cursorPeriod)])
+    await assert.rejects(client.pollAccountChanges(lost), { code: "not_found" });
+});
+
+test("read one more page for each lender", async (context) => {
+  const { receipt } = JSON.parse(PROOF) as { receipt: Receipt };
+  const changes = Array.from({ length: 40 }, (_, cursor) => {
+    const lender = 7 + ((cursor >> 1) % 2);
+    return {
+      ...{ cursor, height: 0, timestamp_ms: 0, request_id: "00".repeat(32) },
+      ...{ receipt: receipt.id, version: cursor + 1 },
+      ...(cursor % 2
+        ? { kind: "release", signer: lender }
+        : { kind: "pledge", signer: 1, pledgee: lender }),
+    };
+  });
+  const cursors = new Set<number>();
+  const listChanges: Behavior = (url) => {
+    const query = new URLSearchParams(url.split("?")[1]);
+    const cursor = Number(query.get("cursor"));
+    const signers = `1,${query.get("released_by") ?? ""}`.split(",").map(Number);
+    cursors.add(cursor);
+    const selected = changes.slice(cursor).filter(({ signer }) => signers.includes(signer));
+    const page = formatJson({ changes: selected, next_cursor: END_CURSOR, has_more: false });
+    const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
+    return [200, query.has("digest") ? digest : page];
+  };
+  const operator = routeByPath({ ...PROOF_ROUTE, "/v1/changes": listChanges });
+  const tracker = new AccountTracker(1, 0n, [{ ...receipt, holder: 1, pledgee: null, version: 0 }]);
+  const applied = await (await createClient(context, [operator])).pollAccountChanges(tracker);
+  assert.deepEqual([applied.length, [...cursors], tracker.gaps.size], [40, [0, 1, 3], 0]);
+});
+
+test("omit a period that operators do not accept", async (context) => {
+  const operator = buildFeedOperator((query) =>
+    query.has("cursor_period") ? "malformed_request" : undefined,
+  );
+  const tracker = new AccountTracker(1, 0n, [], 5n);
+  await (await createClient(context, [operator])).pollAccountChanges(tracker);
+  assert.equal(tracker.cursor, END_CURSOR);
+});

@@ -14,7 +14,7 @@ with Client(Path(registry_file).read_bytes()) as client:
         Path(portfolio_file).read_bytes(), parse_account_id(account), period=int(period)
     )
     tracker = AccountTracker.from_portfolio(portfolio)
-    # A service repeats this call, and stores the changes together with `tracker.cursor`.
+    # A service repeats this call, and stores the changes with `cursor` and `cursor_period`.
     changes = client.poll_account_changes(tracker)
     reconciliation = client.reconcile_account(tracker)
 print(

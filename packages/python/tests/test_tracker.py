@@ -100,3 +100,70 @@ def test_raise_refusal_of_cursor_above_the_checkpoint(create_client: ClientFacto
         client.poll_account_changes(AccountTracker(1, 2 * END_CURSOR, []))
     with pytest.raises(RefusedError):
         client.reconcile_account(AccountTracker(1, 2 * END_CURSOR, []))
+
+
+def test_send_period_at_which_the_cursor_was_read(create_client: ClientFactory) -> None:
+    period = ACCOUNT_PROOF["checkpoint"]["period"]
+
+    def refuse_lost_period(query: dict[str, list[str]]) -> str | None:
+        return "not_found" if query.get("cursor_period") == [str(period)] else None
+
+    client, tracker = (
+        create_client(build_feed_operator(refuse_lost_period)),
+        AccountTracker(1, 0, []),
+    )
+    client.poll_account_changes(tracker)
+    # The chain has passed this cursor.
+    tracker.cursor -= 1
+    with pytest.raises(RefusedError):
+        client.poll_account_changes(tracker)
+    with pytest.raises(RefusedError):
+        client.poll_account_changes(AccountTracker(1, 1, [], tracker.cursor_period))
+
+
+def test_read_one_more_page_for_each_lender(create_client: ClientFactory) -> None:
+    record = replace(
+        parse_struct(Receipt, json.loads(PROOF)["receipt"], "receipt"),
+        holder=1,
+        pledgee=None,
+        version=0,
+    )
+    changes, cursors = [], set()
+    for index in range(40):
+        lender = 7 + index // 2 % 2
+        change: dict[str, object] = {
+            "cursor": index,
+            "receipt": record.id,
+            "version": index + 1,
+            "holder": None,
+        }
+        change |= (
+            {"kind": "release", "signer": lender}
+            if index % 2
+            else {"kind": "pledge", "signer": 1, "pledgee": lender}
+        )
+        changes.append(FEED_CASES[1]["page"]["changes"][0] | change)
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if not url.startswith("/v1/changes"):
+            return select_script(PROOF_ROUTES | report_members([]), url, body)[0]
+        query = parse_qs(url.partition("?")[2], keep_blank_values=True)
+        cursors.add(cursor := int(query["cursor"][0]))
+        signers = ["1", *query["released_by"][0].split(",")]
+        selected = [change for change in changes[cursor:] if str(change["signer"]) in signers]
+        page = json.dumps({"changes": selected, "next_cursor": END_CURSOR, "has_more": False})
+        digest = json.dumps({"digest": sha256(page.encode()).hexdigest()})
+        return 200, digest if "digest" in query else page
+
+    tracker = AccountTracker(1, 0, [record])
+    assert len(create_client(answer_call).poll_account_changes(tracker)) == 40
+    assert (cursors, tracker.gaps) == ({0, 1, 3}, set())
+
+
+def test_omit_period_that_operators_do_not_accept(create_client: ClientFactory) -> None:
+    operator = build_feed_operator(
+        lambda query: "malformed_request" if "cursor_period" in query else None
+    )
+    tracker = AccountTracker(1, 0, [], 5)
+    create_client(operator).poll_account_changes(tracker)
+    assert tracker.cursor == END_CURSOR

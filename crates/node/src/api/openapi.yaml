@@ -272,6 +272,7 @@ paths:
         - *id
         - *cursor
         - *limit
+        - &cursor_period {name: cursor_period, in: query, description: The period of the checkpoint up to which the cursor was read, schema: *integer}
         - &from_height {name: from_height, in: query, description: The first block if there is no cursor, schema: *integer}
         - &last_height {name: last_height, in: query, description: The last block, schema: *integer}
         - *digest_flag
@@ -296,6 +297,7 @@ paths:
       parameters:
         - *cursor
         - *limit
+        - *cursor_period
         - *from_height
         - *last_height
         - *digest_flag

@@ -16,12 +16,13 @@ use vidalia_history::{HistoryError, HistoryResult, read_changes};
 use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::{Capability, ReadError};
 use vidalia_types::{
-    AccountId, Checkpoint, Height, Receipt, ReceiptId, RequestId, SiteId,
+    AccountId, Checkpoint, Height, Period, Receipt, ReceiptId, RequestId, SiteId,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     hash_parts,
     queries::{
-        AnswerDigest, ChangeFilter, ChangePage, DigestQuery, HeightRange, MAX_PAGE_RECEIPTS,
-        PageQuery, ReceiptPage, SerialRange, get_cursor_height, get_first_cursor,
+        AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DigestQuery, HeightRange,
+        MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, get_cursor_height,
+        get_first_cursor,
     },
     signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
@@ -57,6 +58,7 @@ type ListingQuery = (Query<PageQuery>, Query<ProofQuery>, Query<DigestQuery>);
 /// The parameters of a listing of changes.
 type ChangesQuery = (
     Query<PageQuery>,
+    Query<CursorPeriodQuery>,
     Query<HeightRange>,
     Query<DigestQuery>,
     Query<WaitQuery>,
@@ -183,7 +185,22 @@ async fn list_issued_receipts(
     .await
 }
 
-/// Refuses a `cursor` that only lost blocks can have produced. It would skip new changes.
+/// Refuses a `cursor` that follows a lost state of `period`. It would skip new changes.
+fn check_cursor_period(api: &Api, cursor: u64, period: Option<Period>) -> ApiResult<()> {
+    let height = get_cursor_height(cursor.saturating_sub(1));
+    match period.zip(api.core.frontend.get_governance()) {
+        Some((period, governance)) if governance.get_exclusions().is_lost_state(height, period) => {
+            let message = format!(
+                "cursor {cursor} of period {period} follows blocks that a restart has declared lost; reload your records and take a new cursor"
+            );
+            // Not `MalformedRequest`, after which clients repeat the call without the period.
+            Err(ApiError::new(ErrorCode::NotFound, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a `cursor` without a period if it is above the chain after a restart.
 async fn check_cursor(api: &Api, cursor: u64) -> ApiResult<()> {
     let frontend = &api.core.frontend;
     let is_above_chain = || get_cursor_height(cursor) > frontend.get_executed_height().get_next();
@@ -205,7 +222,13 @@ async fn check_cursor(api: &Api, cursor: u64) -> ApiResult<()> {
 /// height, it waits up to `wait_ms` for a change.
 async fn read_change_page(
     api: &Api,
-    (Query(mut query), Query(range), Query(digest), Query(wait)): ChangesQuery,
+    (
+        Query(mut query),
+        Query(CursorPeriodQuery { cursor_period }),
+        Query(range),
+        Query(digest),
+        Query(wait),
+    ): ChangesQuery,
     read: impl FnOnce(PageQuery, Option<Height>) -> HistoryResult<ChangePage> + Clone + Send + 'static,
 ) -> ApiResult<Response> {
     let (mut deadline, mut min_timestamp_ms) = (Instant::now(), 0);
@@ -214,7 +237,10 @@ async fn read_change_page(
         min_timestamp_ms = api.compute_min_timestamp_ms(0);
         api.check_capability(Capability::ReadState)?;
     }
-    check_cursor(api, query.cursor.unwrap_or(0)).await?;
+    let cursor = query.cursor.unwrap_or(0);
+    if cursor_period.is_none() {
+        check_cursor(api, cursor).await?;
+    }
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
     loop {
         api.check_capability(Capability::ReadHistory)?;
@@ -249,7 +275,10 @@ async fn read_change_page(
                 Some(page.next_cursor),
             ))
         };
-        match api.history.run_query(read_answer).await? {
+        let result = api.history.run_query(read_answer).await;
+        // The query may have waited for the restart block.
+        check_cursor_period(api, cursor, cursor_period)?;
+        match result? {
             (Some(answer), _) => return Ok(answer),
             (None, next_cursor) => query.cursor = next_cursor,
         }

@@ -26,7 +26,7 @@ from vidalia.feed import (
     DEFAULT_PAGE_LENGTH,
     advance_tracker,
     build_feed_path,
-    fetch_change_page,
+    fetch_page_since,
     get_tracker_lock,
     wait_for_change,
 )
@@ -178,6 +178,7 @@ class Client:
         self,
         cursor: int = 0,
         *,
+        cursor_period: int | None = None,
         limit: int = DEFAULT_PAGE_LENGTH,
         account: int | None = None,
         released_by: Sequence[int] = (),
@@ -188,8 +189,8 @@ class Client:
         With `account`: the changes that name it, every enforcement, and releases of `released_by`.
         """
         path = build_feed_path(cursor, limit, account, released_by)
-        last_height = self.fetch_account_proof(0, period=period).state.height
-        return fetch_change_page(self._pool, self._roster, path, cursor, last_height)
+        proof = self.fetch_account_proof(0, period=period)
+        return fetch_page_since(self._pool, self._roster, path, (cursor, cursor_period), proof)
 
     def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
         """Waits up to 5 s for a change, and then advances `tracker` to a current checkpoint.
@@ -197,9 +198,9 @@ class Client:
         Returns the changes of its account. After an error, `tracker` is unchanged.
         """
         wait_for_change(self._pool, tracker)
-        last_height = self.fetch_account_proof(tracker.account).state.height
+        proof = self.fetch_account_proof(tracker.account)
         with get_tracker_lock(tracker):
-            return advance_tracker(self._pool, self._roster, tracker, last_height)
+            return advance_tracker(self._pool, self._roster, tracker, proof)
 
     def reconcile_account(self, tracker: AccountTracker) -> Reconciliation:
         """Advances `tracker` to a current portfolio proof, compares them, and restarts it there.
@@ -223,10 +224,10 @@ class Client:
             proof = self.fetch_account_proof(tracker.account)
             if get_first_cursor(proof.state.height + 1) < tracker.cursor:
                 # This only checks the cursor.
-                advance_tracker(self._pool, self._roster, tracker, proof.state.height)
+                advance_tracker(self._pool, self._roster, tracker, proof)
                 proof = self._reader.read_proof(route, verify_proof, None)
             portfolio = self._documents.fetch_portfolio(proof)
-            changes = advance_tracker(self._pool, self._roster, tracker, proof.state.height)
+            changes = advance_tracker(self._pool, self._roster, tracker, proof)
             return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))
 
     def fetch_site_proof(

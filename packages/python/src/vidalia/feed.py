@@ -11,6 +11,7 @@ from vidalia.changes import Change, get_cursor_height, get_first_cursor, parse_c
 from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
 from vidalia.errors import RefusedError
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
+from vidalia.formats import AccountProof
 from vidalia.json_text import get_field, parse_response_json
 from vidalia.roster import Roster
 from vidalia.tracker import AccountTracker, ChangePage
@@ -35,8 +36,7 @@ def build_feed_path(
     return f"{path}&account={U32_CODEC.parse_value(account, 'account')}&released_by={pledgees}"
 
 
-def _build_tracker_path(tracker: AccountTracker, limit: int) -> str:
-    pledgees = tracker.list_pledgees()
+def _build_tracker_path(tracker: AccountTracker, limit: int, pledgees: list[int]) -> str:
     # The whole feed has the releases of any number of pledgees.
     account = tracker.account if len(pledgees) <= _MAX_PLEDGEES else None
     return build_feed_path(tracker.cursor, limit, account, pledgees)
@@ -70,6 +70,27 @@ def fetch_change_page(
             return replace(page, has_more=page.has_more or end_height < last_height)
 
 
+def fetch_page_since(
+    pool: OperatorPool,
+    roster: Roster,
+    path: str,
+    start: tuple[int, int | None],
+    proof: AccountProof,
+) -> ChangePage:
+    """Returns the page at `path` up to `proof`. `start` is its cursor with that cursor's period."""
+    (cursor, period), height, suffix = start, proof.state.height, ""
+    if period is not None:
+        suffix = f"&cursor_period={U64_CODEC.parse_value(period, 'cursor_period')}"
+    try:
+        page = fetch_change_page(pool, roster, path + suffix, cursor, height)
+    except RefusedError as error:
+        # Operators of earlier releases refuse the parameter itself.
+        if not suffix or error.code != "malformed_request":
+            raise
+        page = fetch_change_page(pool, roster, path, cursor, height)
+    return replace(page, cursor_period=proof.checkpoint.period)
+
+
 def _fetch_agreed_page(
     pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
 ) -> ChangePage:
@@ -95,7 +116,8 @@ def _fetch_agreed_page(
 
 def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     """A long poll. It decides only when to read, so any answer or failure ends it."""
-    pool.wait_for_any_response(f"{_build_tracker_path(tracker, 1)}&wait_ms={WAIT_MS}")
+    path = _build_tracker_path(tracker, 1, tracker.list_pledgees())
+    pool.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
 
 
 def get_tracker_lock(tracker: AccountTracker) -> Lock:
@@ -104,19 +126,25 @@ def get_tracker_lock(tracker: AccountTracker) -> Lock:
 
 
 def advance_tracker(
-    pool: OperatorPool, roster: Roster, tracker: AccountTracker, last_height: int
+    pool: OperatorPool, roster: Roster, tracker: AccountTracker, proof: AccountProof
 ) -> list[Change]:
-    """Applies and returns the changes up to `last_height`. An error leaves `tracker` unchanged."""
+    """Applies and returns the changes up to `proof`. An error leaves `tracker` unchanged."""
+    last_height, pledgees = proof.state.height, tracker.list_pledgees()
     if get_cursor_height(tracker.cursor) > last_height + 1:
         # The operators refuse such a cursor if it is of lost blocks.
-        path = _build_tracker_path(tracker, 1)
-        fetch_change_page(pool, roster, path, tracker.cursor, last_height)
+        path = _build_tracker_path(tracker, 1, pledgees)
+        fetch_page_since(pool, roster, path, (tracker.cursor, tracker.cursor_period), proof)
     advanced, changes = copy.copy(tracker), []
     advanced.receipts, advanced.gaps = dict(tracker.receipts), set(tracker.gaps)
     while advanced.cursor < get_first_cursor(last_height + 1):
-        path = _build_tracker_path(advanced, DEFAULT_PAGE_LENGTH)
-        changes += advanced.apply_page(
-            fetch_change_page(pool, roster, path, advanced.cursor, last_height)
+        path = _build_tracker_path(advanced, DEFAULT_PAGE_LENGTH, pledgees)
+        page = fetch_page_since(
+            pool, roster, path, (advanced.cursor, advanced.cursor_period), proof
         )
+        changes += advanced.apply_page(page, pledgees)
+        # Former pledgees stay if all fit, so that another pledge to one does not end a page.
+        pledgees = sorted({*pledgees, *advanced.list_pledgees()})
+        if len(pledgees) > _MAX_PLEDGEES:
+            pledgees = advanced.list_pledgees()
     vars(tracker).update(vars(advanced))
     return changes

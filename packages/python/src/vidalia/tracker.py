@@ -17,6 +17,8 @@ class ChangePage:
     next_cursor: int
     """Continues after this page, now or later."""
     has_more: bool
+    cursor_period: int | None = None
+    """Send it with `next_cursor`, so that operators recognize a cursor of lost blocks."""
 
 
 @dataclass(frozen=True)
@@ -44,9 +46,18 @@ def _build_template(change: Change) -> Receipt:
 class AccountTracker:
     """The portfolio of `account` after all changes before `cursor`."""
 
-    def __init__(self, account: int, cursor: int, receipts: Iterable[Receipt]) -> None:
+    cursor_period: int | None = None
+    """The period at which `cursor` was read, by which operators recognize one of lost blocks."""
+
+    def __init__(
+        self,
+        account: int,
+        cursor: int,
+        receipts: Iterable[Receipt],
+        cursor_period: int | None = None,
+    ) -> None:
         """Resumes from stored values."""
-        self.account, self.cursor = account, cursor
+        self.account, self.cursor, self.cursor_period = account, cursor, cursor_period
         self.receipts = {receipt.id: receipt for receipt in receipts}
         self.gaps: set[int] = set()
         """The receipts with a change that did not follow their tracked version."""
@@ -54,20 +65,22 @@ class AccountTracker:
     @classmethod
     def from_portfolio(cls, portfolio: PortfolioProof) -> Self:
         """Starts at the verified `portfolio`."""
-        return cls(portfolio.account, get_feed_cursor(portfolio), list_receipts(portfolio.receipts))
+        receipts, period = list_receipts(portfolio.receipts), portfolio.receipts.checkpoint.period
+        return cls(portfolio.account, get_feed_cursor(portfolio), receipts, period)
 
     def list_pledgees(self) -> list[int]:
         """Returns the other accounts whose releases, which name no holder, the feed must have."""
         pledgees = {receipt.pledgee for receipt in self.receipts.values()} - {self.account}
         return sorted(pledgee for pledgee in pledgees if pledgee is not None)
 
-    def apply_page(self, page: ChangePage) -> list[Change]:
+    def apply_page(self, page: ChangePage, released_by: Iterable[int] = ()) -> list[Change]:
         """Applies `page`, which starts at `cursor` and has the releases of `list_pledgees`.
 
-        Returns the changes that concern the account. Stops after a pledge to another account.
+        Returns the changes that concern the account. Stops after a pledge to another account than
+        those and `released_by`, whose releases `page` must have too.
         """
-        pledgees, applied = {None, self.account, *self.list_pledgees()}, []
-        self.cursor = page.next_cursor
+        pledgees, applied = {None, self.account, *self.list_pledgees(), *released_by}, []
+        self.cursor, self.cursor_period = page.next_cursor, page.cursor_period
         for change in filter(self._apply_change, page.changes):
             applied.append(change)
             if change.receipt in self.receipts and change.pledgee not in pledgees:

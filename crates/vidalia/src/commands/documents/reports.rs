@@ -301,8 +301,8 @@ pub fn build_portfolio_report(proof: &PortfolioProof) -> Report {
     );
     (report.json["account"], report.json["feed_cursor"]) = (json!(proof.account), json!(cursor));
     report.text += &format!(
-        "\nThe list is proved complete. Later changes: --account {} --cursor {cursor}",
-        proof.account
+        "\nThe list is proved complete. Later changes: --account {} --cursor {cursor} --cursor-period {}",
+        proof.account, proof.receipts.checkpoint.period
     );
     report
 }

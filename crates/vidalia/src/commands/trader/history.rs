@@ -10,7 +10,7 @@ use vidalia_cli::{
 };
 use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
 use vidalia_types::{
-    AccountId, Height, Outcome, ReceiptId, RequestId,
+    AccountId, Height, Outcome, Period, ReceiptId, RequestId,
     api::ErrorCode,
     queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
 };
@@ -49,6 +49,14 @@ pub struct ChangesArguments {
     /// Continue at the cursor that the previous call printed [default: the first block]
     #[arg(long)]
     cursor: Option<u64>,
+    /// The period that was printed with the cursor, by which operators recognize one of lost blocks
+    #[arg(
+        long,
+        value_name = "PERIOD",
+        requires = "cursor",
+        conflicts_with = "from_height"
+    )]
+    cursor_period: Option<Period>,
     /// Start at this block
     #[arg(long, value_name = "HEIGHT", conflicts_with = "cursor")]
     from_height: Option<Height>,
@@ -147,13 +155,14 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
     let cursor = arguments
         .cursor
         .or(arguments.from_height.map(get_first_cursor));
-    let last_height = client.fetch_height(ProofTarget::Current).await?;
+    let (last_height, period) = client.fetch_height_and_period(ProofTarget::Current).await?;
+    let cursor_period = arguments.cursor.map_or(period, |_| arguments.cursor_period);
     let query = PageQuery {
         cursor,
         limit: Some(limit),
     };
     let mut page = client
-        .fetch_changes(query, filter.clone(), last_height)
+        .fetch_changes_since(query, cursor_period, filter.clone(), last_height)
         .await?;
     for _ in 1..MAX_PAGE_COUNT {
         if !page.has_more || page.changes.len() >= limit {
@@ -164,13 +173,13 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
             limit: Some(limit - page.changes.len()),
         };
         let mut next_page = client
-            .fetch_changes(query, filter.clone(), last_height)
+            .fetch_changes_since(query, period, filter.clone(), last_height)
             .await?;
         page.changes.append(&mut next_page.changes);
         (page.next_cursor, page.has_more) = (next_page.next_cursor, next_page.has_more);
     }
     let mut lines = Vec::from_iter(page.changes.iter().map(describe_change));
-    lines.push(format!(
+    let mut continuation = format!(
         "{}: --cursor {}",
         if page.has_more {
             "more now"
@@ -178,8 +187,12 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
             "more later"
         },
         page.next_cursor
-    ));
-    output.print_result(&page, lines.join("\n"));
+    );
+    continuation.extend(period.map(|period| format!(" --cursor-period {period}")));
+    lines.push(continuation);
+    let mut json = json!(page);
+    json["cursor_period"] = json!(period);
+    output.print_result(&json, lines.join("\n"));
     Ok(ExitStatus::Success)
 }
 
