@@ -61,8 +61,8 @@ The page blamed this refusal on a missing checkpoint. It now says that the devic
 
 A model that attacked this change stalled the status responses for 8 s, and 19 of 60 proofs were old: the floor was too low
 by that delay. A live read now adds the duration of the measurement, also before it calls a checkpoint a future one. Tests:
-`require_current_period_with_a_slow_clock_although_the_time_arrives_late`, and `test_allow_for_delay_of_reported_time` with its
-twin in JavaScript. Cost: each live proof arrives later by that duration on average, also with a correct clock.
+`require_current_period_with_a_slow_clock_although_the_time_arrives_late`, and `test_allow_for_delay_of_reported_time` and
+`test_accept_current_proof_despite_delayed_time` with their twins in JavaScript. Cost: each live proof arrives later by that duration on average, also with a correct clock.
 
 ## The page without a floor
 

@@ -14,5 +14,8 @@ Found by a model that tested the clients.
 The same model saw `--timeout-seconds 10` end after 78 s and blame the operators, because an arriving response extends
 the timeout by up to 64 s. Slow links need that, so it stays the default, but a stated timeout now has no extension and
 the error names the link: `end_slow_download_at_a_stated_timeout`.
-The default thus exceeds the documented 20 s: `end_read_at_its_timeout_while_a_response_arrives` is expected to fail.
-Removing the extension would fail every page that needs longer, which is worse.
+The Rust library has no extension by default either: `end_read_at_its_timeout_while_a_response_arrives`. A program whose pages need
+over 20 s must now raise its timeout, as with the packages.
+
+A command without the option still exceeds 20 s: `end_slow_download_at_the_default_timeout` is expected to fail.
+Removing its extension would fail every page that needs longer, which is worse.

@@ -9,6 +9,8 @@
 **Fix.** All three clients ask the remaining operators for 1 s more.
 
 **Cost.** While an operator is silent, such a refusal takes 1 s longer. A holder that needs longer than that counts as silent;
-`wait_for_slow_sole_holder_of_history` is the expected failure.
+`wait_for_slow_sole_holder_of_history` is the expected failure. No fix was built. A slow holder looks like a silent operator until it answers,
+so with one silent operator, every read of pruned history would take its whole timeout. That would leave no time for the feed that dates a pledge
+without a title.
 
 **Test.** `ask_sole_holder_of_history_after_a_quorum_lacks_it` and its twins in the packages.

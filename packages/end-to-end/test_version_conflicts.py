@@ -223,6 +223,14 @@ def forward_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
     return http.post(path, content=body) if body else http.get(path)
 
 
+def truncate_title(path: str, response: httpx.Response) -> httpx.Response:
+    """Leaves only the last request of a title, like an operator that has pruned the others."""
+    if "/title" in path and response.is_success:
+        title = response.json() | {"test_genesis": None}
+        return httpx.Response(200, json=title | {"requests": title["requests"][-1:]})
+    return response
+
+
 def commit_pledge(devnet: Devnet, receipt: int) -> int:
     """Returns the block time of a new pledge, once the operator behind a proxy has it."""
     with Client(devnet.registry_file.read_bytes()) as client:
@@ -309,11 +317,7 @@ def test_release_new_pledge_with_pruned_or_absent_title(
             and (not has_submitted or path != proof_paths.setdefault("current", path))
         ):
             return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        response = forward_call(http, path, body)
-        if "/title" in path and response.is_success:
-            title = response.json() | {"test_genesis": None}
-            return httpx.Response(200, json=title | {"requests": title["requests"][-1:]})
-        return response
+        return truncate_title(path, forward_call(http, path, body))
 
     key_text = devnet.write_key_file(BANK).read_text()
     devnet.run_as_account(81, "transfer", "--receipt", receipt, "--to", 81)
@@ -446,3 +450,29 @@ def test_release_concurrently_without_feed(
         # Without the operators' time, this must exceed the delay of an acknowledgment.
         time.sleep(6)
         release_concurrently(applications[language], language, registry, key_texts, count)
+
+
+@pytest.mark.parametrize(("language", "account"), [("javascript", 83), ("python", 84)])
+def test_sign_again_although_previous_request_is_pruned(
+    devnet: Devnet, applications: dict[str, Application], language: str, account: int
+) -> None:
+    receipt, proof_paths = 800 + account, dict[str, str]()
+    for _ in range(2):
+        devnet.run_as_account(account, "transfer", "--receipt", receipt, "--to", account)
+    time.sleep(MAX_RESPONSE_DELAY_S)
+
+    def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        is_earlier_proof = "/proof" in path and path != proof_paths.setdefault("current", path)
+        if is_earlier_proof or "&version=" in path:
+            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        response = forward_call(http, path, body)
+        if path == f"/v1/receipts/{receipt}":
+            return httpx.Response(200, json=response.json() | {"version": 0})
+        return truncate_title(path, response)
+
+    with start_proxy(devnet.read_registry(), hide_history) as registry:
+        registry_file = applications[language].directory / "proxied-registry.json"
+        registry_file.write_text(json.dumps(registry))
+        arguments = [registry_file, devnet.write_key_file(account), receipt, 6]
+        acknowledgment = applications[language].run_example("transfer", *arguments)
+    assert acknowledgment["result"]["outcome"] == "committed"

@@ -56,8 +56,7 @@ impl Default for ClientOptions {
             request_lifetime: Duration::from_secs(20),
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(20),
-            // Enough for 16 MB at 2 Mbit/s.
-            max_timeout_extension: Duration::from_secs(64),
+            max_timeout_extension: Duration::ZERO,
             get_time_ms: get_unix_ms,
         }
     }

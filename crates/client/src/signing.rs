@@ -11,6 +11,7 @@ use vidalia_types::{
     limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
     queries::TitleQuery,
 };
+use vidalia_verify::{TitleProof, TitleWalk};
 
 use crate::{
     Client, ProofTarget, ReadError, SubmitError,
@@ -30,7 +31,7 @@ fn ends_pledge(operation: &Operation) -> bool {
 }
 
 /// Returns whether the requests on a receipt with the block times `times_ms`, newest first, precede a
-/// call at `started_at_ms`. Unless `is_complete`, there are earlier ones.
+/// call at `started_at_ms`. Unless `is_complete`, there are earlier ones of unknown time.
 ///
 /// A leader may date a block ahead, so the newest request may be `max_lead_ms` later. One request cannot
 /// both end the signer's holding and give it another.
@@ -199,30 +200,26 @@ impl Client {
         // This proof needs no history, but misses a change in the period of `started_at_ms`.
         let earlier_period = Period(Period::from_timestamp(started_at_ms).0.saturating_sub(1));
         let earlier_target = ProofTarget::Period(earlier_period);
-        let check_earlier_proof = async {
-            let proof = self.fetch_proof(id, earlier_target).await;
-            proof.is_ok_and(|proof| proof.receipt.version == version)
+        let count_changes = async {
+            let proof = self.fetch_proof(id, earlier_target).await.ok()?;
+            version.checked_sub(proof.receipt.version)
         };
-        let check_title = async {
-            let target = ProofTarget::Period(current.checkpoint.period);
-            let page = self
-                .fetch_title_page(id, TitleQuery::default(), target)
-                .await;
-            page.map(|(title, walk)| {
-                let entries = title.requests.iter().rev();
-                let times_ms =
-                    Vec::from_iter(entries.map(|entry| entry.request.block.timestamp_ms));
-                precedes_call(&times_ms, walk.0.is_none(), started_at_ms, max_lead_ms)
-            })
+        let target = ProofTarget::Period(current.checkpoint.period);
+        let fetch_title = self.fetch_title_page(id, TitleQuery::default(), target);
+        // After one change, that proof dates the previous request, which may be pruned.
+        let check_title = |(title, walk): &(TitleProof, TitleWalk), change_count| {
+            let entries = title.requests.iter().rev();
+            let times_ms = Vec::from_iter(entries.map(|entry| entry.request.block.timestamp_ms));
+            let is_complete = walk.0.is_none() || (change_count == Some(1) && times_ms.len() == 1);
+            precedes_call(&times_ms, is_complete, started_at_ms, max_lead_ms)
         };
-        match select(pin!(check_earlier_proof), pin!(check_title)).await {
-            Either::Left((true, _)) | Either::Right((Ok(true), _)) => Ok(true),
-            Either::Left((false, check_title)) => check_title.await,
-            Either::Right((result, check_earlier_proof)) => match check_earlier_proof.await {
-                true => Ok(true),
-                false => result,
-            },
-        }
+        let (change_count, page) = match select(pin!(count_changes), pin!(fetch_title)).await {
+            Either::Left((Some(0), _)) => return Ok(true),
+            Either::Right((Ok(page), _)) if check_title(&page, None) => return Ok(true),
+            Either::Left((change_count, fetch_title)) => (change_count, fetch_title.await),
+            Either::Right((page, count_changes)) => (count_changes.await, page),
+        };
+        Ok(change_count == Some(0) || check_title(&page?, change_count))
     }
 }
 

@@ -530,7 +530,9 @@ export class Client {
       ignoreFailedRead,
     );
     if (earlier?.receipt.version === version) return version;
-    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, true);
+    // After one change, that proof dates the previous request, which may be pruned.
+    const maxSoleTimeMs = earlier?.receipt.version === version - 1 ? Infinity : unixMs;
+    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, maxSoleTimeMs);
     return isUnchangedSince(timesMs, unixMs, MAX_CLOCK_LEAD_MS) ? version : undefined;
   }
 

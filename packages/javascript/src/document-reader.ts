@@ -111,14 +111,18 @@ export class DocumentReader {
     return checkTitle({ ...page, current, requests: pages.reverse().flat() });
   }
 
-  /** Returns the block times of the last requests of the title at `period`, oldest first. */
+  /**
+   * Returns the block times of the last requests of the title at `period`, oldest first. They include
+   * the request before the last if the last is later than `maxSoleTimeMs`.
+   */
   async fetchChangeTimes(
     receipt: bigint,
     period: bigint,
-    needsPrevious: boolean,
+    maxSoleTimeMs = Infinity,
   ): Promise<bigint[]> {
     const { page, reached } = await this.#fetchTitlePage(receipt, { period });
     const entries = [...page.requests];
+    const needsPrevious = entries.some(({ request }) => request.block.timestamp_ms > maxSoleTimeMs);
     if (needsPrevious && reached && entries.length === 1) {
       const end = {
         version: reached.version,

@@ -162,7 +162,7 @@ export class PledgeReader {
       .fetchBatchProof([id], { period: earlierPeriod })
       .catch(ignoreFailedRead);
     if (earlier && indexReceipts(earlier).get(id)?.version === version) return 0n;
-    return (await documents.fetchChangeTimes(id, period, false).catch(ignoreFailedRead))?.at(-1);
+    return (await documents.fetchChangeTimes(id, period).catch(ignoreFailedRead))?.at(-1);
   }
 
   /** Returns the block time of each pledge to `account` after `period` and up to `current`. */

@@ -31,7 +31,9 @@ impl RegistryArguments {
         let mut options = ClientOptions::default();
         if let Some(timeout) = self.timeout_seconds.map(Duration::from_secs) {
             (options.request_lifetime, options.read_timeout) = (timeout, timeout);
-            options.max_timeout_extension = Duration::ZERO;
+        } else {
+            // Enough for 16 MB at 2 Mbit/s.
+            options.max_timeout_extension = Duration::from_secs(64);
         }
         Ok(Client::from_registry(&read_json(&self.registry)?)?.with_options(options))
     }

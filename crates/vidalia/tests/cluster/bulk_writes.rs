@@ -218,8 +218,8 @@ async fn stop_waiting_for_the_proof_of_a_transfer_after_a_signal() {
     assert!(signalled_at.elapsed() < Duration::from_secs(30));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn end_slow_download_at_a_stated_timeout() {
+/// Returns a cluster whose `proxy.json` has one operator, whose responses never end.
+async fn start_endless_download() -> TestCluster {
     let cluster = TestCluster::start().await;
     let send_slowly = async || {
         Body::from_stream(stream::repeat(()).then(async |()| {
@@ -230,6 +230,26 @@ async fn end_slow_download_at_a_stated_timeout() {
     let mut registry = replace_operator(&cluster, Router::new().fallback(send_slowly)).await;
     registry.operators.truncate(1);
     write_json(&cluster.workspace.get_path("proxy.json"), &registry).unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an arriving response extends the timeout")]
+async fn end_slow_download_at_the_default_timeout() {
+    let cluster = start_endless_download().await;
+    let mut child = spawn_write(&cluster.workspace, "prove --receipt 1 --output p.json");
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    child.kill().unwrap();
+    let status = child.wait().unwrap().code();
+    assert_eq!(
+        status.expect("known issue: an arriving response extends the timeout"),
+        3
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn end_slow_download_at_a_stated_timeout() {
+    let cluster = start_endless_download().await;
     let started_at = Instant::now();
     let command = "prove --registry proxy.json --receipt 1 --output p.json --timeout-seconds 2";
     cluster

@@ -414,3 +414,41 @@ async fn start_cluster_without_index() -> TestCluster {
     })
     .await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_again_although_the_previous_request_is_pruned() {
+    let cluster = TestCluster::start().await;
+    let hide_genesis = |json: &mut Value| {
+        if let Some(genesis) = json.get_mut("test_genesis") {
+            *genesis = Value::Null;
+        }
+    };
+    let mut registry = start_proxy(&cluster, |_, _| {}, hide_genesis).await;
+    registry.operators.truncate(1);
+    let (client, buyer_client) = (
+        cluster.create_client(),
+        Client::from_registry(&registry).unwrap(),
+    );
+    // The sale must be dated within 500 ms after the start, which a loaded machine can miss.
+    for index in 10..30 {
+        let id = ReceiptId(index.into());
+        let mut sale = Some(commit_operation(
+            &client,
+            AccountId(index),
+            id,
+            build_transfer,
+        ));
+        let commit_sale = |_: &_| {
+            if let Some(sale) = sale.take() {
+                block_in_place(|| Handle::current().block_on(sale));
+            }
+        };
+        let key = derive_test_account_key(NEXT_BORROWER);
+        let write =
+            buyer_client.write_observed_receipt(&key, NEXT_BORROWER, id, build_pledge, commit_sale);
+        if write.await.unwrap().result.outcome == Outcome::Committed {
+            return;
+        }
+    }
+    panic!("expected a committed write, got 20 rejections");
+}

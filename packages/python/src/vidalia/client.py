@@ -479,11 +479,15 @@ class Client:
             unix_ms = max(self._clock.fetch_operator_time(monotonic_ms), leader_ms)
             period = get_period(conflict.block.record.timestamp_ms)
             version = self.fetch_proof(receipt, period=period).receipt.version
+            max_sole_time_ms: float = unix_ms
             with suppress(RefusedError, UnavailableError):  # Unlike a title, this needs no history.
                 earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
                 if earlier.receipt.version == version:
                     return version
-            times_ms = self._documents.fetch_change_times(receipt, period, needs_previous=True)
+                # After one change, that proof dates the previous request, which may be pruned.
+                if earlier.receipt.version == version - 1:
+                    max_sole_time_ms = float("inf")
+            times_ms = self._documents.fetch_change_times(receipt, period, max_sole_time_ms)
             if is_unchanged_since(times_ms, unix_ms, MAX_CLOCK_LEAD_MS):
                 return version
         return None

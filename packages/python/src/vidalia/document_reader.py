@@ -1,5 +1,6 @@
 """Fetches request, title, batch and portfolio proofs, which can take several responses."""
 
+import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -99,11 +100,20 @@ class DocumentReader:
         requests = tuple(entry for entries in reversed(pages) for entry in entries)
         return check_title(replace(page, current=current, requests=requests))
 
-    def fetch_change_times(self, receipt: int, period: int, *, needs_previous: bool) -> list[int]:
-        """Returns the block times of the last requests of the title at `period`, oldest first."""
+    def fetch_change_times(
+        self, receipt: int, period: int, max_sole_time_ms: float = math.inf
+    ) -> list[int]:
+        """Returns the block times of the last requests of the title at `period`, oldest first.
+
+        They include the request before the last if the last is later than `max_sole_time_ms`.
+        """
         page, reached = self._fetch_title_page(receipt, period)
         requests = page.requests
-        if needs_previous and reached and len(requests) == 1:
+        if (
+            reached
+            and len(requests) == 1
+            and requests[0].request.block.timestamp_ms > max_sole_time_ms
+        ):
             height = requests[0].request.block.height
             earlier = self._fetch_title_page(reached.id, period, reached.version, height)[0]
             requests = earlier.requests + requests

@@ -171,7 +171,7 @@ class PledgeReader:
             if index_receipts(earlier)[record.id] == record:
                 return 0
         with suppress(RefusedError, UnavailableError):
-            times_ms = self._documents.fetch_change_times(record.id, period, needs_previous=False)
+            times_ms = self._documents.fetch_change_times(record.id, period)
             return times_ms[-1] if times_ms else None
         return None
 
