@@ -7,7 +7,8 @@ in the old epoch, and the members answered 404 for its blocks.
 
 **Cause.** A member dials a former one only with a queued frame, and queues only replies for it.
 
-**Not fixed.** No fix was built. Members could dial former ones at a low rate while their history has a gap. That adds dials to old
-addresses that may have new owners, and the last added dials [caused a crash](dials-exhaust-descriptors.md).
+**Fix.** Members also dial former ones without a frame. The interval is 2 s times their number, with jitter, so their sockets stay few: the last added dials [caused a crash](dials-exhaust-descriptors.md).
 
-**Test.** `receive_request_of_former_member_that_cannot_dial` is expected to fail.
+**Test.** `receive_request_of_former_member_that_cannot_dial`. In a rerun on real processes, the operator learned of its removal, and every member got its block.
+
+**Cost.** Old addresses keep getting connection attempts, also if they have new owners. With 100 former members, such an operator waits up to 5 minutes for its connections.

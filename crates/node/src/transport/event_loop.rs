@@ -327,7 +327,7 @@ impl EventLoop {
                     || Link::new(*operator, key, peer.clone(), statistics.clone(), now);
                 let link = self.links.entry(key).or_insert_with(create_link);
                 link.set_peer(peer, now);
-                link.set_peer_count(peer_count);
+                link.set_peer_count(peer_count, table.len() - peer_count);
             }
         }
         self.next_maintenance_at = now;

@@ -45,6 +45,9 @@ const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(800);
 /// The delay after a peer has refused the own key. That peer dials as soon as it learns the key.
 const REFUSED_DIAL_DELAY: Duration = Duration::from_secs(4);
+/// The mean time between two dials without a queued frame, to all former members together. That keeps
+/// their sockets few, although most of their addresses may drop packets.
+const FORMER_DIAL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One channel to one peer.
 pub struct Link {
@@ -68,6 +71,9 @@ pub struct Link {
     /// `None` while a dial is in progress.
     next_dial_at: Option<Instant>,
     dial_delay: Duration,
+    /// A former member is dialed without a queued frame from this time on.
+    next_idle_dial_at: Option<Instant>,
+    former_peer_count: usize,
     statistics: Arc<TransportStatistics>,
 }
 
@@ -95,6 +101,8 @@ impl Link {
             has_lower_id: local_operator < operator,
             next_dial_at: Some(now),
             dial_delay: MIN_DIAL_DELAY,
+            next_idle_dial_at: None,
+            former_peer_count: 0,
             statistics,
         }
     }
@@ -127,7 +135,8 @@ impl Link {
     }
 
     /// Limits the link to its share of `TOTAL_MESSAGES_PER_SECOND`. Former members have their own limit.
-    pub fn set_peer_count(&mut self, peer_count: usize) {
+    pub fn set_peer_count(&mut self, peer_count: usize, former_peer_count: usize) {
+        self.former_peer_count = former_peer_count;
         let is_shared = self.channel != Channel::Bulk && !self.peer.is_former;
         let share_count = if is_shared { peer_count as u64 } else { 1 };
         let rate = MESSAGES_PER_SECOND.min(TOTAL_MESSAGES_PER_SECOND / share_count);
@@ -235,9 +244,19 @@ impl Link {
     /// Returns whether a dial is due, and if so marks it as in progress.
     pub fn try_begin_dial(&mut self, now: Instant) -> bool {
         // The peer may have frames to send, and be unable to dial.
-        let is_permanent = !self.peer.is_former;
-        let is_needed = self.connection.is_none() && (is_permanent || !self.queue.is_empty());
+        let is_needed = self.connection.is_none()
+            && (!self.peer.is_former || !self.queue.is_empty() || self.try_take_idle_dial(now));
         is_needed && self.next_dial_at.take_if(|time| *time <= now).is_some()
+    }
+
+    /// Returns true once in about `former_peer_count` times `FORMER_DIAL_INTERVAL`.
+    fn try_take_idle_dial(&mut self, now: Instant) -> bool {
+        let interval = FORMER_DIAL_INTERVAL * self.former_peer_count as u32;
+        (self.next_idle_dial_at)
+            .get_or_insert_with(|| now + interval.mul_f64(rand::random_range(0.5..1.5)));
+        self.next_idle_dial_at
+            .take_if(|time| *time <= now)
+            .is_some()
     }
 
     /// Makes the next `schedule_dial` wait for `REFUSED_DIAL_DELAY`.

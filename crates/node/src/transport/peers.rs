@@ -13,7 +13,7 @@ pub struct Peer {
     /// Dialed like `address`, because it is unknown which of the two is newer.
     pub alternative_address: Option<String>,
     pub identity_key: PublicKey,
-    /// A former member may connect, but gets no broadcasts and is dialed only for a message to it.
+    /// A former member may connect, but gets no broadcasts and is dialed rarely without a message to it.
     pub is_former: bool,
     /// Whether its `Bulk` link has the limits of a current peer, although it is a former member.
     pub is_history_source: bool,

@@ -270,7 +270,6 @@ fn open_at_most_one_socket_per_channel_to_a_peer_that_drops_packets() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no member dials a former member that cannot dial")]
 fn receive_request_of_former_member_that_cannot_dial() {
     for is_former in [false, true] {
         // Operator 1 has an address of operator 0 at which nothing listens.
@@ -282,12 +281,7 @@ fn receive_request_of_former_member_that_cannot_dial() {
         network.endpoints.push(endpoint);
         table.get_mut(&OperatorId(1)).unwrap().is_former = is_former;
         network.endpoints[0].transport.set_peers(table);
-        let started_at = Instant::now();
         network.run_until(|network| {
-            assert!(
-                !is_former || started_at.elapsed() < TIMEOUT / 4,
-                "known issue: no member dials a former member that cannot dial"
-            );
             let message = TestMessage(Channel::Bulk, Vec::new());
             (network.endpoints[1].transport).queue_message(Recipient::All, message);
             !network.endpoints[0].inbox.is_empty()
