@@ -12,4 +12,4 @@ and so the same bytes as a shifted row.
 
 **Cost.** The first list of currencies [was too short](unlisted-currency-shifts-row.md).
 
-**Test.** `read_code_before_an_account`, which was not run without the fix.
+**Test.** `read_code_before_an_account`, which fails without the fix.

@@ -146,6 +146,11 @@ async fn verify_lists_of_proofs_and_acknowledgment() {
         RECEIPT_COUNT
     );
     verify_file(&cluster, "sites.json --site 1", 1);
+    std::fs::write(cluster.workspace.get_path("null.json"), r#"{"leaf": null}"#).unwrap();
+    assert_eq!(
+        verify_file(&cluster, "null.json --site 0", 1)["code"],
+        "malformed"
+    );
 }
 
 /// Approves the governance proposal `change` with a quorum.

@@ -113,7 +113,7 @@ const KINDS: [Kind; 8] = [
     },
     Kind {
         name: "account",
-        field: "leaf",
+        field: "recovery_key",
         options: &["account", "period"],
         check: check_account,
     },
