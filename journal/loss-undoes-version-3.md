@@ -6,7 +6,7 @@
 
 **Cause.** Version 2 keeps the reports of a ready switch, and its execution is released.
 
-**Fix.** A voting rule, which changes no execution. After a restart in the epoch, a member votes for a change of members only while a quorum of the recipients
+**Fix.** A voting rule, which changes no execution. After a restart in the epoch, a member votes for a final block only while a quorum of the recipients
 reports a block since that restart. A recipient without its share and its decryption key reports height 0. Administrators can then activate version 3 and cancel again.
 
 Rejected: never cancelling a switch that became ready under version 2 would leave such a registry without resharings if its newcomers are lost. Keeping the

@@ -17,5 +17,7 @@ the next committee is only a flag for erased shares. `require_new_reports_for_an
 
 **Cost.** The recipients report once more after each restart, and the deadline for late ones starts again.
 
-**Not fixed.** Under version 2, a block with an approval can be lost between its commit and its signature. Released operators execute that restart block without a change, and stored chains
-may hold one, so clearing the reports there would change their roots. `require_new_reports_after_a_restart_without_a_loss_under_version_2` is expected to fail.
+**Version 2.** A block with an approval can be lost between its commit and its signature. Released operators execute that restart block without a change, and stored chains
+may hold one, so clearing the reports there would change their roots. A [voting rule](loss-undoes-version-3.md) defers that switch instead, also for a refresh.
+`keep_group_key_if_reported_shares_are_missing_after_a_restart_without_a_loss` removes the shares by hand. Nothing cancels a ready refresh, so the registry signs on
+but never reshares again; `reshare_after_a_refresh_whose_shares_are_missing` is expected to fail.

@@ -299,15 +299,14 @@ impl Ceremony {
         self.shares.keys.clone()
     }
 
-    /// Returns whether `governance` counts this operator as ready for a switch whose share it has
-    /// erased, together with the key that decrypts it.
-    pub fn has_erased_reported_share(&self, governance: &Governance) -> bool {
+    /// Returns whether this operator is a recipient of the running ceremony, and has neither its share
+    /// nor the key that decrypts it. A block after `governance` may hold its report.
+    pub fn has_lost_next_share(&self, governance: &Governance) -> bool {
         let ring = self.shares.store.get_ring();
         governance.get_running_ceremony().is_some_and(|ceremony| {
-            ceremony.reports.contains_key(&self.operator)
-                && !ring.has_share(ceremony.id)
-                && !(ceremony.find_encryption_key(self.operator))
-                    .is_some_and(|key| ring.has_decryption_key(key))
+            !ring.has_share(ceremony.id)
+                && (ceremony.find_encryption_key(self.operator))
+                    .is_some_and(|key| !ring.has_decryption_key(key))
         })
     }
 

@@ -117,12 +117,8 @@ fn require_new_reports_for_an_unready_switch_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: version 2 keeps the reports at a restart without a loss")]
-fn require_new_reports_after_a_restart_without_a_loss_under_version_2() {
-    assert!(
-        !uses_reports_after_restart(ProtocolVersion::V2, false),
-        "known issue: version 2 keeps the reports at a restart without a loss"
-    );
+fn keep_reports_after_a_restart_without_a_loss_under_version_2() {
+    assert!(uses_reports_after_restart(ProtocolVersion::V2, false));
 }
 
 /// Searches every chain of `block_count` more blocks, each with any approval, for a final block that

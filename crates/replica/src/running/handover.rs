@@ -32,11 +32,19 @@ impl Running {
         ready.is_none() || (*file.get_value() == successor && file.is_durable())
     }
 
-    /// Returns whether a change of the members is ready, but too few of the next committee follow
+    /// Returns the committee of a ready switch that changes the members or follows a restart.
+    pub(super) fn find_deferrable_committee(&self) -> Option<&Committee> {
+        match self.may_have_undone_cancellation() {
+            true => Some(&self.governance.get_running_ceremony()?.committee),
+            false => self.find_ready_successor(),
+        }
+    }
+
+    /// Returns whether such a switch is ready, but too few of the next committee follow
     /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
     pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
         let (chain, claims) = (&self.signed_chain, self.catch_up.get_claims());
-        self.find_ready_successor().is_some_and(|committee| {
+        self.find_deferrable_committee().is_some_and(|committee| {
             let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
                 .filter(|peer| (chain.restart_claims).has_passed_restart(*peer, chain.restart_id))
                 .chain((!self.has_outdated_report(host)).then_some(host.local.id));
@@ -44,15 +52,17 @@ impl Running {
         })
     }
 
-    /// Returns whether a restart may have undone the cancellation of the ready switch.
+    /// Returns whether a restart may have undone the cancellation of the ceremony whose switch is ready.
     pub(super) fn may_have_undone_cancellation(&self) -> bool {
-        self.signed_chain.restart_id.number > 0 && self.find_ready_successor().is_some()
+        self.signed_chain.restart_id.number > 0
+            && (self.governance.get_running_ceremony())
+                .is_some_and(|ceremony| ceremony.is_switch_ready)
     }
 
     /// A restart under protocol version 2 keeps the reports, also if it has undone version 3.
     fn has_outdated_report(&self, host: &Host) -> bool {
-        self.may_have_undone_cancellation()
-            && host.ceremony.has_erased_reported_share(&self.governance)
+        self.signed_chain.restart_id.number > 0
+            && host.ceremony.has_lost_next_share(&self.governance)
     }
 
     /// Makes the progress in `message` name no block if this operator must not count toward the switch.

@@ -348,7 +348,7 @@ impl Running {
             self.poll_catch_up(host, now);
             return None;
         }
-        if self.find_ready_successor().is_some() {
+        if self.find_deferrable_committee().is_some() {
             self.report_executed_state(host, now);
         }
         let should_defer_switch = self.should_defer_switch(host, now);

@@ -116,8 +116,9 @@ fn approve_change(cluster: &mut Cluster, change: Change) -> Result<(), Violation
     let operation = GovernanceOperation::Propose(proposal);
     for operator in list_operators(0..3) {
         assert!(cluster.submit_governance(operator, operator, &operation)?);
+        cluster.run_for(1_000)?;
     }
-    cluster.run_for(1_000)
+    Ok(())
 }
 
 /// Makes a switch to four newcomers ready under version 2, activates version 3, and cancels the switch
@@ -186,4 +187,64 @@ fn keep_members_if_a_loss_undoes_version_3_and_a_removal() -> Result<(), Violati
         "a committee without shares has taken over"
     );
     run_until_signing(&mut cluster, &list_operators(0..4))
+}
+
+/// An abandoned block that replaces a refresh makes its recipients erase their shares.
+fn restart_without_reported_shares(scenario: &Scenario) -> Result<Cluster<'_>, Violation> {
+    let members = list_operators(0..4);
+    let mut cluster = Cluster::open_with(scenario, |genesis| {
+        genesis.format_version = ProtocolVersion::V2.0;
+        genesis.parameters.switch_deadline_ms = 30_000;
+    })?;
+    cluster.run_for(15_000)?;
+    cluster.stop_operator(OperatorId(3));
+    let backups = copy_disks(&mut cluster, &list_operators(0..2));
+    approve_change(&mut cluster, Change::Refresh)?;
+    // The second attempt encrypts to keys that `backups` lack.
+    approve_change(&mut cluster, Change::Refresh)?;
+    cluster.run_until(20_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony()).is_some_and(|ceremony| ceremony.agreement.is_some())
+    })?;
+    halt_by_wiping(&mut cluster, &list_operators(0..3), 1)?;
+    for (operator, backup) in members.iter().zip(backups) {
+        for name in ["epoch.secret", "epoch-copy.secret"] {
+            vidalia_storage::move_file(
+                &backup.secrets,
+                &cluster.get_disks(*operator).secrets,
+                name,
+            )
+            .unwrap();
+        }
+    }
+    cluster.restart_registry(&list_operators(0..3))?;
+    start_operators(&mut cluster, &members)?;
+    cluster.run_for(40_000)?;
+    Ok(cluster)
+}
+
+#[test]
+fn keep_group_key_if_reported_shares_are_missing_after_a_restart_without_a_loss()
+-> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    restart_without_reported_shares(&scenario)?.run_until_checkpoint(&list_operators(0..4), 10_000)
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing cancels a ready refresh")]
+fn reshare_after_a_refresh_whose_shares_are_missing() {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = restart_without_reported_shares(&scenario).unwrap();
+    for change in [
+        Change::ProtocolVersion(ProtocolVersion::V3),
+        Change::Refresh,
+    ] {
+        approve_change(&mut cluster, change).unwrap();
+    }
+    cluster.run_for(60_000).unwrap();
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    assert!(
+        governance.get_committee().epoch.0 > 1,
+        "known issue: nothing cancels a ready refresh"
+    );
 }
