@@ -14,4 +14,7 @@ shares would leave a sharing of the group key with removed operators. The rule o
 
 **Test.** `keep_members_if_a_loss_undoes_version_3_and_a_removal`. `switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3` is the control. Neither has a faulty leader.
 
+**Not run.** A recipient that has committed the restart block, but has not yet executed the start of the ceremony, still reports its height. That needs both
+within 128 blocks.
+
 **Cost.** Nobody fetches blocks from such a recipient until the switch or its cancellation.

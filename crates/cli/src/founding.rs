@@ -44,6 +44,7 @@ pub fn initialize_operator(
         UsageError(format!("{} already exists", config_file.display()))
     );
     let resolved = config.clone().resolve_paths(directory);
+    let directories = Directories::open_locked(&resolved)?;
     let secrets = DiskFileSystem::open_private(&resolved.secrets_directory)?;
     let OperatorContact {
         name,
@@ -59,7 +60,6 @@ pub fn initialize_operator(
         api_url,
     )
     .map_err(|error| UsageError(error.to_string()))?;
-    let directories = Directories::open_locked(&resolved)?;
     vidalia_replica::initialize_log(directories.data.clone(), directories.bulk.clone())?;
     let document = IdentityDocument {
         identity,

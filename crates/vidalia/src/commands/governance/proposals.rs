@@ -273,9 +273,14 @@ async fn submit_operation(
             vec![operation.to_operation()],
         )
         .await?;
-    let acknowledgment = client.submit_request(&request).await?;
-    source.proof_file.write_proof(&request, &acknowledgment)?;
-    Ok(acknowledgment)
+    crate::commands::interruption::run_interruptible_write(
+        &source.proof_file,
+        async |record_request| {
+            record_request(&request);
+            client.submit_request(&request).await
+        },
+    )
+    .await
 }
 
 fn report_proposal(summary: &GovernanceSummary, id: Hash, output: Output) -> CommandResult {
