@@ -7,15 +7,18 @@ its root, and halted with `conflicting_chain` once approved.
 
 **Cause.** A snapshot that precedes the approval needed `f + 1` holders, but `f` was that of the snapshot's own, smaller committee.
 
-**Fix.** The committee counts as at least as large as `peers.identity_files`, also for an agreed offer. Counting all known peers would
-include retired founders, and delay every newcomer of a committee that has shrunk.
+**First fix, undone.** The committee counted as at least as large as `peers.identity_files`. That did not help a newcomer that listed few members,
+or whose approval was itself lost. One that listed nine other newcomers waited about 125 s for the next snapshot. No threshold works: a newcomer
+that reaches only faulty peers cannot tell them from the honest members of a halted registry.
 
-**Cost.** A newcomer that lists many retired operators can wait for the first snapshot after its approval.
+**Fix.** Lost blocks never lead to a current one. Until it has executed a current block, a newcomer reports nothing of its state and remembers no
+committee. If the members contradict that state meanwhile, it discards its data and restarts its process. Marking the heights as diverged
+would leave lost checkpoints, terms and index entries, and a log that is longer than the members' chain.
 
-**Test.** `take_no_unapproved_snapshot_from_a_third_of_the_configured_peers` fails without the fix.
+Only such a newcomer deletes data. One that has followed a current chain may hold the only evidence of a fork, and halts like a member.
 
-**Not fixed.** A newcomer that lists only some members does not know the committee's size.
-`take_no_unapproved_snapshot_of_a_smaller_committee_with_one_configured_peer` is expected to fail.
+**Cost.** `/v1/status` of a newcomer shows height 0 until it has caught up once, and during a halt it describes no committee. Faulty peers can still cost it one download.
 
-**Regression, kept.** A model that attacked this fix listed nine other newcomers beside four members, and waited about 125 s for the next
-snapshot. Identity files do not say who is a member. `take_unapproved_snapshot_although_many_newcomers_are_listed` is expected to fail.
+**Tests.** `discard_lost_snapshot_of_a_smaller_committee` and `discard_snapshot_with_an_approval_that_is_declared_lost` in
+crates/simulator/tests/serving/restarts/lost_snapshots.rs fail without the fix. They declare a real loss, and replace three tests of the threshold, which
+only made the honest peers unreachable. `take_unapproved_snapshot_although_many_newcomers_are_listed` covers the regression.

@@ -13,6 +13,6 @@ newcomer waits at most until the next snapshot. Counting only the members of tha
 
 **Limit.** A newcomer whose approval is itself among the lost blocks, or to which over `f` members and former members
 offer them, can still take such a snapshot, if it reaches no `f + 1` honest members.
-`take_no_snapshot_with_an_approval_that_no_honest_member_confirms` is expected to fail.
+It then [discards it](lost-snapshot-sets-own-holder-threshold.md).
 
 **Test.** `take_no_snapshot_of_one_peer_that_precedes_the_own_approval` in crates/sync/tests/sync/sources.rs fails without the fix.

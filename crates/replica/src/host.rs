@@ -183,8 +183,6 @@ impl Host {
             min_height.max(self.frontend.get_log().get_diverged_end()),
             self.rng.random(),
         ));
-        let configured = (self.peers.configured.iter()).filter(|peer| peer.id != self.local.id);
-        client.set_configured_peer_count(configured.count());
         if let Some(governance) = self.frontend.get_governance() {
             client.set_committee(governance.get_committee(), governance.get_group_key());
         }

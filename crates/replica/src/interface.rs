@@ -123,6 +123,10 @@ pub enum FatalError {
     Ledger(#[from] LedgerError),
     #[error(transparent)]
     Ceremony(#[from] CeremonyError),
+    #[error(
+        "the state of this newcomer is not of the members' chain; the next start discards it and fetches another"
+    )]
+    StateDiscarded,
 }
 
 /// An operator as its driver sees it.

@@ -11,6 +11,7 @@
 )]
 
 mod admission;
+mod discarded_data;
 mod executor;
 mod finished_handover;
 mod frontend;

@@ -16,6 +16,7 @@ use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 use crate::{
     Action, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage, Input, Message,
     PeerDirectory, Restriction, Status,
+    discarded_data::{mark_data_discarded, remove_discarded_data},
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
@@ -347,7 +348,7 @@ impl Replica {
         };
         status.set_serving_state(host.frontend.get_serving_state(now));
         if let State::Running(running) = &self.state {
-            running.fill_status(now, &mut status);
+            running.fill_status(host, now, &mut status);
         }
         host.frontend.publish_status(status);
     }
@@ -376,6 +377,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         secrets.clone(),
         entropy.split_source(),
     )?;
+    remove_discarded_data(&data, &bulk, committee_file.get_content().is_some())?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
     if let Some(store) = &settings.archive {
@@ -489,6 +491,11 @@ impl Core for Replica {
         }
         let now = self.clock.get_origin().correct_reading(reading);
         self.deadline_ms = now.monotonic_ms + POLL_INTERVAL_MS;
+        if matches!(&self.state, State::Running(running) if running.should_discard_data(&self.host))
+        {
+            mark_data_discarded(&*self.host.context.data, &self.host.log.safety)?;
+            return Err(FatalError::StateDiscarded);
+        }
         self.try_start_rebuild(now);
         if let Some(client) = &mut self.host.sync_client {
             let actions = client.poll_actions(now);

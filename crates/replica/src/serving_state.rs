@@ -92,7 +92,7 @@ pub enum Restriction {
     #[error("the operator is not a member of the current committee")]
     NotMember,
     #[error(
-        "the operator was removed and holds blocks after the last switch, which a restart document may have declared lost; ask a member"
+        "the operator is no member and follows no current chain, so a restart document may have declared its blocks lost; ask a member"
     )]
     BlocksUnconfirmed,
     #[error(

@@ -21,7 +21,7 @@ use vidalia_ledger::{
 };
 use vidalia_storage::StagedTerms;
 use vidalia_types::{
-    BlsPublicKey, Committee, Height, Now, OperatorId, OperatorIdentity, Queue, decode,
+    BlsPublicKey, Committee, Exclusions, Height, Now, OperatorId, OperatorIdentity, Queue, decode,
 };
 
 use crate::{
@@ -88,6 +88,7 @@ pub struct SyncClient {
     step: Step,
     /// The governance chunks of the latest manifest; `None` until one has arrived.
     governance_chunks: BTreeMap<ChunkId, Option<Vec<u8>>>,
+    exclusions: Exclusions,
     terms: Option<TermsTransfer>,
     start_ms: u64,
     last_event_ms: u64,
@@ -131,6 +132,7 @@ impl SyncClient {
             chunk_deniers: None,
             step: Step::Selection,
             governance_chunks: BTreeMap::new(),
+            exclusions: Exclusions::default(),
             terms: None,
             start_ms: now.monotonic_ms,
             last_event_ms: now.monotonic_ms,
@@ -145,10 +147,9 @@ impl SyncClient {
         client
     }
 
-    /// Assumes a committee of at least `peer_count` members for a snapshot that precedes the approval
-    /// of this operator, because the committee may have grown since that snapshot.
-    pub fn set_configured_peer_count(&mut self, peer_count: usize) {
-        self.offers.configured_peer_count = peer_count;
+    /// Returns the exclusions in the state of the latest target.
+    pub fn get_exclusions(&self) -> &Exclusions {
+        &self.exclusions
     }
 
     /// Lets the client run beside a ledger. Call it before the first poll.
@@ -396,6 +397,7 @@ impl SyncClient {
         if let Some(chunks) = chunks.collect::<Option<Vec<_>>>() {
             let governance = decode_governance(&self.context.genesis, &chunks)?;
             self.set_committee(governance.get_committee(), governance.get_group_key());
+            self.exclusions.clone_from(governance.get_exclusions());
             self.connect_peers(governance.get_peers());
             (self.is_agreement_suspect, self.has_new_peers) = (false, false);
             // Only faulty peers accept a newcomer before its approval, and a restart may have

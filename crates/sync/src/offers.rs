@@ -87,8 +87,6 @@ pub(crate) struct OfferTable {
     score: PeerScore,
     /// The roots of the authentic offers whose state precedes the approval of this operator.
     unapproved_roots: BTreeSet<vidalia_types::StateRoot>,
-    /// The number of other operators in `peers.identity_files`.
-    pub(crate) configured_peer_count: usize,
 }
 
 impl OfferTable {
@@ -112,7 +110,6 @@ impl OfferTable {
             peers: BTreeMap::new(),
             score: PeerScore::default(),
             unapproved_roots: BTreeSet::new(),
-            configured_peer_count: 0,
         }
     }
 
@@ -180,7 +177,7 @@ impl OfferTable {
 
     /// Returns whether `offer` has one of `unapproved_roots`, and all its holders may be faulty.
     fn may_be_lost(&self, offer: &Offer) -> bool {
-        let member_count = self.configured_peer_count.max(self.committee.members.len());
+        let member_count = self.committee.members.len();
         (self.unapproved_roots).contains(&offer.summary.compute_root())
             && self.iterate_holders(offer).count() <= get_fault_limit(member_count)
     }

@@ -103,7 +103,9 @@ impl Running {
             let message = Message::CatchUp(catch_up::Message::Request(request));
             host.send_message(Recipient::Operator(peer), message);
         }
-        if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch) {
+        if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch)
+            && self.may_store_committee(host, now)
+        {
             host.store_committee(now, governance, epoch);
         }
     }

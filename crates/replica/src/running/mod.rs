@@ -18,6 +18,7 @@ mod signed_chain_state;
 mod signing;
 mod snapshots;
 mod task_state;
+mod unconfirmed_state;
 mod versions;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -478,9 +479,9 @@ impl Running {
             .for_each(|previous| previous.transfer_requests(consensus));
     }
 
-    pub fn fill_status(&self, now: Now, status: &mut Status) {
+    pub fn fill_status(&self, host: &Host, now: Now, status: &mut Status) {
         if self.rebuild.is_none() {
-            if !self.has_unconfirmed_blocks(status.operator) {
+            if !self.has_unconfirmed_blocks(host) {
                 (status.height, status.state_root) =
                     (self.summary.height, Some(self.summary.compute_root()));
             }

@@ -1,7 +1,7 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
 use vidalia_consensus::Body;
-use vidalia_types::{Block, Committee, Height, Now, OperatorId, RestartId, Round};
+use vidalia_types::{Block, Committee, Height, Now, RestartId, Round};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
@@ -50,10 +50,11 @@ impl Running {
                 || (self.find_ready_successor()).is_some_and(|ready| lacks_quorum(&ready.into())))
     }
 
-    /// Returns whether `operator` has left with a state that a restart can declare lost. It follows
-    /// no more blocks, so it would not notice. No loss reaches back beyond a switch.
-    pub(super) fn has_unconfirmed_blocks(&self, operator: OperatorId) -> bool {
-        self.executed_round != Round::default() && self.governance.is_retired(operator)
+    /// Returns whether the state may be one that a restart has declared lost. An operator that has
+    /// left follows no more blocks, so it would not notice. No loss reaches back beyond a switch.
+    pub(super) fn has_unconfirmed_blocks(&self, host: &Host) -> bool {
+        (self.executed_round != Round::default() && self.governance.is_retired(host.local.id))
+            || self.is_unconfirmed_newcomer(host)
     }
 
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty

@@ -61,6 +61,7 @@ impl Running {
         }
         // It then serves what it would without the start, under `Restriction::NoRecentBlock`.
         let has_started_in_halt = !self.recovery.has_caught_up
+            && !self.is_unconfirmed_newcomer(host)
             && (self.recovery.level_since_ms)
                 .is_some_and(|since_ms| now.monotonic_ms >= since_ms + HALT_DETECTION_MS);
         let committee = self.governance.get_committee();
@@ -79,7 +80,7 @@ impl Running {
             (Restriction::HandoverPending, self.is_handover_pending(host)),
             (Restriction::HistoryHandoverPending, self.is_history_handover_pending(host)),
             (Restriction::NotMember, !is_member),
-            (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host.local.id)),
+            (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host)),
             (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),

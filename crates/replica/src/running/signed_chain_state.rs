@@ -184,6 +184,17 @@ impl RestartClaims {
         })
     }
 
+    /// Returns the peers whose last committed block is below `height`, but after consensus epoch `id`.
+    pub fn iterate_restarted_peers(
+        &self,
+        id: RestartId,
+        height: Height,
+    ) -> impl Iterator<Item = OperatorId> {
+        self.iterate_peers(move |claim| {
+            claim.committed_id > id && (Height(1)..height).contains(&claim.committed_height)
+        })
+    }
+
     /// Returns the peers whose last committed block is in consensus epoch `id`, from `min_height` on.
     pub fn iterate_followers(
         &self,

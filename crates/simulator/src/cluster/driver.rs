@@ -113,7 +113,14 @@ impl Cluster<'_> {
         index: usize,
         error: &FatalError,
     ) -> Result<(), Violation> {
-        let machine = &self.machines[index];
+        let machine = &mut self.machines[index];
+        // The node starts itself again. No operator that the checker trusts may need that.
+        if matches!(error, FatalError::StateDiscarded)
+            && self.checker.untrusted.contains(&machine.operator)
+        {
+            machine.process = None;
+            return self.try_start_process(index);
+        }
         if let Some(PowerLossTrigger::AfterWrites(_)) = machine.trigger {
             return self.fire_trigger(index);
         }

@@ -156,7 +156,7 @@ impl<'a> Cluster<'a> {
         &mut self.machines[usize::from(operator.0)].disks
     }
 
-    /// Returns the settings for the next start. The scenario decides about pruning and limits.
+    /// Returns the settings for the next start. The scenario decides about the limits.
     pub fn get_settings(&mut self, operator: OperatorId) -> &mut Settings {
         &mut self.machines[usize::from(operator.0)].settings
     }

@@ -6,6 +6,7 @@ mod copied_secrets;
 mod corrupt_files;
 mod incomplete_copies;
 mod loss_restarts;
+mod lost_snapshots;
 mod superseded_restarts;
 mod time_reset_restarts;
 

@@ -1,0 +1,142 @@
+//! Newcomers to which a faulty member gives a snapshot that a restart has declared lost.
+
+use vidalia_replica::Capability;
+
+use super::*;
+
+/// Starts `holder`, which has the lost blocks, and `newcomer`, which only `holder` accepts.
+fn install_lost_snapshot(
+    cluster: &mut Cluster,
+    holder: OperatorId,
+    newcomer: OperatorId,
+) -> Result<(), Violation> {
+    cluster.mark_byzantine(holder);
+    // The checker reads its state without regard to its restrictions.
+    cluster.mark_byzantine(newcomer);
+    cluster.set_filter(move |envelope| {
+        let operators = [envelope.from, envelope.to];
+        match operators.contains(&holder) != operators.contains(&newcomer) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        }
+    });
+    cluster.get_settings(newcomer).pinned_group_key = cluster
+        .get_governance(OperatorId(0))
+        .unwrap()
+        .get_group_key();
+    start_operators(cluster, &[holder, newcomer].into())?;
+    cluster.run_until(10_000, |cluster| cluster.get_governance(newcomer).is_some())?;
+    assert!(
+        cluster
+            .get_governance(newcomer)
+            .unwrap()
+            .get_exclusions()
+            .0
+            .is_empty()
+    );
+    for _ in 0..100 {
+        let status = cluster.get_frontend(newcomer).unwrap().get_status();
+        assert_eq!(status.state_root, None);
+        for capability in [
+            Capability::ReadState,
+            Capability::ReadGovernance,
+            Capability::ReadLatestCheckpoint,
+        ] {
+            assert!(!status.restrictions.has_capability(capability));
+        }
+        cluster.run_for(100)?;
+    }
+    assert!(has_restriction(
+        cluster,
+        newcomer,
+        Restriction::BlocksUnconfirmed
+    ));
+    cluster.stop_operator(holder);
+    Ok(())
+}
+
+/// Replaces `holder` by `newcomer`, which must then sign and have the history of operator 0.
+fn check_replacement(
+    cluster: &mut Cluster,
+    holder: OperatorId,
+    newcomer: OperatorId,
+) -> Result<(), Violation> {
+    cluster.propose_membership(&[newcomer].into(), &[holder].into());
+    cluster.run_until(200_000, |cluster| cluster.has_switched(OperatorId(0)))?;
+    run_until_signing(cluster, &[newcomer].into())?;
+    cluster.run_for(20_000)?;
+    let logs = [newcomer, OperatorId(0)].map(|id| cluster.get_frontend(id).unwrap().get_log());
+    for height in (1..logs[1].get_executed_height().0 - 20).map(Height) {
+        let [actual, expected] = logs
+            .each_ref()
+            .map(|log| log.read_execution(height).unwrap());
+        assert_eq!(actual, expected, "height {height}");
+    }
+    Ok(())
+}
+
+#[test]
+fn discard_snapshot_with_an_approval_that_is_declared_lost() -> Result<(), Violation> {
+    // The newcomer learns of the loss from a halt proof, from blocks, and from the members' heights.
+    for (lost_ms, is_halt_proof_sent) in [(15_000, true), (15_000, false), (400_000, false)] {
+        let scenario = build_idle_scenario(0, 4);
+        let mut cluster = Cluster::open_with(&scenario, |genesis| {
+            genesis.parameters.switch_deadline_ms = 600_000
+        })?;
+        let (restored, holder, newcomer) = (
+            list_operators(0..3),
+            OperatorId(3),
+            cluster.create_newcomer(),
+        );
+        let backups = copy_disks(&mut cluster, &restored);
+        cluster.stop_operator(newcomer);
+        cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+        cluster.run_for(lost_ms)?;
+        cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+        halt_by_restoring(&mut cluster, backups)?;
+        cluster.restart_registry(&restored)?;
+        start_operators(&mut cluster, &restored)?;
+        run_until_signing(&mut cluster, &restored)?;
+        install_lost_snapshot(&mut cluster, holder, newcomer)?;
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Halt(_) if !is_halt_proof_sent => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        check_replacement(&mut cluster, holder, newcomer)?;
+    }
+    Ok(())
+}
+
+/// The lost snapshot has three members, so one holder counts as over a third of them.
+#[test]
+fn discard_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 3);
+    let (mut cluster, founders, holder) = (
+        Cluster::open(&scenario)?,
+        list_operators(0..3),
+        OperatorId(2),
+    );
+    let backups = copy_disks(&mut cluster, &founders);
+    cluster.run_for(15_000)?;
+    stop_operators(&mut cluster, &founders);
+    let lost_disks = cluster.get_disks(holder).copy_files();
+    halt_after_restore(&mut cluster, &founders, backups)?;
+    cluster.restart_registry(&founders)?;
+    start_operators(&mut cluster, &founders)?;
+    let [added, newcomer] = [(); 2].map(|()| cluster.create_newcomer());
+    cluster.propose_membership(&[added].into(), &OperatorSet::new());
+    cluster.run_until(200_000, |cluster| cluster.has_switched(added))?;
+    cluster.stop_operator(holder);
+    *cluster.get_disks(holder) = lost_disks;
+    cluster.get_settings(holder).extra_peers = vec![cluster.load_secrets(newcomer).identity];
+    install_lost_snapshot(&mut cluster, holder, newcomer)?;
+    // Only the exclusions of the next snapshot show the loss.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Halt(_) => Delivery::Drop,
+        Message::CatchUp(vidalia_sync::catch_up::Message::Request(
+            vidalia_sync::catch_up::Request::Blocks { first, .. },
+        )) if first.0 < 400 => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    check_replacement(&mut cluster, holder, newcomer)
+}
