@@ -1,6 +1,6 @@
 # A member claimed to retain history during an outage of its archive
 
-**Finder.** A model that reviewed the [handover](removed-operator-hands-over-history.md), by reading. A test confirmed it.
+**Finder.** A model that reviewed the [handover](removed-operator-hands-over-history.md), by reading. A model that tested the operator's tools then lost history by it on real processes.
 
 **Symptom.** A member whose archive had failed still confirmed a handover, after which the removed holder may delete its data.
 

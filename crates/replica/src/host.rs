@@ -57,6 +57,8 @@ pub(crate) struct Host {
     /// Set during a state sync. A ledger may run beside its last terms, but the operator does not
     /// vote, sign or answer until they are stored.
     pub sync_client: Option<Box<SyncClient>>,
+    /// The start of the first snapshot download since the state was last current.
+    pub first_download_ms: Option<u64>,
 }
 
 impl Host {
@@ -173,6 +175,7 @@ impl Host {
 
     /// Returns a client for a snapshot from `min_height` on, which asks all current peers.
     pub fn create_sync_client(&mut self, now: Now, min_height: Height) -> Box<SyncClient> {
+        self.first_download_ms.get_or_insert(now.monotonic_ms);
         let mut client = Box::new(SyncClient::new(
             now,
             self.context.clone(),

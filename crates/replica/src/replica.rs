@@ -67,6 +67,9 @@ impl Replica {
         host.signed_block_file.sync_block()?;
         let first_start_ms = host.committee_file.select_first_start_ms(now.unix_ms);
         host.signed_block_file.record_first_start(first_start_ms)?;
+        if let Some(store) = &host.settings.archive {
+            (host.frontend.get_log().get_maintenance()).set_archive_store(store.clone());
+        }
         host.update_segment_length();
         host.server.sync.is_pruning = host.settings.should_prune_history;
         // Without the signed block, the operator cannot tell whether its log was rolled back.
@@ -380,9 +383,6 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
     remove_discarded_data(&data, &bulk, committee_file.get_content().is_some())?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
-    if let Some(store) = &settings.archive {
-        log.get_maintenance().set_archive_store(store.clone());
-    }
     let context = LedgerContext {
         genesis: genesis.clone(),
         data,
@@ -412,6 +412,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         actions: Vec::new(),
         peers: PeerDirectory::default(),
         sync_client: None,
+        first_download_ms: None,
         context,
         settings,
         ceremony,

@@ -438,3 +438,29 @@ fn rebuild_after_certified_final_block_without_a_switch() -> Result<(), Violatio
     cluster.start_operator(VICTIM)?;
     cluster.run_until(30_000, |cluster| get_status(cluster, VICTIM).signing)
 }
+
+/// On a slow link, another download would take the bandwidth with which blocks gain on the chain.
+#[test]
+fn catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(3));
+    cluster.stop_operator(operator);
+    cluster.run_for(60_000)?;
+    cluster.start_operator(operator)?;
+    let frontend = cluster.get_frontend(operator).unwrap();
+    let delay_blocks = |envelope: &vidalia_simulator::Envelope| match envelope.message {
+        Message::CatchUp(_) => Delivery::Delay { delay_ms: 300 },
+        _ => Delivery::Deliver,
+    };
+    cluster.set_filter(delay_blocks);
+    cluster.run_until(30_000, |_| frontend.get_status().rebuild_count == 1)?;
+    cluster.set_filter(move |envelope| match envelope.to == operator {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    cluster.run_for(120_000)?;
+    cluster.set_filter(delay_blocks);
+    cluster.run_until(120_000, |_| frontend.get_status().signing)?;
+    assert_eq!(frontend.get_status().rebuild_count, 1);
+    Ok(())
+}

@@ -443,6 +443,37 @@ fn keep_block_signature_whose_holders_are_removed() -> Result<(), Violation> {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "known issue: only committee.public has the former operators")]
+fn accept_removed_operator_after_a_loss_of_the_committee_file() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, member) = (Cluster::open(&scenario).unwrap(), OperatorId(0));
+    let (changed, none) = (
+        OperatorSet::from([cluster.create_newcomer()]),
+        OperatorSet::new(),
+    );
+    for (added, removed) in [(&changed, &none), (&none, &changed)] {
+        cluster.propose_membership(added, removed);
+        cluster
+            .run_until(120_000, |cluster| cluster.has_switched(member))
+            .unwrap();
+        cluster.run_for(30_000).unwrap();
+    }
+    assert!(cluster.list_peers(member).unwrap().is_superset(&changed));
+    cluster.stop_operator(member);
+    cluster
+        .get_disks(member)
+        .secrets
+        .remove_file("committee.public")
+        .unwrap();
+    cluster.start_operator(member).unwrap();
+    cluster.run_for(30_000).unwrap();
+    assert!(
+        cluster.list_peers(member).unwrap().is_superset(&changed),
+        "known issue: only committee.public has the former operators"
+    );
+}
+
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.
 fn check_removal_with_two_gaps(
     filter: impl FnMut(&Envelope) -> Delivery + 'static,

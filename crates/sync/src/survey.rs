@@ -31,7 +31,7 @@ pub struct SnapshotSurvey {
     /// The number of consecutive intervals, up to the previous one, that executed fewer blocks
     /// than a chain commits in that time.
     stalled_count: u64,
-    /// Whether the blocks that a snapshot skips could not be backfilled later.
+    /// Whether the blocks that a snapshot skips could not be backfilled later, or are quicker.
     pub should_keep_all_blocks: bool,
     pub block_holders: BlockHolders,
     last_poll_ms: u64,

@@ -7,7 +7,11 @@ use vidalia_sync::{Action, BlockHolders, Item, Message as SyncMessage, SignedSta
 use vidalia_types::{Height, Now, OperatorId, Recipient};
 
 use super::{Rebuild, Running, completion::RunningCompletion, task_state::Download};
-use crate::{Message, host::Host};
+use crate::{Capability, Message, host::Host};
+
+/// After this time without a current state, only a long stall starts another download. It would take
+/// the bandwidth with which blocks gain on the chain, and be outdated at its arrival.
+const MAX_REPEATED_DOWNLOAD_MS: u64 = 20_000;
 
 impl Running {
     pub(super) fn poll_download(&mut self, host: &mut Host, now: Now) {
@@ -83,7 +87,11 @@ impl Running {
         if host.sync_client.is_some() {
             return;
         }
-        self.survey.should_keep_all_blocks = self.has_promised_history(host);
+        (host.first_download_ms)
+            .take_if(|_| self.serving_state.has_capability(Capability::Maintain));
+        self.survey.should_keep_all_blocks = self.has_promised_history(host)
+            || (host.first_download_ms)
+                .is_some_and(|start_ms| now.monotonic_ms > start_ms + MAX_REPEATED_DOWNLOAD_MS);
         for peer in self.survey.poll_requests(
             now.monotonic_ms,
             self.catch_up.get_claims(),

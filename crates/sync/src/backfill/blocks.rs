@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use vidalia_peers::Verdict;
-use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, StorageResult, ignore_corruption};
 use vidalia_types::{Block, Exclusions, Hash, Height, OperatorId};
 
 use super::{
@@ -21,6 +21,7 @@ use super::{
     source::decode_list,
     state_survey::StateSurvey,
     survey::{Context, Survey},
+    unwritten_records::UnwrittenRecords,
 };
 use crate::{Item, SignedState, action::Event};
 
@@ -108,8 +109,7 @@ pub(crate) struct BlockBackfill {
     /// Whether records of log format 1 may be waiting for their frontiers.
     should_add_frontiers: bool,
     unconfirmed_leaves: UnconfirmedLeaves,
-    /// Accepted records that are not yet written, by descending height.
-    records: Vec<Record>,
+    records: UnwrittenRecords,
 }
 
 impl BlockBackfill {
@@ -133,7 +133,7 @@ impl BlockBackfill {
             expected_blocks: ExpectedBlocks::new(),
             should_add_frontiers: !is_pruning,
             unconfirmed_leaves: UnconfirmedLeaves::default(),
-            records: Vec::new(),
+            records: UnwrittenRecords::default(),
         }
     }
 
@@ -266,18 +266,17 @@ impl BlockBackfill {
         } else if self.records.is_empty() {
             self.select_gap(context);
         } else {
-            let (maintenance, mut records) = (
-                self.log.get_maintenance(),
-                std::mem::take(&mut self.records),
-            );
+            let (log, bulk, signed_state) =
+                (self.log.clone(), self.bulk.clone(), self.signed_state);
+            let records = std::mem::take(&mut self.records);
             self.should_add_frontiers = !self.is_pruning;
-            let (bulk, signed_state) = (self.bulk.clone(), self.signed_state.take());
             self.run_job(context, "write_history", move || {
-                signed_state.map_or(Ok(()), |state| state.write_file(&*bulk))?;
-                records.reverse();
-                maintenance
-                    .add_history(&records)
-                    .map(|()| BlockEvent::Written)
+                Ok(
+                    match records.try_write_segment(&log, &*bulk, signed_state)? {
+                        Ok(()) => BlockEvent::Written,
+                        Err(records) => BlockEvent::WriteDeferred(records),
+                    },
+                )
             });
         }
     }
@@ -445,6 +444,10 @@ impl BlockBackfill {
                 self.signed_state = Some(verified.1);
                 self.start_turn(context, Some(Box::new(verified.0)));
             }
+            BlockEvent::WriteDeferred(records) => {
+                self.records = records;
+                self.step = Step::Paused(context.now_ms + RETRY_INTERVAL_MS);
+            }
             BlockEvent::StateVerified(None) | BlockEvent::Written => {
                 self.step = Step::Paused(context.now_ms)
             }
@@ -609,7 +612,7 @@ impl BlockBackfill {
         {
             self.end_turn(context);
         }
-        self.records.extend(page.records);
+        self.records.add_page(page.records, page.byte_count);
         self.step = Step::Paused(now_ms);
     }
 }

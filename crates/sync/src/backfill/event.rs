@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use vidalia_types::{Checkpoint, Height, OperatorId, Period};
 
-use super::{ancestry::Mismatch, page::Page, selection::Selection};
+use super::{
+    ancestry::Mismatch, page::Page, selection::Selection, unwritten_records::UnwrittenRecords,
+};
 use crate::{Item, SignedState};
 
 pub(crate) enum BackfillEvent {
@@ -28,6 +30,8 @@ pub(crate) enum BlockEvent {
     Verified(OperatorId, Item, Option<Box<Page>>),
     /// The valid page for an item, or else an `ExpectedBlock`, differs from a stored block.
     Mismatch(Mismatch, Option<Item>),
+    /// The disk has too little free space for these records.
+    WriteDeferred(UnwrittenRecords),
     Written,
 }
 

@@ -16,6 +16,7 @@ mod selection;
 mod source;
 mod state_survey;
 mod survey;
+mod unwritten_records;
 
 pub(crate) use ancestry::ExpectedBlock;
 pub(crate) use blocks::BlockBackfill;

@@ -68,3 +68,18 @@ fn list_checkpoints_that_no_peer_has_again_after_a_transient_read_error() {
         assert_eq!(signed.unwrap(), [checkpoint.period]);
     }
 }
+
+#[test]
+fn pause_backfill_while_the_disk_has_no_room_for_it() {
+    let (disk, log) = copy_disk(|height, record| height > 580 || is_checkpoint(record));
+    let (_, mut client) = start_client(&disk, log.clone());
+    let mut network = Network::new(&SOURCE, &[], 0);
+    disk.files
+        .set_capacity(Some(disk.files.get_used_bytes() + 10_000));
+    network.run_for(&mut client, 30_000);
+    assert_eq!(disk.files.get_free_bytes().unwrap(), 10_000);
+    assert!(!client.has_required_history());
+    disk.files.set_capacity(None);
+    network.run_for(&mut client, 30_000);
+    check_history(&log, &SOURCE.log.get_reader(), 1);
+}
