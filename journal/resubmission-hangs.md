@@ -12,3 +12,6 @@
 
 **Test.** `test_look_up_expired_requests_of_page_within_one_timeout` in packages/python/tests/test_outcomes.py,
 and its twin in packages/javascript/test/outcomes.test.ts. Only the latter was run without the fix.
+
+**Open.** A model that tested the fix found that each 400 requests still take their own timeout. No fix was built: one deadline for all would
+leave a long list unknown although the operators answer. `test_look_up_expired_requests_of_all_pages_within_one_timeout` is expected to fail.

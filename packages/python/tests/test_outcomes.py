@@ -208,3 +208,18 @@ def test_refuse_committee_proof_with_changed_hex_string() -> None:
         changed = text[:index] + ("1" if text[index] == "0" else "0") + text[index + 1 :]
         with pytest.raises(VerifyError):
             verify_committee_proof(verifier, json.loads(changed))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_look_up_expired_requests_of_all_pages_within_one_timeout(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("vidalia.client.MAX_PAGE_REQUESTS", 1)
+    requests = [SignedRequest(bytes([byte]) * 32, bytes([byte])) for byte in range(5)]
+    refusal = '{"status":"refused","error":{"code":"invalid_expiry","message":""}}'
+    routes: Routes = {f"/v1/requests/{request.id.hex()}/history": [None] for request in requests}
+    routes["/v1/requests/batch"] = [(200, ",".join([refusal] * 5))]
+    client, started_at = create_client(routes, timeout_s=5), time.monotonic()
+    assert all(isinstance(item, UnknownOutcomeError) for item in client.submit_requests(requests))
+    if time.monotonic() - started_at > 9:
+        pytest.fail("known issue: each page of lookups takes its own timeout")

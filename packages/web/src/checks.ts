@@ -8,6 +8,7 @@ import {
   MAX_LARGE_DOCUMENT_BYTES,
   type ReceiptProof,
   VerifyError,
+  formatJson,
   listHoldings,
   parseJson,
 } from "vidalia-client";
@@ -66,10 +67,10 @@ function listEntries(outline: Outline): (Outline | null)[] {
 
 /** Returns the proof of `requestId` in a list, or else a proof for the verifier to judge. */
 function selectRequestText({ text, outline }: ProofFile, requestId: string): string {
-  parseJson(text, MAX_LARGE_DOCUMENT_BYTES); // `outline` has lost any repeated field.
-  const entries = listEntries(outline);
+  // `outline` has lost any repeated field, and has rounded large integers.
+  const entries = listEntries(parseJson(text, MAX_LARGE_DOCUMENT_BYTES) as Outline);
   const match = entries.find((entry) => entry?.request?.result?.request_id === requestId);
-  return Array.isArray(outline) ? JSON.stringify(match ?? entries[0]) : text;
+  return Array.isArray(outline) ? formatJson(match ?? entries[0]) : text;
 }
 
 function findUnsupportedKind(outline: Outline): string | undefined {

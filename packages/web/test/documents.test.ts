@@ -144,3 +144,12 @@ test("refuse a repeated field in a list of request proofs", async (context) => {
     "invalid",
   );
 });
+
+test("round no integer in a list of request proofs", async (context) => {
+  const { page } = await openPage(context);
+  const { text, request_id = "" } = getDocument("acknowledged_request");
+  const fields = { subject: "request", request: request_id };
+  // Rounding would exceed 64 bits, which has another verdict than an altered request.
+  const altered = text.replace(/"expires_at_ms":\d+/, `"expires_at_ms":${2n ** 64n - 1n}`);
+  assert.match((await verifyFile(page, `[${altered}]`, fields)).verdict ?? "", /another request/);
+});
