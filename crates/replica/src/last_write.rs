@@ -1,14 +1,17 @@
 //! A second record of the last signed block, which shows that `signed-block.public` was overwritten
 //! in place with an earlier one. The file times of such a restore equal those of a write.
 //!
-//! The record is written after that block is durable and is not synced, so it can only be missing or
-//! behind. It names the creation time of its own file, which shows that it was overwritten too.
+//! The record is written after that block is durable, so it can only be missing or behind. It names the
+//! creation time of its own file, which shows that it was overwritten too. It is synced only for a write
+//! that the block's period does not explain.
 
 use vidalia_storage::{
-    FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum, ignore_corruption,
-    strip_checksum,
+    File, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum, ignore_corruption,
+    replace_file, strip_checksum,
 };
-use vidalia_types::{Epoch, Height, RegistryId, decode, encode};
+use vidalia_types::{Epoch, Height, Period, RegistryId, decode, encode};
+
+use crate::secrets_origin::is_late_write;
 
 pub(crate) const FILE_NAME: &str = "last-write.public";
 const FORMAT: FileFormat = FileFormat {
@@ -19,26 +22,48 @@ const FORMAT: FileFormat = FileFormat {
 /// The epoch, restart number and height of a block. Each write of the signed block raises it.
 pub(crate) type Position = (Epoch, u16, Height);
 
-/// Sets the modification time and keeps the record. That time explains an interrupted write of a block.
-pub(crate) fn record_write_start(directory: &dyn FileSystem) -> StorageResult<()> {
-    let file = match directory.open_writable_file(FILE_NAME)? {
-        Some(file) => file,
-        None => directory.create_file(FILE_NAME)?,
-    };
-    file.write_at(0, &FORMAT.magic)
-}
-
-/// Records the durable `block` in a new file.
-pub(crate) fn record_write(
-    directory: &dyn FileSystem,
-    registry_id: RegistryId,
-    block: Position,
-) -> StorageResult<()> {
-    let file = directory.create_file(FILE_NAME)?;
+fn write_record(file: &dyn File, registry_id: RegistryId, block: Position) -> StorageResult<()> {
     let content = (registry_id, block, file.get_times()?.created_ns);
     let mut bytes = [FORMAT.encode_header(), encode(&content)].concat();
     append_checksum(&mut bytes, HEADER_BYTES);
     file.write_at(0, &bytes)
+}
+
+/// Sets the modification time of an intact record. That time explains an interrupted write of a block
+/// of `period`.
+pub(crate) fn record_write_start(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    period: Period,
+) -> StorageResult<()> {
+    let is_intact = matches!(read_record(directory, registry_id), Ok(Some(_)));
+    let file = match directory.open_writable_file(FILE_NAME)? {
+        Some(file) if is_intact => file.write_at(0, &FORMAT.magic).map(|()| file)?,
+        _ => {
+            let file = directory.create_file(FILE_NAME)?;
+            write_record(&*file, registry_id, Position::default()).map(|()| file)?
+        }
+    };
+    if is_late_write(file.get_times()?, period) {
+        file.sync()?;
+        directory.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Records the durable `block` in a new file. With `should_sync`, no power loss leaves that file empty,
+/// unless the volume has no space for a second one.
+pub(crate) fn record_write(
+    directory: &dyn FileSystem,
+    registry_id: RegistryId,
+    block: Position,
+    should_sync: bool,
+) -> StorageResult<()> {
+    let write_content = |file: &dyn File| write_record(file, registry_id, block);
+    if should_sync && replace_file(directory, FILE_NAME, write_content).is_ok() {
+        return Ok(());
+    }
+    write_content(&*directory.create_file(FILE_NAME)?)
 }
 
 /// Returns whether an intact record is of a later block than `block`, or is from another file.
@@ -80,7 +105,7 @@ mod tests {
         let (directory, registry_id) = (MemoryFileSystem::new(), RegistryId([7; 32]));
         let build_block = |height| (Epoch(2), 0, Height(height));
         let check_height = |height| detect_rollback(&directory, registry_id, build_block(height));
-        record_write(&directory, registry_id, build_block(5))?;
+        record_write(&directory, registry_id, build_block(5), false)?;
         let file = (directory.open_writable_file(FILE_NAME)?).expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
         assert!(check_height(4)? && !check_height(5)? && !check_height(6)?);

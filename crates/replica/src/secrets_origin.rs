@@ -49,6 +49,14 @@ fn is_late_change(changed_ns: u128, write_ns: u128) -> bool {
     changed_ns.saturating_sub(write_ns) > u128::from(MAX_CHECKPOINT_LAG_MS) * NANOSECONDS_PER_MS
 }
 
+/// Returns whether a block of `period` does not explain the last change of the file with `times`.
+pub(crate) fn is_late_write(times: FileTimes, period: Period) -> bool {
+    is_late_change(
+        times.changed_ns,
+        u128::from(period.get_end_ms()) * NANOSECONDS_PER_MS,
+    )
+}
+
 impl Origin {
     /// Reads the times in `directory`, whose file `guard_name` has a block of `period`.
     pub fn observe_files(
@@ -99,10 +107,15 @@ impl Origin {
     }
 
     /// Returns whether another program than a node can have written or removed the guard file.
-    /// `is_block_recorded` tells whether `last-write.public` names the signed block.
-    pub fn is_copied(&self, is_block_recorded: bool) -> bool {
+    /// `is_block_recorded` tells whether `last-write.public` names the signed block. It is `None`
+    /// without an intact record, and a restore may then have set the times of that file.
+    pub fn is_copied(&self, is_block_recorded: Option<bool>) -> bool {
+        let recorded_ns =
+            (is_block_recorded.and(self.last_write)).map_or(0, |times| times.modified_ns);
         let has_invalid_record = self.record_file.is_some() && self.record.is_none();
-        has_invalid_record || self.contradicts_record(is_block_recorded) || self.has_late_change()
+        has_invalid_record
+            || self.contradicts_record(is_block_recorded == Some(true))
+            || self.has_late_change(recorded_ns)
     }
 
     /// A record without a guard file describes no other file: there was no block to restore.
@@ -120,8 +133,8 @@ impl Origin {
             || !is_explained(self.get_identity_changed_ns(), record.identity_changed_ns)
     }
 
-    fn has_late_change(&self) -> bool {
-        let recorded_ns = self.last_write.map_or(0, |times| times.modified_ns);
+    /// Returns whether neither the signed block's period nor a write at `recorded_ns` explains a change.
+    pub fn has_late_change(&self, recorded_ns: u128) -> bool {
         self.guard.is_some_and(|guard| {
             let changed_ns = (guard.changed_ns).max(self.get_identity_changed_ns().unwrap_or(0));
             is_late_change(changed_ns, recorded_ns.max(self.period_end_ns))
@@ -187,10 +200,10 @@ mod tests {
         let file = directory.open_file(FILE_NAME)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
         assert_eq!(observe_files()?.get_first_start_ms(), Some(5));
-        assert!(!observe_files()?.is_copied(false));
-        assert!(directory.flip_bit(FILE_NAME, 200) && observe_files()?.is_copied(false));
+        assert!(!observe_files()?.is_copied(None));
+        assert!(directory.flip_bit(FILE_NAME, 200) && observe_files()?.is_copied(None));
         directory.create_file(FILE_NAME)?;
-        assert!(observe_files()?.is_copied(false), "the file is empty");
+        assert!(observe_files()?.is_copied(None), "the file is empty");
         Ok(())
     }
 }

@@ -132,8 +132,14 @@ fn record_origin(
     registry_id: RegistryId,
     block: SignedBlock,
 ) -> StorageResult<()> {
-    let result = observe_origin(directory, block)?.store_file(directory, 0);
-    result.and(record_write(directory, registry_id, block.get_position()))
+    let origin = observe_origin(directory, block)?;
+    let (result, should_sync) = (origin.store_file(directory, 0), origin.has_late_change(0));
+    result.and(record_write(
+        directory,
+        registry_id,
+        block.get_position(),
+        should_sync,
+    ))
 }
 
 impl SignedBlockFile {
@@ -157,7 +163,7 @@ impl SignedBlockFile {
             !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
         let origin = observe_origin(&*directory, block)?;
         let is_block_recorded = read_record(&*directory, registry_id)?
-            .is_some_and(|(position, _)| position == block.get_position());
+            .map(|(position, _)| position == block.get_position());
         Ok(Self {
             is_copied: origin.is_copied(is_block_recorded) || is_rolled_back,
             first_start_ms: origin.get_first_start_ms().unwrap_or(0),
@@ -263,7 +269,7 @@ impl SignedBlockFile {
             (SLOT_OFFSETS.into_iter()).try_for_each(|offset| file.write_at(offset, &bytes))?;
             // The record explains the time of the rename, which no slow sync may delay.
             file.sync()?;
-            record_write_start(&*self.directory)
+            record_write_start(&*self.directory, self.registry_id, block.period)
         })?;
         match should_remain_copy {
             true => Ok(()),
@@ -294,7 +300,7 @@ impl SignedBlockFile {
             }
             let result = match is_copied {
                 true => Ok(()),
-                false => record_write_start(&*directory),
+                false => record_write_start(&*directory, registry_id, block.period),
             };
             write_slot(&*directory, offset, &bytes, should_replace)?;
             let origin_result = record_origin(&*directory, registry_id, block);
@@ -483,7 +489,7 @@ mod tests {
         }
         assert!(open_guard(&Arc::new(DiskFileSystem::open(roots[1].path())?))?.is_copied());
         // A kill between the first write and its record leaves no copy.
-        record_write_start(&*directory)?;
+        record_write_start(&*directory, RegistryId::default(), Period(0))?;
         write_slot(
             &*directory,
             0,

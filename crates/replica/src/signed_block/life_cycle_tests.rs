@@ -284,12 +284,7 @@ fn keep_verdict_after_a_kill_or_power_loss_between_any_two_writes() {
             let expected = &expected[..1 + usize::from(may_change)];
             let context = (events, write_count);
             assert!(expected.contains(&operator.detect_copy()), "{context:?}");
-            // A power loss discards the content of the file that is not synced.
-            if let Some(inode) =
-                (operator.directory.lock_volume()).find_inode(last_write::FILE_NAME)
-            {
-                inode.bytes.clear();
-            }
+            (operator.directory.lock_volume()).discard_unsynced_bytes(last_write::FILE_NAME);
             assert!(expected.contains(&operator.detect_copy()), "{context:?}");
             if result.is_ok() && has_unused_writes {
                 break;
@@ -300,6 +295,24 @@ fn keep_verdict_after_a_kill_or_power_loss_between_any_two_writes() {
 
 #[test]
 fn detect_each_restore_that_changes_the_guard_file() {
+    check_restores(|_| ());
+}
+
+#[test]
+fn detect_each_restore_of_a_backup_with_an_empty_last_write() {
+    check_restores(|backup| {
+        if let Some(inode) = backup.get_mut(last_write::FILE_NAME) {
+            inode.bytes.clear();
+        }
+    });
+}
+
+#[test]
+fn detect_each_restore_of_a_backup_without_a_last_write() {
+    check_restores(|backup| drop(backup.remove(last_write::FILE_NAME)));
+}
+
+fn check_restores(edit_backup: fn(&mut Backup)) {
     visit_sequences(|events, stages| {
         let (operator, backup_stages) = stages.split_last().unwrap();
         let present = operator.copy_files();
@@ -308,7 +321,8 @@ fn detect_each_restore_that_changes_the_guard_file() {
             matches!(event, CurrentRelease(_) | AcceptSecrets) && stage.switch_ms.is_some()
         });
         for (backup_index, stage) in backup_stages.iter().enumerate() {
-            let backup = stage.copy_files();
+            let mut backup = stage.copy_files();
+            edit_backup(&mut backup);
             for method in iterate_restore_methods() {
                 let restored = operator.restore_backup(&backup, method);
                 let files = restored.copy_files();

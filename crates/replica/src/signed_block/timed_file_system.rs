@@ -20,6 +20,8 @@ pub struct Volume {
     pub remaining_writes: Option<usize>,
     names: BTreeMap<String, usize>,
     inodes: Vec<Inode>,
+    /// The content of each inode at its last sync.
+    synced_bytes: BTreeMap<usize, Vec<u8>>,
 }
 
 impl Volume {
@@ -29,6 +31,13 @@ impl Volume {
 
     pub fn find_inode(&mut self, name: &str) -> Option<&mut Inode> {
         Some(&mut self.inodes[*self.names.get(name)?])
+    }
+
+    /// Discards what was written to the file `name` after its last sync, and keeps its times.
+    pub fn discard_unsynced_bytes(&mut self, name: &str) {
+        if let Some(index) = self.names.get(name) {
+            self.inodes[*index].bytes = self.synced_bytes.get(index).cloned().unwrap_or_default();
+        }
     }
 
     pub fn copy_files(&self) -> BTreeMap<String, Inode> {
@@ -106,6 +115,9 @@ impl File for TimedFile {
     }
 
     fn sync(&self) -> StorageResult<()> {
+        let mut volume = self.directory.lock_volume();
+        let bytes = volume.inodes[self.index].bytes.clone();
+        volume.synced_bytes.insert(self.index, bytes);
         Ok(())
     }
 
