@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
@@ -94,8 +94,7 @@ struct Published {
 pub struct Frontend {
     published: Arc<RwLock<Published>>,
     has_corruption: Arc<AtomicBool>,
-    /// Holds a `ClockOrigin`.
-    clock_origin: Arc<AtomicU64>,
+    clock_origin: Arc<RwLock<ClockOrigin>>,
     pub(crate) admission: Arc<Admission>,
     log: LogReader,
 }
@@ -243,11 +242,11 @@ impl Frontend {
 
     /// Returns the driver's `reading` with the protocol time, which the other methods expect.
     pub fn correct_clock_reading(&self, reading: Now) -> Now {
-        ClockOrigin(self.clock_origin.load(Relaxed)).correct_reading(reading)
+        self.clock_origin.read().correct_reading(reading)
     }
 
     pub(crate) fn publish_clock_origin(&self, origin: ClockOrigin) {
-        self.clock_origin.store(origin.0, Relaxed);
+        *self.clock_origin.write() = origin;
     }
 
     /// Returns what the operator may do at `now`.

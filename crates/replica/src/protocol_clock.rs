@@ -39,22 +39,31 @@ pub enum TimeMessage {
     },
 }
 
-/// The Unix time at which the monotonic clock was 0, by the adopted wall clock.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ClockOrigin(pub u64);
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ClockOrigin {
+    /// The Unix time at which the monotonic clock was 0.
+    unix_ms: u64,
+    /// The largest difference at which the wall clock is still the protocol time.
+    tolerance_ms: u64,
+}
 
 impl ClockOrigin {
     fn from_reading(reading: Now) -> Self {
-        Self(reading.unix_ms.wrapping_sub(reading.monotonic_ms))
+        Self {
+            unix_ms: reading.unix_ms.wrapping_sub(reading.monotonic_ms),
+            tolerance_ms: MAX_STEP_MS,
+        }
     }
 
     /// Returns the lead of the wall clock of `reading` over this origin's.
     fn get_lead_ms(self, reading: Now) -> i64 {
-        Self::from_reading(reading).0.wrapping_sub(self.0) as i64
+        Self::from_reading(reading)
+            .unix_ms
+            .wrapping_sub(self.unix_ms) as i64
     }
 
     fn find_step_ms(self, reading: Now) -> Option<i64> {
-        Some(self.get_lead_ms(reading)).filter(|lead_ms| lead_ms.unsigned_abs() > MAX_STEP_MS)
+        Some(self.get_lead_ms(reading)).filter(|lead_ms| lead_ms.unsigned_abs() > self.tolerance_ms)
     }
 
     /// Returns `reading` with the protocol time in place of the wall clock.
@@ -182,6 +191,8 @@ impl ProtocolClock {
             && has_honest_match(reported, MAX_DISAGREEMENT_MS)
         {
             (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reported), true);
+            // The wall clock has not matched, although its lead may be below `MAX_STEP_MS`.
+            self.origin.tolerance_ms = MAX_MISMATCH_MS;
         }
         None
     }

@@ -208,6 +208,23 @@ fn confirm_no_wrong_clock_by_old_blocks_during_catch_up() -> Result<(), Violatio
 }
 
 #[test]
+fn correct_time_after_a_start_with_a_lead_below_the_step_limit() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(1));
+    cluster.run_for(2_000)?;
+    cluster.set_clock_error(operator, 1_500);
+    cluster.restart_with_clock_error(operator)?;
+    cluster.run_for(4_000)?;
+    let step_ms = get_clock_step(&cluster, operator);
+    assert!(matches!(step_ms, Some(1_300..=1_700)), "{step_ms:?}");
+    check_true_time(&mut cluster)?;
+    cluster.set_clock_error(operator, 0);
+    check_true_time(&mut cluster)?;
+    assert_eq!(get_clock_step(&cluster, operator), None);
+    Ok(())
+}
+
+#[test]
 fn sign_true_periods_after_each_operator_restarts_with_a_future_clock() -> Result<(), Violation> {
     for reported_error_ms in [0, DAY_MS, DAY_MS / 2, -DAY_MS] {
         let scenario = Scenario::new(0, Setup::new(4));
