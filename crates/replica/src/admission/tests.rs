@@ -262,6 +262,25 @@ fn refuse_whole_call_that_does_not_fit_behind_a_backlog() {
     assert_eq!(counts, [0, 100]);
 }
 
+#[test]
+fn refuse_light_signer_only_in_the_call_of_a_heavy_one_behind_over_half_a_backlog() {
+    let (heavy, light) = (build_request(0), build_request(1));
+    let admission = create_admission(2 * LANE_CAPACITY);
+    assert!(count_admitted(&admission, 0, &heavy, 2 * LANE_CAPACITY) > LANE_CAPACITY);
+    let admit_call = |requests: &[&[u8]]| {
+        let (results, _) = admission.admit_requests(Now::default(), requests, &TestState(|| ()));
+        results
+    };
+    set_lane_capacity(&admission, LANE_CAPACITY / 2);
+    assert!(matches!(admit_call(&[&heavy, &light])[..], [Ok(_), Ok(_)]));
+    set_lane_capacity(&admission, LANE_CAPACITY / 5);
+    assert!(matches!(
+        admit_call(&[&heavy, &light])[..],
+        [Err(Refusal::SignerRate), Err(Refusal::Overloaded)]
+    ));
+    assert!(matches!(admit_call(&[&light])[..], [Ok(_)]));
+}
+
 /// Returns the bytes that `account_count` accounts commit through another lane in an hour, if they
 /// send 14 MB a second and stop while this operator refuses them.
 fn flood_for_an_hour(admission: &Arc<Admission>, account_count: u32) -> u64 {
