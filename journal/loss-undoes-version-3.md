@@ -14,7 +14,12 @@ shares would leave a sharing of the group key with removed operators. The rule o
 
 **Test.** `keep_members_if_a_loss_undoes_version_3_and_a_removal`. `switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3` is the control. Neither has a faulty leader.
 
-**Not run.** A recipient that has committed the restart block, but has not yet executed the start of the ceremony, still reports its height. That needs both
-within 128 blocks.
+**Model check.** `crates/consensus/tests/model/deferral.rs` restates the rule, with a Byzantine leader, a Byzantine recipient, two restarts and reordered reports.
+No switch follows the erasure of over a third of the shares. It refutes four weaker rules, among them [the first version of this one](report-precedes-execution.md).
+It assumes that an operator which has committed a restart block never executes a block that the restart abandons.
+
+**Not fixed.** A Byzantine recipient can complete the quorum of reports, so a committee can take over in which up to a third have erased their shares.
+It then needs the Byzantine shares. Only the reports of all recipients exclude that, and one absent recipient would then block every resharing under version 2.
+`check_that_honest_recipients_hold_a_quorum_of_shares_after_a_restart` is expected to fail.
 
 **Cost.** Nobody fetches blocks from such a recipient until the switch or its cancellation.

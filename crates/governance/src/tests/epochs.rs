@@ -312,18 +312,46 @@ fn check_interruptions(version: ProtocolVersion, unready_id: u16) {
     assert_switch_deadline(&mut chain, deadline_ms);
 }
 
+/// Returns a chain in which a lost share has waited 10 minutes behind an absent newcomer.
+fn request_reshare_behind_absent_newcomer(version: ProtocolVersion) -> TestChain {
+    let mut chain = create_versioned_chain(4, version);
+    chain.governance.rules.parameters.switch_deadline_ms = 3_600_000;
+    chain.approve_change(build_replacement(&[4], &[])).unwrap();
+    chain.advance_block(1_000);
+    run_ceremony_without(&mut chain, &[4]);
+    request_reshare(&mut chain, 1).unwrap();
+    finish_block_after(&mut chain, 540_000);
+    assert_eq!(get_attempt(&chain), Some(0));
+    finish_block_after(&mut chain, 60_000);
+    chain
+}
+
 #[test]
 fn interrupt_wait_for_an_absent_newcomer_only_from_version_3() {
     for (version, expected) in [(ProtocolVersion::V2, 0), (ProtocolVersion::V3, 1)] {
-        let mut chain = create_versioned_chain(4, version);
-        chain.governance.rules.parameters.switch_deadline_ms = 3_600_000;
-        chain.approve_change(build_replacement(&[4], &[])).unwrap();
-        chain.advance_block(1_000);
-        run_ceremony_without(&mut chain, &[4]);
-        request_reshare(&mut chain, 1).unwrap();
-        finish_block_after(&mut chain, 540_000);
-        assert_eq!(get_attempt(&chain), Some(0));
-        finish_block_after(&mut chain, 60_000);
+        let chain = request_reshare_behind_absent_newcomer(version);
         assert_eq!(get_attempt(&chain), Some(expected));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: under version 2 a lost share waits for switch_deadline_ms")]
+fn interrupt_wait_for_an_absent_newcomer_under_version_2() {
+    let chain = request_reshare_behind_absent_newcomer(ProtocolVersion::V2);
+    assert_eq!(
+        get_attempt(&chain),
+        Some(1),
+        "known issue: under version 2 a lost share waits for switch_deadline_ms"
+    );
+}
+
+#[test]
+fn keep_refresh_that_is_approved_during_an_interim_ceremony() {
+    let mut chain = request_reshare_behind_absent_newcomer(ProtocolVersion::V3);
+    chain.approve_change(Change::Refresh).unwrap();
+    chain.advance_block(1_000);
+    assert_eq!(get_attempt(&chain), Some(1));
+    chain.complete_fake_ceremony();
+    assert_eq!(list_members(&chain), [0, 1, 2, 3]);
+    assert!(chain.governance.state.is_refresh_approved);
 }

@@ -21,8 +21,7 @@ impl Running {
             return true;
         };
         let (ready, round) = (self.find_ready_successor(), self.executed_round);
-        let restart_number =
-            RestartId::from_view(self.governance.get_committee().epoch, round.view).number;
+        let restart_number = self.get_executed_restart_id().number;
         let successor = Successor::new(ceremony.id, restart_number, ready);
         let file = &mut host.successor_file;
         // Only a block after the restart block shows that the stored committee has not taken over.
@@ -59,10 +58,20 @@ impl Running {
                 .is_some_and(|ceremony| ceremony.is_switch_ready)
     }
 
-    /// A restart under protocol version 2 keeps the reports, also if it has undone version 3.
+    /// A restart under protocol version 2 keeps the reports, also if it has undone version 3. A state
+    /// from before the restart block may not name the ceremony yet.
     fn has_outdated_report(&self, host: &Host) -> bool {
-        self.signed_chain.restart_id.number > 0
-            && host.ceremony.has_lost_next_share(&self.governance)
+        let committed_id = self.signed_chain.restart_id;
+        committed_id.number > 0
+            && (self.get_executed_restart_id() < committed_id
+                || host.ceremony.has_lost_next_share(&self.governance))
+    }
+
+    fn get_executed_restart_id(&self) -> RestartId {
+        RestartId::from_view(
+            self.governance.get_committee().epoch,
+            self.executed_round.view,
+        )
     }
 
     /// Makes the progress in `message` name no block if this operator must not count toward the switch.

@@ -177,6 +177,15 @@ fn resume_after_a_joint_outage_from_which_one_operator_does_not_return() -> Resu
 /// Lets machine snapshots of 3 operators of 4 fork for `fork_duration_ms`, and then starts the
 /// fourth. Returns whether that one signs the fork.
 fn check_fork_adoption(should_prune_history: bool, fork_duration_ms: u64) -> bool {
+    check_fork_adoption_after(should_prune_history, |cluster| {
+        cluster.run_for(fork_duration_ms)
+    })
+}
+
+fn check_fork_adoption_after(
+    should_prune_history: bool,
+    run_fork: impl Fn(&mut Cluster) -> Result<(), Violation>,
+) -> bool {
     let mut scenario = build_idle_scenario(0, 4);
     scenario.should_prune_history = should_prune_history;
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
@@ -195,7 +204,7 @@ fn check_fork_adoption(should_prune_history: bool, fork_duration_ms: u64) -> boo
     // The fork then signs no period of the lost blocks, at which the checker would end the run.
     cluster.run_for(400_000).unwrap();
     start_operators(&mut cluster, &restored).unwrap();
-    cluster.run_for(fork_duration_ms).unwrap();
+    run_fork(&mut cluster).unwrap();
     if should_prune_history {
         // The evidence of the fork must be durable.
         stop_operators(&mut cluster, &restored);
@@ -224,6 +233,38 @@ fn refuse_snapshot_of_a_fork() {
 #[test]
 fn refuse_snapshot_of_a_pruned_fork() {
     assert!(!check_fork_adoption(true, 600_000));
+}
+
+/// Stops the intact operator once it has found the conflict, and lets the fork prune those blocks.
+fn prune_fork_after_conflict(cluster: &mut Cluster) -> Result<(), Violation> {
+    let intact = OperatorId(3);
+    cluster.run_for(15_000)?;
+    cluster.start_operator(intact)?;
+    cluster.run_for(10_000)?;
+    assert_restriction(cluster, &[intact].into(), "conflicting_chain");
+    cluster.stop_operator(intact);
+    cluster.run_for(600_000)
+}
+
+#[test]
+fn stay_halted_after_a_process_restart_beside_a_pruned_fork() {
+    assert!(!check_fork_adoption_after(true, prune_fork_after_conflict));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a process restart forgets a conflict")]
+fn stay_halted_after_a_process_restart_without_halt_proofs() {
+    let is_fork_adopted = check_fork_adoption_after(true, |cluster| {
+        cluster.set_filter(|envelope| match envelope.message {
+            Message::Halt(_) => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        prune_fork_after_conflict(cluster)
+    });
+    assert!(
+        !is_fork_adopted,
+        "known issue: a process restart forgets a conflict"
+    );
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Restart documents after the cancellation of a ready switch.
 
+use std::{cell::Cell, rc::Rc};
+
+use vidalia_consensus::Body;
 use vidalia_governance::{Change, GovernanceOperation, Proposal};
 
 use super::*;
@@ -247,4 +250,38 @@ fn reshare_after_a_refresh_whose_shares_are_missing() {
         governance.get_committee().epoch.0 > 1,
         "known issue: nothing cancels a ready refresh"
     );
+}
+
+#[test]
+fn report_no_height_between_the_commit_and_the_execution_of_a_restart() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let (quorum, follower) = (list_operators(0..3), OperatorId(3));
+    cluster.stop_operator(follower);
+    halt_by_wiping(&mut cluster, &quorum, 1)?;
+    let (file, _) = cluster.restart_registry(&quorum)?;
+    let max_height = Rc::new(Cell::new(None));
+    let recorded_height = max_height.clone();
+    // The follower receives blocks, but no batches and no snapshot.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Consensus(vidalia_consensus::Message {
+            body: Body::Progress(progress),
+            ..
+        }) => {
+            if envelope.from == follower && progress.restart_number > 0 {
+                recorded_height.set(recorded_height.get().max(Some(progress.committed_height)));
+            }
+            Delivery::Deliver
+        }
+        Message::CatchUp(vidalia_sync::catch_up::Message::Blocks { .. }) => Delivery::Deliver,
+        _ if envelope.to == follower => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    start_operators(&mut cluster, &all)?;
+    cluster.run_for(10_000)?;
+    let status = cluster.get_frontend(follower).unwrap().get_status();
+    assert!(status.height < file.document.base_height);
+    assert_eq!(max_height.get(), Some(Height(0)));
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_signing(&mut cluster, &all)
 }
