@@ -6,21 +6,35 @@
 //! that the block's period does not explain.
 
 use vidalia_storage::{
-    File, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum, ignore_corruption,
-    replace_file, strip_checksum,
+    File, FileFormat, FileSystem, FileTimes, HEADER_BYTES, StorageResult, append_checksum,
+    ignore_corruption, replace_file, strip_checksum,
 };
-use vidalia_types::{Epoch, Height, Period, RegistryId, decode, encode};
-
-use crate::secrets_origin::is_late_write;
+use vidalia_types::{
+    Epoch, Height, Period, RegistryId, decode, encode, limits::MAX_CHECKPOINT_LAG_MS,
+};
 
 pub(crate) const FILE_NAME: &str = "last-write.public";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLLSTWR",
     version: 1,
 };
+pub(crate) const NANOSECONDS_PER_MS: u128 = 1_000_000;
 
 /// The epoch, restart number and height of a block. Each write of the signed block raises it.
 pub(crate) type Position = (Epoch, u16, Height);
+
+/// Returns whether a write that started at `write_ns` does not explain the change at `changed_ns`.
+pub(crate) fn is_late_change(changed_ns: u128, write_ns: u128) -> bool {
+    changed_ns.saturating_sub(write_ns) > u128::from(MAX_CHECKPOINT_LAG_MS) * NANOSECONDS_PER_MS
+}
+
+/// Returns whether a block of `period` does not explain the last change of the file with `times`.
+fn is_late_write(times: FileTimes, period: Period) -> bool {
+    is_late_change(
+        times.changed_ns,
+        u128::from(period.get_end_ms()) * NANOSECONDS_PER_MS,
+    )
+}
 
 fn write_record(file: &dyn File, registry_id: RegistryId, block: Position) -> StorageResult<()> {
     let content = (registry_id, block, file.get_times()?.created_ns);

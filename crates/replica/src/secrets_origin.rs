@@ -11,14 +11,12 @@ use vidalia_storage::{
     FileSystem, FileTimes, StorageResult, ignore_corruption, read_atomic_file, replace_file,
     write_value,
 };
-use vidalia_types::{
-    Period,
-    limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
-};
+use vidalia_types::{Period, limits::PERIOD_MS};
+
+use crate::last_write::{NANOSECONDS_PER_MS, is_late_change};
 
 const FILE_NAME: &str = "origin.public";
 const FORMAT_VERSION: u32 = 1;
-const NANOSECONDS_PER_MS: u128 = 1_000_000;
 
 /// The content of `origin.public`. `None` stands for a missing file, so the default matches none.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -42,19 +40,6 @@ pub(crate) struct Origin {
     /// Also `None` if the record is corrupt, or if no node has written it to that file.
     record: Option<Record>,
     period_end_ns: u128,
-}
-
-/// Returns whether a write that started at `write_ns` does not explain the change at `changed_ns`.
-fn is_late_change(changed_ns: u128, write_ns: u128) -> bool {
-    changed_ns.saturating_sub(write_ns) > u128::from(MAX_CHECKPOINT_LAG_MS) * NANOSECONDS_PER_MS
-}
-
-/// Returns whether a block of `period` does not explain the last change of the file with `times`.
-pub(crate) fn is_late_write(times: FileTimes, period: Period) -> bool {
-    is_late_change(
-        times.changed_ns,
-        u128::from(period.get_end_ms()) * NANOSECONDS_PER_MS,
-    )
 }
 
 impl Origin {
