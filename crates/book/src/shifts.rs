@@ -9,6 +9,7 @@ use csv::StringRecord;
 use crate::{
     DecimalSeparator::{self, Comma, Point},
     number::read_decimal,
+    text::is_digits,
 };
 
 /// Most field separators in one value.
@@ -48,6 +49,13 @@ fn measure_currency_suffix(cell: &str) -> usize {
         .map_or(0, |(_, suffix)| suffix.len())
 }
 
+/// The numbers with a field separator that a column may have even if no row is short.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NumberKind {
+    Decimal,
+    Integer,
+}
+
 /// A row in which the cells at `indexes` are the one value `text`.
 pub(crate) struct JoinedRow {
     pub(crate) indexes: RangeInclusive<usize>,
@@ -61,6 +69,7 @@ pub(crate) struct JoinedRow {
 pub(crate) struct CellJoiner {
     delimiter: String,
     has_short_row: bool,
+    keeps_empty_cells: bool,
     allows_decimal_comma: bool,
 }
 
@@ -77,6 +86,7 @@ impl CellJoiner {
         Self {
             delimiter: char::from(delimiter).to_string(),
             has_short_row,
+            keeps_empty_cells,
             allows_decimal_comma: decimal_separator
                 .map_or(!keeps_empty_cells, |separator| separator == Comma),
         }
@@ -87,10 +97,12 @@ impl CellJoiner {
         &self,
         record: &StringRecord,
         index: usize,
-        may_be_decimal: bool,
+        number_kind: Option<NumberKind>,
     ) -> Vec<JoinedRow> {
         let mut rows = Vec::new();
-        if !may_be_decimal && !self.has_short_row {
+        let may_be_decimal = number_kind == Some(NumberKind::Decimal);
+        let may_be_integer = number_kind == Some(NumberKind::Integer) && !self.keeps_empty_cells;
+        if !may_be_decimal && !may_be_integer && !self.has_short_row {
             return rows;
         }
         let cells = record.iter().skip(index).take(MAX_SEPARATOR_COUNT + 1);
@@ -103,8 +115,9 @@ impl CellJoiner {
                 || (may_be_decimal
                     && self.allows_decimal_comma
                     && read_decimal(digits, Comma).is_some());
+            let has_only_digits = parts[..=count].iter().all(|part| is_digits(part));
             // Otherwise no file could have two adjacent columns of text.
-            if is_number || self.has_short_row {
+            if (is_number && (may_be_decimal || has_only_digits)) || self.has_short_row {
                 let cells = (record.iter().take(index))
                     .chain([if is_number { parts[0] } else { &text }])
                     .chain(record.iter().skip(index + count + 1));

@@ -5,7 +5,7 @@ use csv::StringRecord;
 use crate::{
     DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError,
     records::{check_quotes, decode_text, has_quoted_cell, read_records},
-    shifts::CellJoiner,
+    shifts::{CellJoiner, NumberKind},
     text::{normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
 };
 
@@ -14,6 +14,7 @@ const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 const MAX_HEADER_LINES: usize = 50;
 /// Most unknown columns that an error names.
 const MAX_NAMED_COLUMNS: usize = 100;
+const ACCOUNT_COLUMNS: [&str; 3] = ["to", "holder", "pledgee"];
 
 /// A column that a kind of file has.
 pub(crate) struct Column<'a> {
@@ -297,7 +298,14 @@ impl Table {
                 || name == "quantity"
                 || (self.included_columns.contains(name)
                     && self.has_standard_cell_after(&record.value, index));
-            let rows = joiner.list_joined_rows(&record.value, index, may_be_decimal);
+            let number_kind = if may_be_decimal {
+                Some(NumberKind::Decimal)
+            } else {
+                ACCOUNT_COLUMNS
+                    .contains(&name.as_str())
+                    .then_some(NumberKind::Integer)
+            };
+            let rows = joiner.list_joined_rows(&record.value, index, number_kind);
             let mut rows = (rows.into_iter()).filter(|row| !self.lacks_required_cell(&row.record));
             let joined = rows.find(|joined| {
                 let other = parse_row(&mut Cells {

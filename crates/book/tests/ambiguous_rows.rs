@@ -114,3 +114,29 @@ fn give_no_part_a_number_that_the_file_has() {
     let numbers = Vec::from_iter(book.rows.iter().map(|row| &row.value.receipt_number));
     assert_eq!(numbers, ["A-17", "A-17/3", "A-17/4", "a-17/2"]);
 }
+
+#[test]
+fn refuse_account_with_an_unquoted_thousands_separator() {
+    let list_refused_values = |rows: &str| {
+        let text = format!("receipt_id,to,note\n{rows}");
+        let file = parse_transfers(text.as_bytes(), &build_format(), None).unwrap();
+        Vec::from_iter(file.errors.into_iter().map(|error| error.value))
+    };
+    assert_eq!(list_refused_values("8,1,042"), ["1,042"]);
+    assert_eq!(list_refused_values("7,42,paid\n8,12,401"), ["12,401"]);
+    for rows in [
+        "8,\"1\",042",
+        "8,42,17",
+        "8,42,250.50",
+        "8,42,250 USD",
+        "8,1042,401",
+        "7,43,\n8,42,401",
+    ] {
+        assert!(list_refused_values(rows).is_empty(), "{rows}");
+    }
+    let text = format!("{HEADER},pledgee,note\nA,7,corn,2,5,t,2026-10-14,1,042");
+    assert_eq!(list_error_lines(&text), [2]);
+    let header = "receipt_number,commodity,grade,quantity,unit,issue_date,holder,note";
+    let text = format!("{header}\nA,corn,2,5,t,2026-10-14,1,042");
+    assert_eq!(list_error_lines(&text), [2]);
+}
