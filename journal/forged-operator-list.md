@@ -69,8 +69,9 @@ route and a signed format, and closes only the lookup. Listings, the feed, the t
 
 A false `expired` makes a user sign a committed write again, and a false `committed` makes one deliver for nothing. An unknown
 outcome does neither, so the second prototype is now in all three clients ([rule](../docs/protocol/clients.md#signed-lookups)).
-Unlike the prototype, it signs the registry id, accepts an old proof of the committee so that it works in a halt, and reuses the answers that
-it has already read.
+Unlike the prototype, it signs the registry id, accepts an old proof of the committee, and reuses the answers that
+it has already read. In a halt a lookup still needs `2f + 1` listed operators to state the same members: with two of four stopped it
+fails with status 3, as it did before. No lookup was run in a halt in which that many answer.
 
 Cost: these lookups are unavailable until over a third of the members have upgraded, and for a file that lists fewer. Each answer costs
 the operator a signature. A client verifies `f + 1` of them for each such lookup, and reads the first governance leaf once a minute, in a

@@ -211,8 +211,16 @@ test("resolve a request that has left the result window", async (context) => {
   assert.equal((await client.findRequest(REQUEST)).outcome, "expired");
   assert.equal((await client.findRequest(REQUEST.id)).outcome, "unknown");
   await assert.rejects(client.submitRequest(REQUEST), { name: "RefusedError" });
-  const lagging = COMMITTEE_VECTORS.expired.map((answer) => ({ ...answer, last_timestamp_ms: 1 }));
-  assert.equal((await (await createWith(lagging)).findRequest(REQUEST)).outcome, "unknown");
+  const answer = COMMITTEE_VECTORS.expired[0] as {
+    first_timestamp_ms: number;
+    last_timestamp_ms: number;
+  };
+  const [minMs, maxMs] = [answer.first_timestamp_ms + 60_000, answer.last_timestamp_ms];
+  const outcomes = [];
+  for (const expiryMs of [minMs - 1, minMs, maxMs, maxMs + 1]) {
+    outcomes.push((await client.findRequest(REQUEST.id, expiryMs)).outcome);
+  }
+  assert.deepEqual(outcomes, ["unknown", "expired", "expired", "unknown"]);
 });
 
 test("return the acknowledgment when an expired request is submitted again", async (context) => {

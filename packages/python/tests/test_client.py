@@ -202,8 +202,11 @@ def test_resolve_request_that_has_left_result_window(create_client: ClientFactor
     assert client.find_request(REQUEST.id).outcome == "unknown"
     with pytest.raises(RefusedError):
         client.submit_request(REQUEST)
-    lagging = [answer | {"last_timestamp_ms": 1} for answer in COMMITTEE_VECTORS["expired"]]
-    assert create_with(lagging).find_request(REQUEST).outcome == "unknown"
+    answer = COMMITTEE_VECTORS["expired"][0]
+    min_ms, max_ms = answer["first_timestamp_ms"] + 60_000, answer["last_timestamp_ms"]
+    expiries_ms = [min_ms - 1, min_ms, max_ms, max_ms + 1]
+    outcomes = [client.find_request(REQUEST.id, expiry_ms).outcome for expiry_ms in expiries_ms]
+    assert outcomes == ["unknown", "expired", "expired", "unknown"]
 
 
 def test_acknowledge_expired_request_that_is_submitted_again(create_client: ClientFactory) -> None:

@@ -73,6 +73,19 @@ async fn write_with_fast_clock_and_name_its_offset_in_reads() {
     assert!((-48_000..=-45_000).contains(&offset.0), "{offset}");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a fast clock fails a live proof")]
+async fn prove_with_clock_that_is_fast_by_more_than_the_timeout() {
+    let cluster = TestCluster::start().await;
+    let bank = create_client(&cluster, get_wrong_time::<45_000>);
+    let result = bank.fetch_proof(ReceiptId(1), ProofTarget::Current).await;
+    assert!(
+        !matches!(result, Err(ReadError::WrongClock { .. })),
+        "known issue: a fast clock fails a live proof"
+    );
+    assert_eq!(result.unwrap().receipt.holder, AccountId(1));
+}
+
 /// Runs the command that `build_arguments` returns for the URL of an operator, with `HTTPS_PROXY`.
 fn check_proxy_use(build_arguments: impl FnOnce(&str) -> String) {
     let workspace = Workspace::create();
