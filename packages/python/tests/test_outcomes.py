@@ -4,6 +4,7 @@ import json
 import re
 import time
 from contextlib import ExitStack
+from threading import Lock
 
 import pytest
 
@@ -223,3 +224,27 @@ def test_look_up_expired_requests_of_all_pages_within_one_timeout(
     assert all(isinstance(item, UnknownOutcomeError) for item in client.submit_requests(requests))
     if time.monotonic() - started_at > 9:
         pytest.fail("known issue: each page of lookups takes its own timeout")
+
+
+def test_look_up_expired_requests_that_together_exceed_the_timeout(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("vidalia.client.MAX_PAGE_REQUESTS", 1)
+    refusal = '{"status":"refused","error":{"code":"invalid_expiry","message":""}}'
+    requests = [SignedRequest(bytes([byte]) * 32, bytes([byte])) for byte in range(3)]
+    lock = Lock()  # Serializes the lookups, as the global interpreter lock does.
+
+    def build_reply(url: str, _: bytes) -> Reply:
+        if "/requests/batch" in url:
+            return 200, ",".join([refusal] * 4)
+        if "/requests/" in url:
+            is_committed = REQUEST.id.hex() in url
+            time.sleep(0.5 * is_committed)
+            with lock:
+                time.sleep(1.5)
+            if is_committed:
+                return build_acknowledgment(TEXTS["committed"])
+        return build_refusal("not_found")
+
+    results = create_client(build_reply, timeout_s=6).submit_requests([*requests, REQUEST])
+    assert not isinstance(results[-1], Exception)

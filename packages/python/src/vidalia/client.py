@@ -464,9 +464,9 @@ class Client:
 
         pages = iter(partial(self._bulk_sizer.take_page, take_entries()), [])
         answers = map_pages(pages, submit_page)
-        results = iter(
-            map_pages(split_into_chunks(answers, MAX_PAGE_REQUESTS), self._build_results)
-        )
+        # Lookups are CPU-bound, so concurrent chunks would all miss their deadlines.
+        chunks = split_into_chunks(answers, MAX_PAGE_REQUESTS)
+        results = (result for chunk in chunks for result in self._build_results(chunk))
         return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
 
     def _find_unchanged_version(
