@@ -1,7 +1,14 @@
 //! Connection setup: TCP, TLS and the hello exchange. It runs on the async runtime, so that
 //! neither name resolution nor an unauthenticated client can delay an established connection.
 
-use std::{collections::VecDeque, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::HashMap,
+    io,
+    net::{IpAddr, Ipv4Addr},
+    sync::Arc,
+    time::Duration,
+};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -22,15 +29,15 @@ use super::{
     statistics::TransportStatistics,
     tls,
 };
-use crate::listener::{accept_connection, configure_socket};
+use crate::listener::{accept_connection, configure_socket, get_client_address};
 
 /// Covers the two round trips of a handshake whenever an established connection would survive.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose sent data stays unacknowledged for this long. Without it,
 /// exponential retransmission backoff would prolong a partition after it has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
-/// Inbound handshakes in progress; one more aborts the oldest.
-const MAX_PENDING_HANDSHAKES: usize = 512;
+/// Inbound handshakes in progress; one more calls `abort_handshake`.
+pub(super) const MAX_PENDING_HANDSHAKES: usize = 512;
 
 /// Why a connection was not established.
 #[derive(Debug, thiserror::Error)]
@@ -128,16 +135,16 @@ impl Handshaker {
         listener: TcpListener,
         handle_session: impl Fn(Session) + Clone + Send + 'static,
     ) {
-        let mut pending = VecDeque::<AbortHandle>::new();
+        let mut pending = Vec::<(IpAddr, AbortHandle)>::new();
         let (mut limit, started_at) = (HandshakeLimit::new(), Instant::now());
         loop {
             let (socket, address) = accept_connection(&listener).await;
             if !limit.try_admit_handshake(started_at.elapsed().as_millis() as u64, address.ip()) {
                 continue;
             }
-            pending.retain(|task| !task.is_finished());
+            pending.retain(|(_, task)| !task.is_finished());
             if pending.len() == MAX_PENDING_HANDSHAKES {
-                pending.pop_front().inspect(AbortHandle::abort);
+                abort_handshake(&mut pending);
             }
             let (handshaker, handle_session) = (self.clone(), handle_session.clone());
             let task = tokio::spawn(async move {
@@ -147,7 +154,7 @@ impl Handshaker {
                     Err(error) => tracing::debug!(%address, %error, "refused a peer connection"),
                 }
             });
-            pending.push_back(task.abort_handle());
+            pending.push((get_client_address(address.ip()), task.abort_handle()));
         }
     }
 
@@ -215,6 +222,18 @@ impl Handshaker {
             socket: socket.into_std()?,
             tls,
         })
+    }
+}
+
+/// Aborts the oldest handshake of the address that has the most in `pending`, which is oldest first.
+fn abort_handshake(pending: &mut Vec<(IpAddr, AbortHandle)>) {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    for (address, _) in pending.iter() {
+        *counts.entry(*address).or_default() += 1;
+    }
+    if let Some(index) = (0..pending.len()).min_by_key(|index| Reverse(counts[&pending[*index].0]))
+    {
+        pending.remove(index).1.abort();
     }
 }
 

@@ -56,4 +56,18 @@ mod tests {
         }
         assert!((4_300..4_400).contains(&admitted_count), "{admitted_count}");
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: many addresses exhaust the handshake budget")]
+    fn admit_occasional_address_while_2000_others_flood() {
+        let mut limit = HandshakeLimit::new();
+        for host in 0..2_000_u16 {
+            let [high_byte, low_byte] = host.to_be_bytes();
+            limit.try_admit_handshake(0, [198, 18, high_byte, low_byte].into());
+        }
+        assert!(
+            limit.try_admit_handshake(0, [192, 0, 2, 1].into()),
+            "known issue: many addresses exhaust the handshake budget"
+        );
+    }
 }

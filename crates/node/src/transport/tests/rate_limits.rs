@@ -99,3 +99,20 @@ fn limit_rate_of_handshakes() {
         "{handshake_count} of {max_count}"
     );
 }
+
+#[test]
+fn keep_pending_handshake_while_another_address_opens_many_connections() {
+    let mut network = Network::start(1);
+    let address = network.table[&OperatorId(0)].address.parse().unwrap();
+    let connect_from = |host: u8| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let stream = network.runtime.block_on(socket.connect(address));
+        stream.unwrap().into_std().unwrap()
+    };
+    let mut peer_socket = connect_from(2);
+    let mut other_sockets = [1; handshake::MAX_PENDING_HANDSHAKES + 1].map(connect_from);
+    network
+        .run_until(|_| other_sockets[..2].iter_mut().all(is_closed) || is_closed(&mut peer_socket));
+    assert!(!is_closed(&mut peer_socket));
+}
