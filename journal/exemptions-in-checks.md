@@ -36,7 +36,8 @@ Another model reviewed these changes.
 | The median of three seeds for proofs with slow operators | `prove_on_time_in_every_seed_with_slow_operators` is expected to fail. |
 | A proof's latency counts the median honest operator. | A client asks further operators while it waits. |
 | Checkpoints may vanish under pruning. | That is the setting's purpose. |
-| Periods may end early by a clock step that operators followed, for the rest of the run. | Steps of up to 2 s are followed by design. The allowance was not narrowed to the current offset. |
+| Periods may end early by a clock step that operators followed, until every clock has been correct for the length of that step. | Steps of up to 2 s are followed by design. The allowance used to last for the rest of the run; the clock tests pass without that. Schedules draw no such step. |
+| Schedules give `peers.identity_files` to an isolated operator before its start. | `refuse_reads_until_identity_files_name_the_new_peers` checks that it refuses current reads before, and signs afterwards. The simulator has no addresses. |
 
 ## Two suspicions that were no bugs
 

@@ -63,3 +63,17 @@ faulty owner, so every tolerated fork is also one that each faulty lane gets.
 the admission is missing. That change is no fix: a real stranger could claim any id. No handshake was built.
 The successors would have to prove their membership under the group key within the handshake, which now
 refuses every unknown key before it reads a message.
+
+## Rejoining without a known peer
+
+A fix is possible, because the group key outlives the committee and the successors dial the absent operator.
+Two variants were tried in the simulator's network, where the absent operator learned each stranger's true id for free:
+
+| The absent operator | Member rejoins | Removed operator erases its share |
+|---|---|---|
+| Receives from strangers, and can send to one | yes | no |
+| Also broadcasts to them | yes | yes |
+
+So the replica needs no change. Neither variant was kept, because the real transport derives the id from a known key. With an id
+that a stranger merely claims, anyone could send the messages that only the connection authenticates, such as reports of the time.
+A safe version needs a hello with a proof of the committee under the group key, and a limit on its pairings. That was not built.

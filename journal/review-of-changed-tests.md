@@ -18,6 +18,10 @@ consensus, simulator, replica, node and testbed. No safety test became weaker. N
 These rules stay. The leader's order and the voters' deadlines share the due times, and shorter deadlines replaced
 saturated honest leaders, so no change would have been small or safe.
 
+A later verdict, by reading: the first three rows are the open bug of `complain_about_every_omission_within_the_deadline_of_a_period`,
+which has no case for the large batch, and the fifth is that of `sign_on_time_with_a_tenth_of_a_core`. The other three are
+scheduling rules; no test shows that they miss a promised deadline.
+
 Two properties still held but had lost their tests, which are restored: the ordering rate under a flood that is 1 s old,
 and queueing in a full read pool. The scripted helper `finish_round` waits 200 ms, not 100 ms, but
 `propose_at_half_the_pace_near_the_ordering_rate` fails if an idle leader slows down. The simulator's replay of fork

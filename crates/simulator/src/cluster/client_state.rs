@@ -95,6 +95,6 @@ impl Writes {
 pub(super) struct LiveFetch {
     pub start_ms: u64,
     pub period: Period,
-    /// Whether the operator that named `period` had followed every step of a wall clock.
-    pub has_current_clock: bool,
+    /// The part of `followed_step_ms` that the clock lacked at `start_ms`.
+    pub unknown_step_ms: u64,
 }

@@ -111,6 +111,8 @@ pub struct Cluster<'a> {
     load_ms: u64,
     /// The largest forward step of a wall clock that was small enough for its operator to follow.
     followed_step_ms: u64,
+    /// The time since which no running operator has had a clock error.
+    clocks_corrected_at_ms: Option<u64>,
     /// A quorum has started with a future clock, and no restart has reset block time yet.
     expects_future_periods: bool,
     live_fetch: Option<client_state::LiveFetch>,
@@ -153,6 +155,7 @@ impl<'a> Cluster<'a> {
             filter: None,
             load_ms: scenario.load_ms,
             followed_step_ms: 0,
+            clocks_corrected_at_ms: None,
             expects_future_periods: false,
             live_fetch: None,
             trace: DefaultHasher::new(),

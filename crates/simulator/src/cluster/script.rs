@@ -126,6 +126,7 @@ impl<'a> Cluster<'a> {
         if let Ok(step_ms @ ..=MAX_STEP_MS) = u64::try_from(error_ms) {
             self.followed_step_ms = self.followed_step_ms.max(step_ms);
         }
+        self.clocks_corrected_at_ms = None;
         let process = self.machines[usize::from(operator.0)].process.as_mut();
         process.expect("the operator runs").clock_error_ms = error_ms;
     }

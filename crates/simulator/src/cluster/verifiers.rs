@@ -15,6 +15,7 @@ const MAX_LATEST_LAG_MS: u64 = 5_500;
 impl Cluster<'_> {
     /// Asks a random operator for the proof of a random receipt.
     pub(super) fn fetch_proof(&mut self) -> Result<(), Violation> {
+        self.expire_followed_step();
         self.check_latest_period()?;
         let now_ms = self.queue.now_ms;
         let machine = &self.machines[self.rng.random_range(0..self.machines.len())];
@@ -28,11 +29,11 @@ impl Cluster<'_> {
         let LiveFetch {
             start_ms,
             period: live_period,
-            has_current_clock,
+            unknown_step_ms,
         } = *self.live_fetch.get_or_insert(LiveFetch {
             start_ms: now_ms,
             period: Period::bound_committed_blocks(now.unix_ms),
-            has_current_clock: now.unix_ms >= now_ms + self.followed_step_ms,
+            unknown_step_ms: now_ms + self.followed_step_ms - now.unix_ms,
         });
         if age == 2 {
             self.check_readable_state(machine.operator, &frontend, now)?;
@@ -56,8 +57,7 @@ impl Cluster<'_> {
         self.live_fetch.take_if(|fetch| fetch.start_ms == due_ms);
         self.report.proof_count += 1;
         // If neither the device nor the operator has followed a step, blocks may be ahead of both.
-        let unknown_step_ms =
-            u64::from(due_ms == start_ms && !has_current_clock) * self.followed_step_ms;
+        let unknown_step_ms = u64::from(due_ms == start_ms) * unknown_step_ms;
         let excess_lead_ms = self.get_clock_lead_ms().saturating_sub(MAX_CLOCK_OFFSET_MS);
         let due_ms = due_ms.saturating_sub(excess_lead_ms + unknown_step_ms);
         self.checker
@@ -68,6 +68,19 @@ impl Cluster<'_> {
             period.or(latest_period).expect("a proof has a checkpoint"),
             proof,
         )
+    }
+
+    /// Resets `followed_step_ms` once the true time has passed every reading of a stepped clock.
+    fn expire_followed_step(&mut self) {
+        let now_ms = self.queue.now_ms;
+        let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
+        if processes.any(|process| process.clock_error_ms != 0) {
+            self.clocks_corrected_at_ms = None;
+        } else if now_ms
+            >= *self.clocks_corrected_at_ms.get_or_insert(now_ms) + self.followed_step_ms
+        {
+            self.followed_step_ms = 0;
+        }
     }
 
     /// Returns the later of the true time and the protocol time of the running `machine`, as far as

@@ -3,7 +3,7 @@
 use vidalia_replica::{Capability, Message};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
 use vidalia_sync::catch_up;
-use vidalia_types::OperatorId;
+use vidalia_types::{Now, OperatorId};
 
 #[test]
 fn sign_after_growing_and_shrinking_with_a_silent_member() -> Result<(), Violation> {
@@ -57,12 +57,12 @@ fn sync_genesis_state_after_most_founders_have_left() -> Result<(), Violation> {
     cluster.check_history()
 }
 
-#[test]
-#[should_panic(expected = "known issue: a member whose peers were all replaced cannot rejoin")]
-fn rejoin_without_identity_files_after_all_peers_were_replaced() {
-    let scenario = Scenario::new(0, Setup::new(4));
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
+/// Replaces and stops `retired` while `absent` is offline, starts `absent`, and returns the successors.
+fn replace_peers(
+    cluster: &mut Cluster,
+    absent: OperatorId,
+    retired: [OperatorId; 3],
+) -> [OperatorId; 3] {
     cluster.stop_operator(absent);
     let successors = [(); 3].map(|()| cluster.create_newcomer());
     cluster.propose_membership(&successors.into(), &retired.into());
@@ -70,6 +70,45 @@ fn rejoin_without_identity_files_after_all_peers_were_replaced() {
     (cluster.run_until_checkpoint(&successors.into(), 5_000)).unwrap();
     retired.into_iter().for_each(|id| cluster.stop_operator(id));
     cluster.start_operator(absent).unwrap();
+    successors
+}
+
+#[test]
+fn refuse_reads_until_identity_files_name_the_new_peers() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    let absent = OperatorId(0);
+    let successors = replace_peers(&mut cluster, absent, [1, 2, 3].map(OperatorId));
+    cluster.run_for(10_000)?;
+    let now = Now {
+        monotonic_ms: 0,
+        unix_ms: cluster.get_unix_ms(),
+    };
+    let state = cluster.get_frontend(absent).unwrap().get_serving_state(now);
+    assert!(!state.has_capability(Capability::ProveLatest));
+    assert!(!state.has_capability(Capability::ReadState));
+
+    cluster.stop_operator(absent);
+    let identities = successors.map(|id| cluster.load_secrets(id).identity.clone());
+    cluster.get_settings(absent).extra_peers = identities.into();
+    cluster.start_operator(absent)?;
+    cluster.run_until(60_000, |cluster| {
+        (cluster.get_frontend(absent)).is_some_and(|frontend| frontend.get_status().signing)
+    })?;
+    // The quorum now needs the share of `absent`.
+    cluster.stop_operator(successors[0]);
+    cluster.run_for(5_000)?;
+    cluster.run_until_checkpoint(&[absent].into(), 20_000)?;
+    cluster.check_history()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member whose peers were all replaced cannot rejoin")]
+fn rejoin_without_identity_files_after_all_peers_were_replaced() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
+    replace_peers(&mut cluster, absent, retired);
     if let Err(violation) = cluster.run_until_checkpoint(&[absent].into(), 60_000) {
         assert_eq!(cluster.list_peers(absent), Some(retired.into()));
         panic!("known issue: a member whose peers were all replaced cannot rejoin: {violation}");
