@@ -41,3 +41,17 @@ async fn correct_repeated_api_url() {
     let change = format!("address --operator 3 --peer-address {peer} --api-url http://{api}");
     consortium.approve_change([0, 1, 2], &change);
 }
+
+/// Checks that `Workspace::run_command` keeps the interval that the ledger requires.
+#[tokio::test]
+async fn open_consecutive_proposals_of_one_operator() {
+    let consortium = Consortium::found_registry().await;
+    for operator in 0..3 {
+        let [api, peer] = [0, 1].map(|offset| consortium.get_address(operator, offset));
+        let listed = consortium.run_command(&format!(
+            "governance propose --config 0/config.toml address --operator {operator} \
+             --peer-address {peer} --api-url http://{api}"
+        ));
+        assert_eq!(listed["status"], "open");
+    }
+}
