@@ -12,3 +12,6 @@ A comparison of sizes would need those of the missing blocks and the rate of the
 **Cost.** The first download can still be useless. An operator whose peers have pruned the blocks after a slow download waits 20 s for the next.
 
 **Test.** `catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival` in crates/simulator/tests/catch_up.rs fails without the fix.
+
+**Open.** In one run of the finder's case after the fix, the operator signed again after 254 s, against 72 s with blocks alone.
+`download_no_snapshot_that_is_larger_than_the_missing_blocks` is expected to fail.

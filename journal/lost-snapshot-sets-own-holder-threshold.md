@@ -22,3 +22,9 @@ Only such a newcomer deletes data. One that has followed a current chain may hol
 **Tests.** `discard_lost_snapshot_of_a_smaller_committee` and `discard_snapshot_with_an_approval_that_is_declared_lost` in
 crates/simulator/tests/serving/restarts/lost_snapshots.rs fail without the fix. They declare a real loss, and replace three tests of the threshold, which
 only made the honest peers unreachable. `take_unapproved_snapshot_although_many_newcomers_are_listed` covers the regression.
+
+**Open.** A lost fork can have a snapshot below the restart's base. If the members no longer serve the blocks after it, the newcomer passes the restart by
+a second snapshot and halts with `conflicting_chain`. `discard_snapshot_of_a_lost_fork_that_ends_below_the_base` is expected to fail; with the blocks on offer, it passes.
+
+**Attempt, not kept.** Discarding the data at every new exclusion, whatever its height, makes that test pass. By reading, it would also delete the history of a
+member that replays its log from the genesis without `committee.public`, because that member counts as a newcomer until its own switch. That is worse than the halt.

@@ -1,6 +1,6 @@
 //! Catch-up and state sync against faulty members, newcomers and former members.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_consensus::{Body, CONSENSUS_DST, Statement};
@@ -463,4 +463,44 @@ fn catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival() -> Resu
     cluster.run_until(120_000, |_| frontend.get_status().signing)?;
     assert_eq!(frontend.get_status().rebuild_count, 1);
     Ok(())
+}
+
+/// Returns the bytes of blocks and snapshots that an operator fetches after an outage of 60 s.
+fn measure_recovery_bytes(are_snapshots_offered: bool) -> Result<usize, Violation> {
+    let scenario = Scenario {
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 6;
+        genesis.test_state.as_mut().unwrap().receipt_count = 65_536;
+    })?;
+    let operator = OperatorId(3);
+    cluster.stop_operator(operator);
+    cluster.run_for(60_000)?;
+    let byte_count = Rc::new(Cell::new(0));
+    let counter = byte_count.clone();
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Sync(SyncMessage::Offers(_)) if !are_snapshots_offered => Delivery::Drop,
+        Message::Sync(_) | Message::CatchUp(_) if envelope.to == operator => {
+            counter.set(counter.get() + encode(envelope.message).len());
+            Delivery::Delay { delay_ms: 600 }
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.start_operator(operator)?;
+    cluster.run_until(120_000, |cluster| get_status(cluster, operator).signing)?;
+    Ok(byte_count.get())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a snapshot is larger than the blocks that it skips")]
+fn download_no_snapshot_that_is_larger_than_the_missing_blocks() {
+    let [block_bytes, actual_bytes] =
+        [false, true].map(|is_offered| measure_recovery_bytes(is_offered).unwrap());
+    assert!(
+        actual_bytes <= block_bytes * 3 / 2,
+        "known issue: a snapshot is larger than the blocks that it skips: \
+         actual_bytes {actual_bytes}, block_bytes {block_bytes}"
+    );
 }

@@ -140,3 +140,69 @@ fn discard_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
     });
     check_replacement(&mut cluster, holder, newcomer)
 }
+
+/// Returns whether a newcomer halts whose first snapshot is of a lost fork that ends below the base.
+fn check_halt_after_short_lost_fork() -> Result<bool, Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 600_000
+    })?;
+    let (all, restored, holder) = (list_operators(0..4), list_operators(0..3), OperatorId(3));
+    // The checker cannot follow two chains from one backup.
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    let newcomer = cluster.create_newcomer();
+    cluster.stop_operator(newcomer);
+    let machine_snapshots = copy_disks(&mut cluster, &all);
+    // Only the fork is signed, so that no period gets two roots.
+    let drop_signing = |envelope: &vidalia_simulator::Envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    };
+    cluster.set_filter(drop_signing);
+    cluster.run_for(40_000)?;
+    let backups = copy_disks(&mut cluster, &restored);
+    stop_operators(&mut cluster, &all);
+    for (operator, snapshot) in all.iter().zip(machine_snapshots) {
+        *cluster.get_disks(*operator) = snapshot;
+    }
+    cluster.set_filter(|_| Delivery::Deliver);
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+    cluster.run_for(20_000)?;
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    let lost_disks = cluster.get_disks(holder).copy_files();
+    cluster.run_for(40_000)?;
+    cluster.set_filter(drop_signing);
+    halt_by_restoring(&mut cluster, backups)?;
+    *cluster.get_disks(holder) = lost_disks;
+    let (file, _) = cluster.restart_registry(&restored)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    start_operators(&mut cluster, &restored)?;
+    run_until_signing(&mut cluster, &restored)?;
+    cluster.run_for(30_000)?;
+    install_lost_snapshot(&mut cluster, holder, newcomer)?;
+    let log = cluster.get_frontend(newcomer).unwrap().get_log();
+    assert!(log.get_executed_height() < file.document.base_height);
+    // The members answer as if they had pruned the blocks up to the base.
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::CatchUp(vidalia_sync::catch_up::Message::Request(
+            vidalia_sync::catch_up::Request::Blocks { first, .. },
+        )) if *first <= file.document.base_height => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    let result = check_replacement(&mut cluster, holder, newcomer);
+    match has_restriction(&cluster, newcomer, Restriction::ConflictingChain) {
+        true => Ok(true),
+        false => result.map(|()| false),
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost fork below the base halts a newcomer")]
+fn discard_snapshot_of_a_lost_fork_that_ends_below_the_base() {
+    assert!(
+        !check_halt_after_short_lost_fork().unwrap(),
+        "known issue: a lost fork below the base halts a newcomer"
+    );
+}
