@@ -20,7 +20,7 @@ Before a share leaves, the operator syncs a committed block that covers it to th
 | A snapshot above the block | Prove ancestry; accept it | Accept it. If the group signed the block, the snapshot's quorum includes an operator that checked it. |
 
 A conflicting commit now ends consensus and all answers, and keeps the data. The flag is in memory; a restart finds
-the conflict again through catch-up, unless the peers have pruned those blocks and offer only a snapshot.
+the conflict again through catch-up, unless the peers have pruned those blocks and offer only a snapshot. It is [stored by now](restart-forgets-conflict.md).
 
 With the file, the restored five commit nothing, and resume by themselves once an intact operator supplies the
 blocks (`crates/simulator/tests/serving/backups.rs`). Without it, that test fails on a conflicting vote.

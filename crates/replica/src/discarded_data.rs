@@ -14,7 +14,8 @@ use vidalia_types::{RegistryId, SafetyState};
 const MARKER_FILE: &str = "discard-data";
 const FORMAT_VERSION: u32 = 1;
 /// The files that hold the chain or are derived from it.
-const DISCARDED_PREFIXES: [&str; 8] = [
+const DISCARDED_PREFIXES: [&str; 9] = [
+    crate::recorded_conflict::FILE_NAME,
     LOG_PREFIX,
     TERMS_PREFIX,
     SIGNED_STATE_PREFIX,

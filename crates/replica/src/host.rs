@@ -23,6 +23,7 @@ use crate::{
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
     peer_server::PeerServer,
+    recorded_conflict::RecordedConflict,
     signed_block::SignedBlockFile,
     successor::Successor,
     value_file::ValueFile,
@@ -40,6 +41,7 @@ pub(crate) struct Host {
     pub exclusion_file: ValueFile<Exclusions>,
     pub handover_file: ValueFile<FinishedHandover>,
     pub halt_file: ValueFile<HaltProofs>,
+    pub conflict_file: ValueFile<RecordedConflict>,
     /// Limits the requests of each peer for a proof from `halt_file`.
     pub halt_requests: RateLimiter<OperatorId>,
     pub successor_file: ValueFile<Successor>,

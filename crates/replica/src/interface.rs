@@ -68,6 +68,7 @@ pub(crate) enum CompletionKind {
     Ceremony(vidalia_ceremony::Completion),
     SignaturesWritten(StorageResult<()>),
     CommitteeWritten(StorageResult<()>),
+    ConflictWritten(StorageResult<()>),
     HaltsWritten(StorageResult<()>),
     ExclusionsWritten(StorageResult<()>),
     HandoverWritten(StorageResult<()>),

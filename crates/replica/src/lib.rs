@@ -27,6 +27,7 @@ mod old_statements;
 mod peer_directory;
 mod peer_server;
 mod protocol_clock;
+mod recorded_conflict;
 mod replica;
 mod restart;
 mod running;

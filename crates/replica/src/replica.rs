@@ -275,6 +275,9 @@ impl Replica {
             (CompletionKind::HandoverWritten(result), _) => {
                 (self.host.handover_file).finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::ConflictWritten(result), _) => {
+                (self.host.conflict_file).finish_write(now.monotonic_ms, result)
+            }
             (CompletionKind::HaltsWritten(result), _) => {
                 self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
@@ -413,6 +416,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         peers: PeerDirectory::default(),
         sync_client: None,
         first_download_ms: None,
+        conflict_file: ValueFile::open_file(context.data.clone(), registry_id)?,
         context,
         settings,
         ceremony,
@@ -530,6 +534,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.handover_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HandoverWritten);
+        }
+        if let Some(job) = self.host.conflict_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::ConflictWritten);
         }
         if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HaltsWritten);

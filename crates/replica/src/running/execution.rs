@@ -3,7 +3,7 @@
 use vidalia_consensus::CommittedBlock;
 use vidalia_governance::compute_max_final_height;
 use vidalia_storage::Record;
-use vidalia_types::{Height, Now, RestartId, SealedPeriods};
+use vidalia_types::{Height, Now, SealedPeriods};
 
 use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{
@@ -132,14 +132,14 @@ impl Running {
             self.check_restart_blocks(host);
             self.start_consensus(host, now, position);
         }
+        if self.consensus.is_some() {
+            self.check_recorded_conflict(host);
+        }
         self.report_executed_state(host, now);
     }
 
     fn record_exclusions(&self, host: &mut Host) {
-        let restart_id = RestartId::from_view(
-            self.governance.get_committee().epoch,
-            self.executed_round.view,
-        );
+        let restart_id = self.get_executed_restart_id();
         host.record_exclusions(
             self.governance.get_exclusions(),
             self.summary.height,

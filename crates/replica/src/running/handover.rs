@@ -67,7 +67,7 @@ impl Running {
                 || host.ceremony.has_lost_next_share(&self.governance))
     }
 
-    fn get_executed_restart_id(&self) -> RestartId {
+    pub(super) fn get_executed_restart_id(&self) -> RestartId {
         RestartId::from_view(
             self.governance.get_committee().epoch,
             self.executed_round.view,

@@ -49,9 +49,22 @@ impl Running {
         )
     }
 
+    /// Continues the halt of an earlier process until a quorum has committed a descendant of its last block.
+    pub(super) fn check_recorded_conflict(&mut self, host: &mut Host) {
+        let Some(recorded) = host.conflict_file.get_value().0 else {
+            return;
+        };
+        let id = self.get_executed_restart_id();
+        let is_resolved = (id.epoch, id.number, self.summary.height) > recorded;
+        self.signed_chain.has_fork_proof = !is_resolved;
+        if is_resolved {
+            host.conflict_file.edit_value().0 = None;
+        }
+    }
+
     /// Ends consensus for good after a conflict. The state and the log stay, as evidence. A block
     /// whose hash nothing has checked may be wrong itself, so its state is rebuilt instead.
-    pub(super) fn halt_on_conflict(&mut self, host: &Host, now: Now) {
+    pub(super) fn halt_on_conflict(&mut self, host: &mut Host, now: Now) {
         let chain = &mut self.signed_chain;
         if let (Some(consensus), Some(height)) = (&self.consensus, chain.uncertified_height)
             && consensus.has_conflict()
@@ -64,6 +77,8 @@ impl Running {
             (self.consensus).take_if(|consensus| chain.has_conflict || consensus.has_conflict())
         {
             chain.has_conflict = true;
+            let (id, height) = (chain.restart_id, consensus.get_committed_height());
+            host.conflict_file.edit_value().0 = Some((id.epoch, id.number, height));
             tracing::error!(committed_height = %consensus.get_committed_height(), signed_height = %chain.durable.height, signed_hash = %chain.durable.hash, "{}", crate::Restriction::ConflictingChain);
         }
     }

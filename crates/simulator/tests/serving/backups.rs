@@ -252,7 +252,6 @@ fn stay_halted_after_a_process_restart_beside_a_pruned_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a process restart forgets a conflict")]
 fn stay_halted_after_a_process_restart_without_halt_proofs() {
     let is_fork_adopted = check_fork_adoption_after(true, |cluster| {
         cluster.set_filter(|envelope| match envelope.message {
@@ -261,10 +260,44 @@ fn stay_halted_after_a_process_restart_without_halt_proofs() {
         });
         prune_fork_after_conflict(cluster)
     });
-    assert!(
-        !is_fork_adopted,
-        "known issue: a process restart forgets a conflict"
-    );
+    assert!(!is_fork_adopted, "a process restart forgets a conflict");
+}
+
+#[test]
+fn end_recorded_conflict_once_the_quorum_returns_to_the_own_chain() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let (restored, intact) = (list_operators(0..3), OperatorId(3));
+    let copy_disks = |id: &OperatorId| cluster.get_disks(*id).copy_files();
+    let mut copies = Vec::from_iter(restored.iter().map(copy_disks));
+    let mut swap_disks = |cluster: &mut Cluster| {
+        stop_operators(cluster, &all);
+        for (id, copy) in restored.iter().zip(&mut copies) {
+            std::mem::swap(cluster.get_disks(*id), copy);
+        }
+        start_operators(cluster, &restored)?;
+        cluster.run_for(20_000)?;
+        cluster.start_operator(intact)?;
+        cluster.run_for(10_000)
+    };
+    cluster.run_for(5_000)?;
+    all.iter().for_each(|id| cluster.mark_byzantine(*id));
+    // The checker would end the run at the first checkpoint of the fork.
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    swap_disks(&mut cluster)?;
+    assert_restriction(&cluster, &[intact].into(), "conflicting_chain");
+    stop_operators(&mut cluster, &all);
+    cluster.start_operator(intact)?;
+    cluster.run_for(2_000)?;
+    assert_restriction(&cluster, &[intact].into(), "conflicting_chain");
+    start_operators(&mut cluster, &restored)?;
+    swap_disks(&mut cluster)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.stop_operator(OperatorId(2));
+    cluster.run_until_checkpoint(&[intact].into(), 20_000)
 }
 
 #[test]
