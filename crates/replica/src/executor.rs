@@ -216,7 +216,7 @@ fn replay_blocks(
     Ok(Execution { ledger, events })
 }
 
-fn read_complete_block(
+pub(crate) fn read_complete_block(
     log: &LogReader,
     registry_id: &RegistryId,
     height: Height,

@@ -68,6 +68,7 @@ pub(crate) enum CompletionKind {
     Ceremony(vidalia_ceremony::Completion),
     SignaturesWritten(StorageResult<()>),
     CommitteeWritten(StorageResult<()>),
+    UnreplayedBlockRead(Option<Height>),
     ConflictWritten(StorageResult<()>),
     HaltsWritten(StorageResult<()>),
     ExclusionsWritten(StorageResult<()>),
@@ -128,6 +129,8 @@ pub enum FatalError {
         "the state of this newcomer is not of the members' chain; the next start discards it and fetches another"
     )]
     StateDiscarded,
+    #[error("the archived block at height {0} is readable again; the next start replays it")]
+    ReplayIncomplete(Height),
 }
 
 /// An operator as its driver sees it.

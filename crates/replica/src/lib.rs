@@ -28,6 +28,7 @@ mod peer_directory;
 mod peer_server;
 mod protocol_clock;
 mod recorded_conflict;
+mod replay_retry;
 mod replica;
 mod restart;
 mod running;

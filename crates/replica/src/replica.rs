@@ -23,6 +23,7 @@ use crate::{
     lost_states::remove_lost_states,
     peer_server::{PeerServer, Request},
     protocol_clock::{ProtocolClock, TimeMessage},
+    replay_retry::ReplayRetry,
     restart::read_restart_record,
     running::{Rebuild, Running},
     serving_state::ServingConditions,
@@ -55,6 +56,7 @@ pub struct Replica {
     /// What the log held at the start, until the first ledger is loaded.
     recovered: Recovered,
     rebuild_count: u64,
+    replay_retry: ReplayRetry,
     deadline_ms: u64,
     next_status_ms: u64,
     next_ceremony_status_ms: u64,
@@ -85,6 +87,7 @@ impl Replica {
             state: State::Loading,
             recovered,
             rebuild_count: 0,
+            replay_retry: ReplayRetry::default(),
             deadline_ms: now.monotonic_ms,
             next_status_ms: 0,
             next_ceremony_status_ms: 0,
@@ -128,6 +131,26 @@ impl Replica {
                 load_ledger(&context, &log, 0, false)
             });
             self.host.run_job(job, CompletionKind::Loaded);
+        }
+    }
+
+    fn find_unreplayed_height(&self) -> Option<Height> {
+        match &self.state {
+            State::Running(running) => running.find_unreplayed_height(),
+            _ => None,
+        }
+    }
+
+    fn poll_replay_retry(&mut self, now: Now) {
+        if let Some(height) = self.find_unreplayed_height()
+            && let Some(job) = self.replay_retry.try_start_read(
+                now.monotonic_ms,
+                self.host.frontend.get_log(),
+                self.host.local.registry_id,
+                height,
+            )
+        {
+            self.host.run_job(job, CompletionKind::UnreplayedBlockRead);
         }
     }
 
@@ -274,6 +297,12 @@ impl Replica {
             }
             (CompletionKind::HandoverWritten(result), _) => {
                 (self.host.handover_file).finish_write(now.monotonic_ms, result)
+            }
+            (CompletionKind::UnreplayedBlockRead(height), _) => {
+                self.replay_retry.is_reading = false;
+                if let Some(height) = height.filter(|_| height == self.find_unreplayed_height()) {
+                    return Err(FatalError::ReplayIncomplete(height));
+                }
             }
             (CompletionKind::ConflictWritten(result), _) => {
                 (self.host.conflict_file).finish_write(now.monotonic_ms, result)
@@ -502,6 +531,7 @@ impl Core for Replica {
             return Err(FatalError::StateDiscarded);
         }
         self.try_start_rebuild(now);
+        self.poll_replay_retry(now);
         if let Some(client) = &mut self.host.sync_client {
             let actions = client.poll_actions(now);
             self.apply_sync_actions(actions);

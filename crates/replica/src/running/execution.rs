@@ -118,7 +118,10 @@ impl Running {
                 Event::UncertifiedLastBlock(height) => {
                     self.signed_chain.uncertified_height = Some(height)
                 }
-                Event::ReplayEnded => self.read_recent_signatures(host),
+                Event::ReplayEnded => {
+                    self.replayed_height = self.summary.height;
+                    self.read_recent_signatures(host)
+                }
             }
         }
         self.record_exclusions(host);
@@ -136,6 +139,12 @@ impl Running {
             self.check_recorded_conflict(host);
         }
         self.report_executed_state(host, now);
+    }
+
+    /// Returns the height after the replay, while the peers have supplied no later block or snapshot.
+    pub fn find_unreplayed_height(&self) -> Option<Height> {
+        let height = self.consensus.as_ref()?.get_committed_height();
+        (height == self.replayed_height && self.download.is_none()).then(|| height.get_next())
     }
 
     fn record_exclusions(&self, host: &mut Host) {

@@ -79,6 +79,8 @@ pub(crate) struct Running {
     summary: StateSummary,
     /// The round of the last executed block; the default after a final block.
     executed_round: Round,
+    /// The height at which the replay has ended.
+    replayed_height: Height,
     governance: Arc<Governance>,
     /// The latest governance state whose block is durable; absent during the replay.
     durable_governance: Option<Arc<Governance>>,
@@ -132,6 +134,7 @@ impl Running {
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
+            replayed_height: Height(0),
             executed_round: ledger.get_position().round,
             catch_up: components::create_client(host, governance.get_committee()),
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),

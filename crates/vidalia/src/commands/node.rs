@@ -27,7 +27,10 @@ pub fn run_operator(arguments: &ConfigArguments, output: Output) -> CommandResul
     let log_guard = initialize_logging(output);
     let config = arguments.load_config()?;
     let result = run_node(&config, Replica::open, |router| router);
-    if let Err(error @ NodeError::Core(FatalError::StateDiscarded)) = &result {
+    if let Err(
+        error @ NodeError::Core(FatalError::StateDiscarded | FatalError::ReplayIncomplete(_)),
+    ) = &result
+    {
         tracing::warn!(%error, "restarting");
         drop(log_guard);
         // This returns only if the program is gone, and the service manager then starts the node.

@@ -226,3 +226,28 @@ async fn refuse_proofs_with_transient_error_while_only_archive_is_corrupt() {
     check_history(&cluster, &transfer).await;
     check_proofs(&cluster, &transfer);
 }
+
+#[tokio::test]
+async fn repeat_replay_after_an_outage_of_the_archive() {
+    let (mut cluster, _) = start_cluster(1).await;
+    let archive = set_directory_archive(&cluster);
+    cluster.processes.start_operator(TARGET).unwrap();
+    wait_until_archived(&cluster).await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    let [data, unmounted] =
+        ["net/operator-0/data", "unmounted"].map(|name| cluster.workspace.get_path(name));
+    for name in list_file_names(&data, "snapshot-") {
+        fs::remove_file(data.join(name)).unwrap();
+    }
+    fs::rename(&archive, &unmounted).unwrap();
+    cluster.processes.start_operator(TARGET).unwrap();
+    let has_replay_ended = async || {
+        let reply = send_request(Method::GET, &cluster.get_url(TARGET, "/v1/status"), "").await?;
+        let restrictions = reply.json["restrictions"].as_array()?;
+        (restrictions.contains(&"behind_signed_block".into())).then_some(())
+    };
+    wait_until("the replay has ended", has_replay_ended).await;
+    fs::rename(&unmounted, &archive).unwrap();
+    wait_for_success(&cluster.get_url(TARGET, "/readyz")).await;
+    cluster.workspace.check_receipt(1, "--holder 2");
+}
