@@ -101,9 +101,10 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
             "/v1/diagnostics",
         )
         .await;
-    let diagnostics = diagnostics
-        .ok()
-        .filter(|diagnostics| check_operator(&config, &genesis, diagnostics).is_ok());
+    let diagnostics = match diagnostics {
+        Ok(value) if check_operator(&config, &genesis, &value).await.is_ok() => Some(value),
+        _ => None,
+    };
     let diagnostics = diagnostics.as_ref();
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);

@@ -14,6 +14,7 @@ use vidalia_cli::{
     probe::Probe,
 };
 use vidalia_client::get_unix_ms;
+use vidalia_governance::GovernanceSummary;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
@@ -48,7 +49,11 @@ pub fn build_local_url(mut address: SocketAddr) -> String {
 }
 
 /// Checks that `diagnostics` are those of the operator of `config`.
-pub fn check_operator(config: &Config, genesis: &Genesis, diagnostics: &Diagnostics) -> Result<()> {
+pub async fn check_operator(
+    config: &Config,
+    genesis: &Genesis,
+    diagnostics: &Diagnostics,
+) -> Result<()> {
     let (address, actual) = (config.admin.listen_address, diagnostics.status.operator);
     ensure!(
         actual == config.operator,
@@ -56,7 +61,14 @@ pub fn check_operator(config: &Config, genesis: &Genesis, diagnostics: &Diagnost
         config.operator
     );
     let expected = genesis.compute_registry_id();
-    let actual = diagnostics.registry_id.unwrap_or(expected);
+    let actual = match diagnostics.registry_id {
+        Some(id) => id,
+        None => {
+            let url = build_local_url(config.api.listen_address);
+            let summary = Probe::new()?.fetch_json(&url, "/v1/governance").await;
+            summary.map_or(expected, |summary: GovernanceSummary| summary.registry_id)
+        }
+    };
     ensure!(
         actual == expected,
         "expected registry {expected} at {address}, got registry {actual}; each operator needs its own admin.listen_address"
@@ -76,7 +88,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .unwrap_or_else(|| build_local_url(admin.listen_address));
     let diagnostics: Diagnostics = Probe::new()?.fetch_json(&url, "/v1/diagnostics").await?;
     if let Some(config) = &config {
-        check_operator(config, &read_json(&config.genesis_file)?, &diagnostics)?;
+        check_operator(config, &read_json(&config.genesis_file)?, &diagnostics).await?;
     }
     let mut rows = describe_progress(&diagnostics);
     let clock_step = describe_clock_step(&diagnostics.status);

@@ -10,9 +10,9 @@ use vidalia_cli::{
 };
 use vidalia_client::Client;
 use vidalia_governance::{GovernanceSummary, ProposalSummary};
-use vidalia_node::config::Config;
+use vidalia_node::{config::Config, files::read_json};
 use vidalia_types::{
-    FileVersion, Hash, Height,
+    FileVersion, Genesis, Hash, Height,
     api::{RegistryFile, RegistryOperator, StatusResponse},
 };
 
@@ -88,6 +88,18 @@ impl Source {
                 expected == actual,
                 "expected group key {expected}, but {} reports {actual}",
                 self.url
+            );
+        }
+        // A newcomer may not have copied the genesis yet.
+        if let Some(config) = &self.config
+            && config.genesis_file.exists()
+        {
+            let expected = read_json::<Genesis>(&config.genesis_file)?.compute_registry_id();
+            ensure!(
+                expected == summary.registry_id,
+                "expected registry {expected}, but {} reports {}",
+                self.url,
+                summary.registry_id
             );
         }
         Ok(summary)

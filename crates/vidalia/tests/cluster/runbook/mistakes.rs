@@ -343,3 +343,42 @@ async fn tell_both_processes_that_have_one_identity() {
     drop(second_process);
     wait_until_healthy(&cluster, TARGET).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_status_of_another_registry_whose_diagnostics_name_none() {
+    let (cluster, other) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let other_config = other.edit_config(OperatorId(0), |_| {});
+    let url = format!(
+        "http://{}/v1/diagnostics",
+        other_config.admin.listen_address
+    );
+    let mut diagnostics = crate::harness::wait_for_success(&url).await.json;
+    diagnostics
+        .as_object_mut()
+        .unwrap()
+        .remove("registry_id")
+        .unwrap();
+    let address = start_server(Router::new().fallback(axum::Json(diagnostics))).await;
+    cluster.edit_config(OperatorId(0), |config| {
+        (config.admin.listen_address, config.api) = (address, other_config.api)
+    });
+    (cluster.workspace).check_failure(
+        "status --config net/operator-0/config.toml",
+        4,
+        "got registry",
+    );
+}
+
+#[tokio::test]
+async fn refuse_export_of_another_registry_without_a_configured_group_key() {
+    let (cluster, other) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let api = other.edit_config(OperatorId(0), |_| {}).api;
+    cluster.edit_config(OperatorId(0), |config| {
+        (config.api, config.group_public_key) = (api, None)
+    });
+    let command = "governance export --config net/operator-0/config.toml --directory public";
+    cluster
+        .workspace
+        .check_failure(command, 4, "expected registry");
+    assert!(!cluster.workspace.get_path("public/registry.json").exists());
+}
