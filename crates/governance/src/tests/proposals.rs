@@ -283,3 +283,22 @@ fn keep_approvals_when_a_proposer_replaces_its_proposal() {
     submit_approval(&mut chain, 3, &removal).unwrap();
     assert_eq!(list_statuses(&chain).pop(), Some(ProposalStatus::Applied));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the ledger accepts a repeated api_url")]
+fn refuse_second_approval_of_one_api_url() {
+    let mut chain = create_keyed_chain(4);
+    let build_change = |id| Change::Address {
+        operator: OperatorId(id),
+        peer_address: format!("moved.invalid:{id}"),
+        api_url: "https://moved.invalid".to_owned(),
+    };
+    chain.approve_change(build_change(2)).unwrap();
+    chain.advance_block(1_000);
+    let result = chain.approve_change(build_change(3));
+    let members = &chain.governance.get_committee().members;
+    assert_ne!(
+        members[2].api_url, members[3].api_url,
+        "known issue: the ledger accepts a repeated api_url: {result:?}"
+    );
+}
