@@ -10,7 +10,7 @@ use vidalia_cli::{
 };
 use vidalia_client::Client;
 use vidalia_governance::{GovernanceSummary, ProposalSummary};
-use vidalia_node::{config::Config, files::read_json};
+use vidalia_node::{config::Config, files::read_json, shutdown::listen_for_shutdown};
 use vidalia_types::{
     FileVersion, Genesis, Hash, Height,
     api::{RegistryFile, RegistryOperator, StatusResponse},
@@ -115,8 +115,15 @@ impl Source {
             "the request executed at height {height}, which {} has not reached",
             self.url
         );
-        status.await?.ok_or(UnavailableError(message))?;
-        self.fetch_summary().await
+        let summary = async {
+            status.await?.ok_or(UnavailableError(message.clone()))?;
+            self.fetch_summary().await
+        };
+        // The submission has replaced the default handlers of these signals.
+        tokio::select! {
+            result = summary => result,
+            () = listen_for_shutdown()? => Err(UnavailableError(format!("interrupted; {message}")).into()),
+        }
     }
 
     /// Returns the state and the proposal `id`, which another node may have listed first.

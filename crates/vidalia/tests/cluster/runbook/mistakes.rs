@@ -382,3 +382,36 @@ async fn refuse_export_of_another_registry_without_a_configured_group_key() {
         .check_failure(command, 4, "expected registry");
     assert!(!cluster.workspace.get_path("public/registry.json").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupt_proposal_that_waits_for_a_lagging_node() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let cluster = start_one_operator().await;
+    let summary = cluster.get_path(ONLY_OPERATOR, "/v1/governance").await.json;
+    let mut status = cluster.get_path(ONLY_OPERATOR, "/v1/status").await.json;
+    status["height"] = 0.into();
+    let (sender, polls) = std::sync::mpsc::channel();
+    let answer_status = async move || {
+        sender.send(()).ok();
+        axum::Json(status)
+    };
+    let router = Router::new()
+        .route("/v1/status", get(answer_status))
+        .fallback(axum::Json(summary));
+    let address = start_server(router).await;
+    let arguments = format!(
+        "governance propose --config net/operator-0/config.toml --url http://{address} refresh --json"
+    );
+    let mut command = cluster.workspace.build_command(&arguments);
+    let child = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    wait_until("the command polls the node", async || polls.try_recv().ok()).await;
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let report = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        report.contains("interrupted; the request executed"),
+        "{report}"
+    );
+}
