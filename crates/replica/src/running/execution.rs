@@ -135,9 +135,7 @@ impl Running {
             self.check_restart_blocks(host);
             self.start_consensus(host, now, position);
         }
-        if self.consensus.is_some() {
-            self.check_recorded_conflict(host);
-        }
+        self.check_recorded_conflict(host);
         self.report_executed_state(host, now);
     }
 

@@ -51,7 +51,7 @@ impl Running {
 
     /// Continues the halt of an earlier process until a quorum has committed a descendant of its last block.
     pub(super) fn check_recorded_conflict(&mut self, host: &mut Host) {
-        let Some(recorded) = host.conflict_file.get_value().0 else {
+        let (Some(recorded), Some(_)) = (host.conflict_file.get_value().0, &self.consensus) else {
             return;
         };
         let id = self.get_executed_restart_id();
