@@ -101,11 +101,10 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
             "/v1/diagnostics",
         )
         .await;
-    let diagnostics = match diagnostics {
-        Ok(value) if check_operator(&config, &genesis, &value).await.is_ok() => Some(value),
+    let diagnostics = match &diagnostics {
+        Ok(value) if check_operator(&config, &genesis, value).await.is_ok() => Some(value),
         _ => None,
     };
-    let diagnostics = diagnostics.as_ref();
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
     let get_usage = |name| Some(*diagnostics?.disks.get(name)?);
