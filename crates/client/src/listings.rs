@@ -188,7 +188,7 @@ impl Client {
     pub async fn fetch_changes_since(
         &self,
         query: PageQuery,
-        mut cursor_period: Option<Period>,
+        cursor_period: Option<Period>,
         filter: ChangeFilter,
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
@@ -198,12 +198,6 @@ impl Client {
             path.extend(cursor_period.map(|period| format!("&cursor_period={period}")));
             let span = end.0.saturating_sub(first.0);
             match self.fetch_change_page(&path, query, end).await {
-                // Operators of earlier releases refuse the parameter itself.
-                Err(ReadError::Refused(error))
-                    if cursor_period.is_some() && error.code == ErrorCode::MalformedRequest =>
-                {
-                    cursor_period = None;
-                }
                 // An operator without the index scans only a limited range for an account.
                 Err(ReadError::Refused(error))
                     if filter.account.is_some()

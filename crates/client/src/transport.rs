@@ -10,7 +10,7 @@ use rustls_platform_verifier::BuilderVerifierExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use vidalia_types::{
-    api::{BINARY_CONTENT_TYPE, ErrorResponse, RegistryMirror},
+    api::{BINARY_CONTENT_TYPE, ErrorCode, ErrorResponse, RegistryMirror},
     limits::MAX_OPERATORS,
 };
 
@@ -158,6 +158,27 @@ impl Transport {
         call: Call,
         record_progress: impl Fn(Progress),
     ) -> Result<Reply, String> {
+        let reply = self
+            .send_http_request(operator, call.clone(), &record_progress)
+            .await?;
+        // An operator of an earlier release refuses `cursor_period`, but counts toward agreement.
+        if matches!(&reply.content, Err(error) if error.code == ErrorCode::MalformedRequest)
+            && let Some((prefix, suffix)) = call.path.split_once("&cursor_period=")
+        {
+            let path = prefix.to_owned() + suffix.trim_start_matches(char::is_numeric);
+            return self
+                .send_http_request(operator, Call { path, ..call }, record_progress)
+                .await;
+        }
+        Ok(reply)
+    }
+
+    async fn send_http_request(
+        &self,
+        operator: usize,
+        call: Call,
+        record_progress: impl Fn(Progress),
+    ) -> Result<Reply, String> {
         let _permit = self.connection_permits[operator].acquire().await;
         let url = self.get_url(operator) + &call.path;
         let body_bytes = call.body.as_ref().map_or(0, Bytes::len) as u64;
@@ -276,6 +297,29 @@ mod tests {
         ];
         let first = groups.iter().find(|group| curves.contains(group));
         assert_eq!(first, Some(&NamedGroup::X25519));
+    }
+
+    #[tokio::test]
+    async fn omit_cursor_period_only_if_an_operator_refuses_the_parameter() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let build_response = async |uri: axum::http::Uri| {
+            let code = match uri.query().unwrap() {
+                "a=1&b=2" => return (reqwest::StatusCode::OK, String::new()),
+                "a=1&cursor_period=50&b=2" => "malformed_request",
+                _ => "not_found",
+            };
+            let body = format!(r#"{{"code":"{code}","message":""}}"#);
+            (reqwest::StatusCode::BAD_REQUEST, body)
+        };
+        let router = axum::Router::new().fallback(build_response);
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let transport = Transport::new([url], &[]).unwrap();
+        for (period, expected) in [(50, None), (51, Some(ErrorCode::NotFound))] {
+            let call = Call::build_get(format!("/?a=1&cursor_period={period}&b=2"));
+            let reply = transport.send_call(0, call).await.unwrap();
+            assert_eq!(reply.content.err().map(|error| error.code), expected);
+        }
     }
 
     #[tokio::test]

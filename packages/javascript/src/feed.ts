@@ -78,9 +78,6 @@ export async function fetchChangePage(
       return { ...page, has_more: page.has_more || endHeight < lastHeight };
     } catch (error) {
       if (!(error instanceof RefusedError)) throw error;
-      // Operators of earlier releases refuse the parameter itself.
-      if (error.code === "malformed_request" && (query.cursorPeriod ?? null) !== null)
-        return fetchChangePage(pool, roster, { ...query, cursorPeriod: null }, lastHeight);
       // An operator without the index scans only a limited range for an account.
       if (span <= (error.code === "disabled" ? 0n : MAX_SCANNED_HEIGHTS)) throw error;
       endHeight = firstHeight + (span / 2n < MAX_SCANNED_HEIGHTS ? span / 2n : MAX_SCANNED_HEIGHTS);

@@ -76,7 +76,12 @@ export async function fetchJson(
   const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
   if (setImmediate) await new Promise<void>((resolve) => setImmediate(resolve));
   if (response.ok) return (observer?.parseBody ?? parseResponseJson)(content);
-  throw parseError(content) ?? new Error(`HTTP status ${response.status}`);
+  const error = parseError(content);
+  // An operator of an earlier release refuses `cursor_period`, but counts toward agreement.
+  const fallbackUrl = url.replace(/&cursor_period=\d+/, "");
+  if (error?.code === "malformed_request" && fallbackUrl !== url)
+    return fetchJson(fallbackUrl, signal, body, observer);
+  throw error ?? new Error(`HTTP status ${response.status}`);
 }
 
 /** Returns `undefined` for any other content, such as the error page of a proxy. */

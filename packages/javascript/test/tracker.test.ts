@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { AccountTracker, type Receipt, Verifier, formatJson } from "vidalia-client";
 
 import { parseChangePage } from "../src/feed.js";
-import { PROOF, createClient } from "./mock-client.js";
+import { NOW_MS, PROOF, createClient, reportTime } from "./mock-client.js";
 import { type Behavior, refuseWith, respondWith, routeByPath } from "./mock-operators.js";
 import { HISTORY_VECTORS, getDocument, readVectorFile } from "./vectors.js";
 
@@ -75,7 +75,7 @@ function buildFeedOperator(refuseQuery: (query: URLSearchParams) => string | und
     const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
     return [200, query.has("digest") ? digest : page];
   };
-  return routeByPath({ ...PROOF_ROUTE, "/v1/changes": listChanges });
+  return routeByPath({ ...PROOF_ROUTE, ...reportTime(NOW_MS), "/v1/changes": listChanges });
 }
 
 test("follow receipts of more pledgees than a query names", async (context) => {
@@ -173,5 +173,18 @@ test("omit a period that operators do not accept", async (context) => {
   );
   const tracker = new AccountTracker(1, 0n, [], 5n);
   await (await createClient(context, [operator])).pollAccountChanges(tracker);
+  assert.equal(tracker.cursor, END_CURSOR);
+});
+
+test("count history holders of both releases", async (context) => {
+  const earlier = buildFeedOperator((query) =>
+    query.has("cursor_period") ? "malformed_request" : undefined,
+  );
+  const current = buildFeedOperator(() => undefined);
+  const pruned = buildFeedOperator(() => "period_expired");
+  const tracker = new AccountTracker(1, 0n, [], 5n);
+  await (
+    await createClient(context, [earlier, current, pruned, pruned])
+  ).pollAccountChanges(tracker);
   assert.equal(tracker.cursor, END_CURSOR);
 });

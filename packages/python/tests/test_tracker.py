@@ -11,6 +11,7 @@ from urllib.parse import parse_qs
 import pytest
 
 from mock_operators import (
+    NOW_MS,
     PROOF,
     ClientFactory,
     Reply,
@@ -18,6 +19,7 @@ from mock_operators import (
     Routes,
     build_refusal,
     report_members,
+    report_time,
     select_script,
 )
 from mock_operators import provide_client_factory as provide_client_factory
@@ -28,6 +30,7 @@ from vidalia.codec import parse_struct
 ACCOUNT_PROOF = json.loads(TEXTS["account"])
 END_CURSOR = (ACCOUNT_PROOF["state"]["height"] + 1) << 20
 PROOF_ROUTES: Routes = {"/v1/accounts/1/proof": [(200, TEXTS["account"])]}
+PROOF_ROUTES.update(report_time(NOW_MS))
 
 
 def test_return_change_once_from_overlapping_polls(create_client: ClientFactory) -> None:
@@ -166,4 +169,23 @@ def test_omit_period_that_operators_do_not_accept(create_client: ClientFactory) 
     )
     tracker = AccountTracker(1, 0, [], 5)
     create_client(operator).poll_account_changes(tracker)
+    assert tracker.cursor == END_CURSOR
+
+
+def test_count_history_holders_of_both_releases(create_client: ClientFactory) -> None:
+    earlier = build_feed_operator(
+        lambda query: "malformed_request" if "cursor_period" in query else None
+    )
+    current, pruned = (
+        build_feed_operator(lambda _: None),
+        build_feed_operator(lambda _: "period_expired"),
+    )
+    tracker = AccountTracker(1, 0, [], 5)
+
+    def add_members(operator: Responder) -> Responder:
+        return lambda url, body: members[url][0] if url in members else operator(url, body)
+
+    client = create_client(*map(add_members, [earlier, current, pruned, pruned]))
+    members: Routes = report_members(client.registry.api_urls)
+    client.poll_account_changes(tracker)
     assert tracker.cursor == END_CURSOR

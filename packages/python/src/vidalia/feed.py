@@ -81,13 +81,7 @@ def fetch_page_since(
     (cursor, period), height, suffix = start, proof.state.height, ""
     if period is not None:
         suffix = f"&cursor_period={U64_CODEC.parse_value(period, 'cursor_period')}"
-    try:
-        page = fetch_change_page(pool, roster, path + suffix, cursor, height)
-    except RefusedError as error:
-        # Operators of earlier releases refuse the parameter itself.
-        if not suffix or error.code != "malformed_request":
-            raise
-        page = fetch_change_page(pool, roster, path, cursor, height)
+    page = fetch_change_page(pool, roster, path + suffix, cursor, height)
     return replace(page, cursor_period=proof.checkpoint.period)
 
 

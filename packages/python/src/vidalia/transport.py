@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import ssl
 import zlib
 from base64 import b64encode
@@ -130,7 +131,16 @@ class Transport:
             is_compressed = response_headers.get("content-encoding") == "gzip"
             content = _read_body(response, is_compressed, record_transfer)
         if not httpx.codes.is_success(response.status):
-            _raise_error(response.status, content)
+            try:
+                _raise_error(response.status, content)
+            except OperatorError as error:
+                # An earlier release refuses `cursor_period`, but counts toward agreement.
+                fallback_path = re.sub(r"&cursor_period=\d+", "", path)
+                if error.code != "malformed_request" or fallback_path == path:
+                    raise
+            return self.fetch_json(
+                api_url, fallback_path, body, parse_body, record_head, record_transfer, call_end
+            )
         return parse_body(content)
 
 
