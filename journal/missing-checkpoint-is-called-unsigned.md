@@ -9,8 +9,12 @@ after a pause did so for 0.1 s for the periods that it had missed, and `not_foun
 
 **Fix.** A miss below the first block of the log is `period_expired`. A miss above the newest record is `not_ready` unless the
 server is current, because it cannot tell a halt from its own isolation.
+A model that attacked this fix found 404 for 5 s at a pruning operator that had been offline: it had fetched the missed blocks,
+but backfills no checkpoints. A first attempt refused only periods before the loaded state; the test still failed.
+For 32 periods after a catch-up, such an operator now answers every earlier miss with `not_ready`. Outages of over 150 periods were not tested.
 
 **Cost.** During a halt, a poll for the next checkpoint gets 503 instead of 404.
 
-**Test.** `tell_pruned_history_from_history_that_is_not_fetched_yet`, and the test of a halt in
+**Test.** `call_no_period_unsigned_that_a_pruning_operator_has_missed`,
+`tell_pruned_history_from_history_that_is_not_fetched_yet`, and the test of a halt in
 crates/vidalia/tests/cluster/serving_state.rs.

@@ -16,7 +16,7 @@ use vidalia_types::{
     Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Exclusions, Height, Now, Period,
     ReceiptId, ReceiptProof, RegistryId, RequestId,
     api::ErrorCode,
-    limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
+    limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS, PROOF_PERIOD_COUNT},
 };
 
 use crate::{
@@ -84,6 +84,7 @@ struct Published {
     ledger: Option<LedgerReader>,
     governance: Option<Arc<Governance>>,
     checkpoints: BTreeMap<Period, Checkpoint>,
+    first_tracked_period: Period,
     blocks: BTreeMap<Height, (BlockDigest, Option<BlsSignature>)>,
     /// Requested signatures of earlier blocks, in the order of their arrival.
     old_signatures: VecDeque<(Height, BlsSignature)>,
@@ -175,6 +176,17 @@ impl Frontend {
             || self.log.read_checkpoint(period),
             |checkpoint| Ok(Some(checkpoint)),
         )
+    }
+
+    /// Returns whether `period` ended before a recent catch-up, after which its checkpoint may arrive.
+    pub fn is_recently_missed(&self, period: Period) -> bool {
+        let first = self.published.read().first_tracked_period;
+        let latest = self.get_latest_checkpoint();
+        period < first && latest.is_none_or(|latest| latest.period.0 < first.0 + PROOF_PERIOD_COUNT)
+    }
+
+    pub(crate) fn publish_first_tracked_period(&self, period: Period) {
+        self.published.write().first_tracked_period = period;
     }
 
     /// Returns the digest of the block at `height` if it is in memory, which recent ones are.

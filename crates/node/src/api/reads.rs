@@ -110,12 +110,15 @@ impl ProofSource for Api {
             return Ok(checkpoint);
         }
         self.check_capability(Capability::ReadLatestCheckpoint)?;
+        if self.core.frontend.is_recently_missed(period) {
+            return Err(build_unready_error());
+        }
         let first_height = self.core.frontend.get_log().get_first_height();
         if first_height > Height(1) {
             let first = read_block_digest(self, first_height).await?;
             let timestamp_ms = first.ok_or_else(build_unready_error)?.record.timestamp_ms;
             if period < Period::from_timestamp(timestamp_ms) {
-                return Err(build_pruned_error(first_height));
+                return Err(build_pruned_error());
             }
         }
         Err(build_unsigned_error(period))
@@ -301,8 +304,8 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
     .await
 }
 
-fn build_pruned_error(first_height: Height) -> ApiError {
-    let message = format!("this operator keeps the history only from height {first_height}");
+fn build_pruned_error() -> ApiError {
+    let message = "this operator does not keep that part of the history";
     ApiError::new(ErrorCode::PeriodExpired, message)
 }
 
@@ -325,7 +328,7 @@ pub async fn get_block(State(api): State<Api>, Path(height): Path<Height>) -> Ap
         freshness?;
         let first_height = api.core.frontend.get_log().get_first_height();
         if (Height(1)..first_height).contains(&height) {
-            return Err(build_pruned_error(first_height));
+            return Err(build_pruned_error());
         }
         let message = format!("this operator has no block at height {height}");
         return Err(ApiError::new(ErrorCode::NotFound, message));

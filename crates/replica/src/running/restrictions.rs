@@ -2,7 +2,7 @@
 
 use vidalia_types::{Now, Period, RestartId, limits::MAX_CHECKPOINT_LAG_MS};
 
-use super::Running;
+use super::{Running, task_state::RecoveryProgress};
 use crate::{
     Capability, Restriction,
     host::Host,
@@ -11,6 +11,20 @@ use crate::{
 
 /// Time without a current block or a peer that is ahead, after which a start counts as one in a halt.
 const HALT_DETECTION_MS: u64 = 5_000;
+
+impl RecoveryProgress {
+    fn update_min_period(&mut self, host: &Host, now: Now, is_behind: bool) {
+        let last_ended = Period(Period::from_timestamp(now.unix_ms).0.saturating_sub(1));
+        // A `min_period` after `last_ended` stems from a clock that has since been set back.
+        if is_behind || !self.has_caught_up || last_ended < self.min_period {
+            self.min_period = last_ended;
+            // The history of an operator that prunes is complete without the missed checkpoints.
+            if host.settings.should_prune_history {
+                host.frontend.publish_first_tracked_period(last_ended);
+            }
+        }
+    }
+}
 
 impl Running {
     pub(super) fn update_serving_state(&mut self, host: &Host, now: Now) {
@@ -41,15 +55,8 @@ impl Running {
         let is_behind_peers = self.is_behind_peers(host, now);
         let is_catching_up =
             !consensus.is_caught_up() || (is_behind_peers && !self.recovery.has_caught_up);
-        let last_ended = Period(Period::from_timestamp(now.unix_ms).0.saturating_sub(1));
-        // A `min_period` after `last_ended` stems from a clock that has since been set back.
-        if is_behind_peers
-            || is_catching_up
-            || !self.recovery.has_caught_up
-            || last_ended < self.recovery.min_period
-        {
-            self.recovery.min_period = last_ended;
-        }
+        self.recovery
+            .update_min_period(host, now, is_behind_peers || is_catching_up);
         self.recovery.has_caught_up |= !is_catching_up
             && self.signed_chain.has_reached_signed_block
             && is_block_recent(block_timestamp_ms, now.unix_ms);

@@ -84,6 +84,29 @@ async fn deny_a_request_only_from_a_recent_block() {
 }
 
 #[tokio::test]
+async fn call_no_period_unsigned_that_a_pruning_operator_has_missed() {
+    let plan = ClusterPlan {
+        parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
+        ..ClusterPlan::default()
+    };
+    let mut cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let last = cluster.get_path(TARGET, "/v1/checkpoints/latest").await;
+    let period = last.json["period"].as_u64().unwrap();
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    cluster.edit_config(TARGET, |config| config.prune_history = true);
+    let [missed, later] = [3, 20].map(|offset| format!("/v1/checkpoints/{}", period + offset));
+    crate::harness::wait_for_success(&cluster.get_url(OperatorId(1), &later)).await;
+    cluster.processes.start_operator(TARGET).unwrap();
+    let url = cluster.get_url(TARGET, &missed);
+    let reply = wait_until("the operator answers", async || {
+        let reply = send_request(reqwest::Method::GET, &url, "").await;
+        reply.filter(|reply| reply.status != 503)
+    })
+    .await;
+    assert!(reply.status == 200 || reply.status == 410, "{}", reply.json);
+}
+
+#[tokio::test]
 async fn tell_pruned_history_from_history_that_is_not_fetched_yet() {
     let plan = ClusterPlan {
         parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
