@@ -206,3 +206,38 @@ fn discard_snapshot_of_a_lost_fork_that_ends_below_the_base() {
         "known issue: a lost fork below the base halts a newcomer"
     );
 }
+
+/// Returns whether a newcomer whose clock is at the end of the lost blocks reports their state.
+fn check_lost_root_with_slow_clock() -> Result<bool, Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 600_000
+    })?;
+    let (restored, newcomer) = (list_operators(0..3), cluster.create_newcomer());
+    let backups = copy_disks(&mut cluster, &restored);
+    cluster.stop_operator(newcomer);
+    cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+    cluster.run_for(15_000)?;
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
+    let lost_at_ms = cluster.get_unix_ms();
+    halt_by_restoring(&mut cluster, backups)?;
+    cluster.restart_registry(&restored)?;
+    start_operators(&mut cluster, &restored)?;
+    run_until_signing(&mut cluster, &restored)?;
+    install_lost_snapshot(&mut cluster, OperatorId(3), newcomer)?;
+    cluster.start_operator(OperatorId(3))?;
+    cluster.set_clock_error(newcomer, lost_at_ms as i64 - cluster.get_unix_ms() as i64);
+    cluster.restart_with_clock_error(newcomer)?;
+    cluster.run_for(10_000)?;
+    let status = cluster.get_frontend(newcomer).unwrap().get_status();
+    Ok(status.state_root.is_some())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow clock confirms a lost snapshot")]
+fn confirm_no_lost_snapshot_by_a_slow_clock() {
+    assert!(
+        !check_lost_root_with_slow_clock().unwrap(),
+        "known issue: a slow clock confirms a lost snapshot"
+    );
+}
