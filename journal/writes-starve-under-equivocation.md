@@ -44,6 +44,7 @@ got none for 4.9 s after the partition had healed.
 
 **Fix.** A write starts no call while the older ones, counted in whole groups of 64, need all calls that the windows allow. Fewer than 64 sleeping writes
 block nobody, and nothing changes before a refusal. 1 of 200 seeds then left two writes unknown. `leave_the_free_calls_to_earlier_writes` tests it.
+The fix also deleted `commit_every_write_after_a_partition_in_every_seed`. A reviewing model objected, and it is back with its 100 seeds, which pass.
 Letting only the 64 oldest call passed 48 seeds, but by calculation drains only a few hundred real writes a second.
 
 **Cost.** A free call can stay unused for up to 1.5 s, until an older write polls.

@@ -187,6 +187,20 @@ fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
 }
 
 #[test]
+fn commit_every_write_after_a_partition_in_every_seed() {
+    std::thread::scope(|scope| {
+        for first_seed in (16..116).step_by(25) {
+            scope.spawn(move || {
+                for seed in first_seed..first_seed + 25 {
+                    let unknown_count = run_long_partition(seed).count_unknown_outcomes();
+                    assert_eq!(unknown_count, 0, "seed {seed}");
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
     let runs = Runs::run_case("degraded-banned", |test| {
         (test.requests_per_second, test.load_ms) = (45_000, 15_000)
