@@ -140,3 +140,13 @@ fn refuse_account_with_an_unquoted_thousands_separator() {
     let text = format!("{header}\nA,corn,2,5,t,2026-10-14,1,042");
     assert_eq!(list_error_lines(&text), [2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a separator in a receipt id shifts the row")]
+fn refuse_receipt_id_with_an_unquoted_thousands_separator() {
+    let file = parse_transfers(b"receipt_id,to,note\n1,042,7", &build_format(), None).unwrap();
+    assert!(
+        !file.errors.is_empty(),
+        "known issue: a separator in a receipt id shifts the row"
+    );
+}

@@ -36,9 +36,8 @@ async fn fill_bulk_directory(has_archive: bool) -> TestCluster {
     });
     cluster.processes.start_operator(TARGET).unwrap();
     cluster.wait_until_signing().await;
-    let is_archived = async || {
-        (!has_archive || !list_file_names(&bulk, "log-manifest-").is_empty()).then_some(())
-    };
+    let is_archived =
+        async || (!has_archive || bulk.join("log-manifest-000000").exists()).then_some(());
     wait_until("a segment is archived", is_archived).await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     cluster
