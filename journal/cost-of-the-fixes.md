@@ -45,3 +45,14 @@ the machine's virtual CPUs waited for it.
 
 The median of the proof is again 3% higher, and that of the acknowledgment 11%. The first run of `200068c`, which waited
 longest for the host, missed the target of 4 s and replaced one honest leader.
+
+## With bounded socket buffers and signed outcomes
+
+The same command and method. Every run committed all transfers, with no unknown outcome, failed proof, violation or replaced honest leader.
+
+| Commit | Submission to proof, p99 (ms) | Acknowledgment, p99 (ms) | Largest checkpoint lag (ms) | Operators' CPU time (s) | CPU wait (s) |
+|---|---|---|---|---|---|
+| `d8fc6ec` | 3,419; 3,089; 2,855 | 2,195; 1,419; 1,210 | 710; 504; 442 | 840; 832; 824 | 32; 2; 0 |
+| `5da3641` | 3,323; 2,883; 3,281 | 1,868; 1,407; 1,791 | 587; 407; 485 | 814; 809; 806 | 3; 1; 1 |
+
+The median of the proof is 6% higher, and that of the acknowledgment 26%. Both lie inside the range of `d8fc6ec`.

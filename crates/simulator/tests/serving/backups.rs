@@ -265,39 +265,71 @@ fn stay_halted_after_a_process_restart_without_halt_proofs() {
 
 #[test]
 fn end_recorded_conflict_once_the_quorum_returns_to_the_own_chain() -> Result<(), Violation> {
+    undo_fork(&build_idle_scenario(0, 4), &list_operators(0..3))?
+        .run_until_checkpoint(&[OperatorId(3)].into(), 20_000)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recorded conflict halts the own chain")]
+fn end_recorded_conflict_if_the_quorum_needs_the_own_vote() {
     let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let mut cluster = undo_fork(&scenario, &list_operators(0..2)).unwrap();
+    cluster.run_for(20_000).unwrap();
+    let status = cluster.get_frontend(OperatorId(3)).unwrap().get_status();
+    assert!(
+        !(status.restrictions.get_restrictions())
+            .contains(&vidalia_replica::Restriction::ConflictingChain),
+        "known issue: a recorded conflict halts the own chain"
+    );
+}
+
+/// Lets operators 0 to 2 fork, and then starts `returning` on the chain of operator 3.
+fn undo_fork<'a>(
+    scenario: &'a Scenario,
+    returning: &OperatorSet,
+) -> Result<Cluster<'a>, Violation> {
+    let (mut cluster, all) = (Cluster::open(scenario)?, list_operators(0..4));
     let (restored, intact) = (list_operators(0..3), OperatorId(3));
     let copy_disks = |id: &OperatorId| cluster.get_disks(*id).copy_files();
     let mut copies = Vec::from_iter(restored.iter().map(copy_disks));
-    let mut swap_disks = |cluster: &mut Cluster| {
+    let mut swap_disks = |cluster: &mut Cluster, started: &OperatorSet| {
         stop_operators(cluster, &all);
         for (id, copy) in restored.iter().zip(&mut copies) {
             std::mem::swap(cluster.get_disks(*id), copy);
         }
-        start_operators(cluster, &restored)?;
+        start_operators(cluster, started)?;
         cluster.run_for(20_000)?;
         cluster.start_operator(intact)?;
         cluster.run_for(10_000)
     };
     cluster.run_for(5_000)?;
+    // All operators then have the same last block.
+    cluster.set_filter(|envelope| match &envelope.message {
+        Message::Consensus(message)
+            if matches!(message.body, vidalia_consensus::Body::Vote { .. }) =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(2_000)?;
     all.iter().for_each(|id| cluster.mark_byzantine(*id));
     // The checker would end the run at the first checkpoint of the fork.
     cluster.set_filter(|envelope| match envelope.message {
         Message::Signing(_) => Delivery::Drop,
         _ => Delivery::Deliver,
     });
-    swap_disks(&mut cluster)?;
+    swap_disks(&mut cluster, &restored)?;
     assert_restriction(&cluster, &[intact].into(), "conflicting_chain");
     stop_operators(&mut cluster, &all);
     cluster.start_operator(intact)?;
     cluster.run_for(2_000)?;
     assert_restriction(&cluster, &[intact].into(), "conflicting_chain");
     start_operators(&mut cluster, &restored)?;
-    swap_disks(&mut cluster)?;
+    swap_disks(&mut cluster, returning)?;
     cluster.set_filter(|_| Delivery::Deliver);
     cluster.stop_operator(OperatorId(2));
-    cluster.run_until_checkpoint(&[intact].into(), 20_000)
+    Ok(cluster)
 }
 
 #[test]
