@@ -6,7 +6,7 @@ use crate::{
     DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError,
     records::{check_quotes, decode_text, has_quoted_cell, read_records},
     shifts::{CellJoiner, NumberKind},
-    text::{normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
+    text::{is_digits, normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
 };
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -14,7 +14,8 @@ const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 const MAX_HEADER_LINES: usize = 50;
 /// Most unknown columns that an error names.
 const MAX_NAMED_COLUMNS: usize = 100;
-const ACCOUNT_COLUMNS: [&str; 3] = ["to", "holder", "pledgee"];
+/// The columns whose values have no thousands groups. Any other column may have them.
+const UNGROUPED_COLUMNS: [&str; 5] = ["commodity", "grade", "unit", "issue_date", "status"];
 
 /// A column that a kind of file has.
 pub(crate) struct Column<'a> {
@@ -301,12 +302,17 @@ impl Table {
             let number_kind = if may_be_decimal {
                 Some(NumberKind::Decimal)
             } else {
-                ACCOUNT_COLUMNS
-                    .contains(&name.as_str())
-                    .then_some(NumberKind::Integer)
+                (!UNGROUPED_COLUMNS.contains(&name.as_str())).then_some(NumberKind::Integer)
             };
             let rows = joiner.list_joined_rows(&record.value, index, number_kind);
-            let mut rows = (rows.into_iter()).filter(|row| !self.lacks_required_cell(&row.record));
+            let mut rows = rows.into_iter().filter(|row| {
+                // In an export, `serial` follows `receipt_id`, and `parse_row` accepts any serial.
+                let has_serial = |record| is_digits(self.get_cell(record, "serial"));
+                !self.lacks_required_cell(&row.record)
+                    && (name != "receipt_id"
+                        || has_serial(&row.record)
+                        || !has_serial(&record.value))
+            });
             let joined = rows.find(|joined| {
                 let other = parse_row(&mut Cells {
                     table: self,

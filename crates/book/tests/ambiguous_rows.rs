@@ -142,11 +142,66 @@ fn refuse_account_with_an_unquoted_thousands_separator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a separator in a receipt id shifts the row")]
 fn refuse_receipt_id_with_an_unquoted_thousands_separator() {
-    let file = parse_transfers(b"receipt_id,to,note\n1,042,7", &build_format(), None).unwrap();
-    assert!(
-        !file.errors.is_empty(),
-        "known issue: a separator in a receipt id shifts the row"
+    let list_refused_values = |text: &str| {
+        let file = parse_transfers(text.as_bytes(), &build_format(), None).unwrap();
+        Vec::from_iter(file.errors.into_iter().map(|error| error.value))
+    };
+    for text in [
+        "receipt_id,to,note\n1,042,7",
+        "to,receipt_id,note\n7,1,042",
+        "site,receipt_number,to,note\n3,1,042,7",
+        "site,receipt_number,to,note\n1,042,9,7",
+    ] {
+        assert_eq!(list_refused_values(text), ["1,042"], "{text}");
+    }
+    for text in [
+        "receipt_id,to\n1,401",
+        "receipt_id,to,note\n1,401",
+        "receipt_id,to,note\n1,401,paid",
+        "receipt_id,to,note\n\"1\",401,7",
+        "receipt_id,to,note\n1,401,7\n2,42,",
+        "receipt_id;to;note\n1;401;7",
+        "site,receipt_number,to\n3,101,401",
+    ] {
+        assert!(list_refused_values(text).is_empty(), "{text}");
+    }
+}
+
+#[test]
+fn refuse_unquoted_thousands_separator_in_each_numeric_column_of_a_book() {
+    let count_errors = |text: &str, included_columns: &[String]| {
+        let book = parse_book(text.as_bytes(), &build_format(), included_columns).unwrap();
+        book.errors.len()
+    };
+    let build_text =
+        |columns, cells| format!("{HEADER},{columns}\n17,401,corn,2,250,t,2026-10-14,{cells}");
+    assert_eq!(count_errors(&build_text("serial,pledgee", "1,042"), &[]), 1);
+    assert_eq!(
+        count_errors(&build_text("receipt_id,pledgee", "1,042"), &[]),
+        1
     );
+    assert_eq!(
+        count_errors(&build_text("receipt_id,serial,pledgee", "1,042,5"), &[]),
+        1
+    );
+    assert_eq!(
+        count_errors(&build_text("value,note", "1,042"), &["value".to_owned()]),
+        1
+    );
+    let text = "commodity,grade,quantity,unit,issue_date,receipt_number,holder,note\n\
+                corn,2,5,t,2026-10-14,1,042,7";
+    assert_eq!(count_errors(text, &[]), 1);
+
+    assert_eq!(
+        count_errors(&build_text("receipt_id,serial", "100,500"), &[]),
+        0
+    );
+    assert_eq!(
+        count_errors(&build_text("receipt_id,serial,terms", "100,500,{}"), &[]),
+        0
+    );
+    let text = "receipt_number,holder,commodity,quantity,unit,issue_date,grade,pledgee\n\
+                A,7,corn,5,t,2026-10-14,2,401";
+    assert_eq!(count_errors(text, &[]), 0);
 }
