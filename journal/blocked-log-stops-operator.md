@@ -14,4 +14,4 @@ had been read; it now begins before. An invalid argument still waits for standar
 **Cost.** A kill or a panic can lose the lines that are still queued. An exit by that timeout has status 4, whatever its cause.
 
 **Test.** `serve_although_standard_error_blocks`, for an operator and a mirror,
-`exit_after_a_fatal_error_although_standard_error_blocks` and `exit_after_a_configuration_error_although_standard_error_blocks`. Each timed out before its fix. No test covers the panic.
+`exit_after_a_fatal_error_although_standard_error_blocks` and `exit_after_a_configuration_error_although_standard_error_blocks`. Each timed out before its fix. `abort_after_a_panic_although_its_output_blocks` was added later, and fails with the timer removed.

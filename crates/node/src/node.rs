@@ -281,3 +281,32 @@ fn build_environment(
         entropy: vidalia_crypto::EntropySource::System,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, os::unix::process::ExitStatusExt, thread};
+
+    use super::*;
+
+    /// Runs itself in a child process, because the hook is process-wide.
+    #[test]
+    fn abort_after_a_panic_although_its_output_blocks() {
+        const CHILD_VARIABLE: &str = "VIDALIA_TEST_PANIC";
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            disable_core_dumps().unwrap();
+            panic::set_hook(Box::new(|_| thread::sleep(Duration::MAX)));
+            prepare_process(1).unwrap();
+            thread::spawn(|| panic!());
+            thread::sleep(6 * FINAL_OUTPUT_TIMEOUT);
+            // After a return, the test harness would wait for the hook.
+            std::process::exit(0);
+        }
+        let output = std::process::Command::new(env::current_exe().unwrap())
+            .arg("abort_after_a_panic_although_its_output_blocks")
+            .env(CHILD_VARIABLE, "1")
+            .output()
+            .unwrap();
+        let expected_signal = rustix::process::Signal::ABORT.as_raw();
+        assert_eq!(output.status.signal(), Some(expected_signal), "{output:?}");
+    }
+}
