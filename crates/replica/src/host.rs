@@ -135,6 +135,15 @@ impl Host {
         }
     }
 
+    pub fn send_catch_up_request(
+        &mut self,
+        peer: OperatorId,
+        request: vidalia_sync::catch_up::Request,
+    ) {
+        let message = vidalia_sync::catch_up::Message::Request(request);
+        self.send_message(Recipient::Operator(peer), Message::CatchUp(message));
+    }
+
     /// Makes the progress in `message` name the view of the endorsed document, so that no peer counts
     /// this operator as a supporter of an earlier one.
     pub fn report_endorsed_view(&self, message: &mut vidalia_consensus::Message) {

@@ -1,15 +1,16 @@
 //! Following commits that consensus has missed.
 
-use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS, Progress};
+use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
 use vidalia_sync::catch_up;
 use vidalia_types::{
-    ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
+    ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, RestartId,
 };
 
 use super::{
-    Running, completion::RunningCompletion, epoch_anchor::EpochAnchor, restarts::has_final_commit,
+    Running, completion::RunningCompletion, epoch_anchor::EpochAnchor,
+    final_blocks::find_final_commit_height,
 };
-use crate::{Message, host::Host, known_committee::KnownEpoch};
+use crate::{host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
@@ -80,7 +81,11 @@ impl Running {
             }
             // Only catch-up checks that a restart has taken effect.
             Body::Block(block) if block.round.is_restart() => return,
-            body if has_final_commit(body) && !self.may_follow_final_block(host) => return,
+            body if find_final_commit_height(body)
+                .is_some_and(|height| !self.may_commit_final_height(host, height)) =>
+            {
+                return;
+            }
             _ => {}
         }
         if !self.is_epoch_outdated(host)
@@ -100,13 +105,65 @@ impl Running {
             requests.extend(self.catch_up.poll_block_requests(now_ms, committed));
         }
         for (peer, request) in requests {
-            let message = Message::CatchUp(catch_up::Message::Request(request));
-            host.send_message(Recipient::Operator(peer), message);
+            host.send_catch_up_request(peer, request);
         }
         if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch)
             && self.may_store_committee(host, now)
         {
             host.store_committee(now, governance, epoch);
+        }
+    }
+
+    fn handle_block_page(
+        &mut self,
+        host: &mut Host,
+        now: Now,
+        (from, last): (OperatorId, Option<Height>),
+        page: catch_up::BlockPage,
+        committed: Height,
+    ) {
+        if self.takeover_check.accept_response(from, last) {
+            return self.handle_descendants(host, from, &page, committed);
+        }
+        if let (None, Some(anchor)) = (last, &mut self.epoch_anchor)
+            && anchor.try_lower_block(host, from, &page)
+        {
+            return (self.catch_up).require_block(anchor.known.height, anchor.known.block_hash);
+        }
+        // A page with `last` ends at a hash that is already trusted.
+        let refused_block = (page.blocks.last().cloned())
+            .filter(|block| last.is_none() && !self.may_follow_block(host, block));
+        // The last block of a page that is not adjacent would become a trusted hash.
+        let next_height = committed.get_next();
+        let is_adjacent = (page.blocks.first()).is_some_and(|block| block.height <= next_height);
+        match &refused_block {
+            Some(block) if block.round.is_restart() => return,
+            Some(block) if block.height == next_height || !is_adjacent => {
+                return self.request_descendants(host, now, from, block);
+            }
+            Some(block) if !self.needs_ancestors(now, from, block) => return,
+            _ => {}
+        }
+        let Some(consensus) = &mut self.consensus else {
+            return;
+        };
+        // A certificate from before a restart may commit a block that the restart abandoned.
+        let min_id = self.signed_chain.restart_id;
+        let verify = |certificate: &QuorumCertificate| {
+            RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
+                && consensus.verify_commit(now, certificate)
+        };
+        let Some(mut page) =
+            (self.catch_up).handle_page(now.monotonic_ms, (from, last), page, committed, verify)
+        else {
+            return;
+        };
+        if refused_block.is_some() {
+            page.blocks.pop();
+            page.certificate = None;
+        }
+        if !consensus.commit_verified_blocks(now, page.blocks, page.certificate) {
+            tracing::error!(operator = %from, %committed, "committed blocks of a peer conflict with the own chain");
         }
     }
 
@@ -117,36 +174,13 @@ impl Running {
         from: OperatorId,
         message: catch_up::Message,
     ) {
-        let is_unconfirmed_restart = matches!(&message, catch_up::Message::Blocks { page, .. }
-            if page.blocks.last().is_some_and(|block| !self.may_follow_block(host, block)));
-        let Some(consensus) = &mut self.consensus else {
+        let Some(consensus) = &self.consensus else {
             return;
         };
         let (now_ms, committed) = (now.monotonic_ms, consensus.get_committed_height());
         match message {
             catch_up::Message::Blocks { last, page } => {
-                if let (None, Some(anchor)) = (last, &mut self.epoch_anchor)
-                    && anchor.try_lower_block(host, from, &page)
-                {
-                    return (self.catch_up)
-                        .require_block(anchor.known.height, anchor.known.block_hash);
-                }
-                // A page with `last` ends at a hash that is already trusted.
-                if last.is_none() && is_unconfirmed_restart {
-                    return;
-                }
-                // A certificate from before a restart may commit a block that the restart abandoned.
-                let min_id = self.signed_chain.restart_id;
-                let verify = |certificate: &QuorumCertificate| {
-                    RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
-                        && consensus.verify_commit(now, certificate)
-                };
-                if let Some(page) =
-                    (self.catch_up).handle_page(now_ms, (from, last), *page, committed, verify)
-                    && !consensus.commit_verified_blocks(now, page.blocks, page.certificate)
-                {
-                    tracing::error!(operator = %from, %committed, "committed blocks of a peer conflict with the own chain");
-                }
+                self.handle_block_page(host, now, (from, last), *page, committed)
             }
             catch_up::Message::Batches { height, batches } => {
                 if let Some(job) = self.catch_up.handle_batches(now_ms, from, height, batches) {
@@ -156,16 +190,7 @@ impl Running {
             catch_up::Message::Committed(height) if self.governance.is_retired(host.local.id) => {
                 self.record_handover(from, height)
             }
-            catch_up::Message::Committed(height) => {
-                // The sender regards this operator as a former one, and may be in any later epoch.
-                let epoch = vidalia_types::Epoch(u32::MAX);
-                (self.signed_chain.restart_claims).record_progress(
-                    from,
-                    epoch,
-                    &Progress::default(),
-                );
-                self.record_claim(host, now, from, height)
-            }
+            catch_up::Message::Committed(height) => self.record_claim(host, now, from, height),
             catch_up::Message::Request(_) => {}
         }
     }

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use vidalia_consensus::Progress;
 use vidalia_peers::RateLimiter;
-use vidalia_sync::catch_up::{self, BlockPage};
-use vidalia_types::{Epoch, Height, Now, OperatorId, Recipient};
+use vidalia_sync::catch_up::{BlockPage, Request};
+use vidalia_types::{Epoch, Height, Now, OperatorId};
 
-use crate::{Message, host::Host, known_committee::KnownEpoch, restart::verify_certificate};
+use crate::{host::Host, known_committee::KnownEpoch, restart::verify_certificate};
 
 const REQUESTS_PER_SECOND: u64 = 1;
 /// A request starts up to this far below a peer's last block, which may lack its certificate.
@@ -48,9 +48,7 @@ impl EpochAnchor {
         {
             let depth = host.rng.random_range(0..=MAX_REQUEST_DEPTH);
             let first = Height(progress.committed_height.0.saturating_sub(depth));
-            let request =
-                catch_up::Message::Request(catch_up::Request::Blocks { first, last: None });
-            host.send_message(Recipient::Operator(peer), Message::CatchUp(request));
+            host.send_catch_up_request(peer, Request::Blocks { first, last: None });
             self.awaited_peers.insert(peer);
         }
     }

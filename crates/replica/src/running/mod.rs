@@ -6,6 +6,7 @@ mod components;
 mod download;
 mod epoch_anchor;
 mod execution;
+mod final_blocks;
 mod forwarding;
 mod halts;
 mod handover;
@@ -17,6 +18,7 @@ mod signed_chain;
 mod signed_chain_state;
 mod signing;
 mod snapshots;
+mod takeover_check;
 mod task_state;
 mod unconfirmed_state;
 mod versions;
@@ -64,6 +66,7 @@ pub(crate) struct Running {
     known_epoch: Option<KnownEpoch>,
     /// Set while the state is of an earlier epoch than `committee.public`.
     epoch_anchor: Option<epoch_anchor::EpochAnchor>,
+    takeover_check: takeover_check::TakeoverCheck,
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
     executor: Executor,
@@ -141,6 +144,7 @@ impl Running {
             download: None,
             known_epoch: None,
             epoch_anchor: None,
+            takeover_check: takeover_check::TakeoverCheck::new(),
             successors: BTreeSet::new(),
             executor: Executor::new(
                 ledger,

@@ -1,23 +1,9 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_consensus::Body;
-use vidalia_types::{Block, Committee, Height, Now, RestartId, Round};
+use vidalia_types::{Block, Height, Now, RestartId, Round};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
-
-/// Returns whether consensus would take the commit certificate of a final block from `body`.
-pub(super) fn has_final_commit(body: &Body) -> bool {
-    let data = match body {
-        Body::Certificate(certificate) => certificate.data,
-        Body::NewView { highest, .. } => highest.data,
-        Body::ProbeReply(reply) => reply.highest.data,
-        Body::Proposal(proposal) => proposal.block.parent.data,
-        Body::Block(block) => block.parent.data,
-        _ => return false,
-    };
-    data.block_hash == data.parent_hash && data.parent_round.index > 0
-}
 
 impl Running {
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered a
@@ -69,32 +55,10 @@ impl Running {
             && committee.count_members(supporters).has_quorum()
     }
 
-    /// Returns whether a valid commit may end the epoch. A restart may have abandoned that block, so
-    /// a quorum of either committee must have reported since the start, and no later restart.
-    /// Both may have left if any peer reports an epoch after the next.
-    pub(super) fn may_follow_final_block(&self, host: &Host) -> bool {
-        let next_epoch = self.governance.get_committee().epoch.get_next();
-        if self.signed_chain.restart_claims.has_epoch_above(next_epoch) {
-            return true;
-        }
-        let ceremony = (self.governance.get_running_ceremony())
-            .filter(|_| self.governance.find_identity(host.local.id).is_some());
-        let has_quorum = |committee: &Committee| {
-            let chain = &self.signed_chain;
-            let peers = chain
-                .restart_claims
-                .iterate_unrestarted_peers(chain.restart_id);
-            (committee.count_members(peers.chain([host.local.id]))).has_quorum()
-        };
-        ceremony.is_none_or(|ceremony| {
-            has_quorum(self.governance.get_committee()) || has_quorum(&ceremony.committee)
-        })
-    }
-
     /// Returns whether catch-up may commit `block` on its own certificate.
     pub(super) fn may_follow_block(&self, host: &Host, block: &Block) -> bool {
         (!block.round.is_restart() || self.may_follow_restart(host, block))
-            && (!block.is_final || self.may_follow_final_block(host))
+            && (!block.is_final || self.may_follow_final_block(host, block))
     }
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,

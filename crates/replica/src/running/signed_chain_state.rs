@@ -168,19 +168,21 @@ impl RestartClaims {
                 .is_some_and(|claim| claim.committed_id >= id)
     }
 
-    pub fn has_epoch_above(&self, epoch: Epoch) -> bool {
-        (self.0.values()).any(|claim| claim.committed_id.epoch > epoch)
-    }
-
     /// Returns the peers that are in a view of consensus epoch `id`, and have endorsed no later one.
     pub fn iterate_supporters(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
         self.iterate_peers(move |claim| claim.view_id == id)
     }
 
-    /// Returns the peers whose last committed block follows no later restart of the epoch of `id`.
-    pub fn iterate_unrestarted_peers(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
+    /// Returns the peers whose last committed block follows no restart after `id`, or is a final block
+    /// at `final_height`. A higher block of a later epoch may follow any restart.
+    pub fn iterate_unrestarted_peers(
+        &self,
+        id: RestartId,
+        final_height: Height,
+    ) -> impl Iterator<Item = OperatorId> {
         self.iterate_peers(move |claim| {
-            claim.committed_id.epoch != id.epoch || claim.committed_id <= id
+            claim.committed_id <= id
+                || (claim.committed_id.epoch > id.epoch && claim.committed_height == final_height)
         })
     }
 

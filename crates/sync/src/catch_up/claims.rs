@@ -50,7 +50,7 @@ impl HeightClaims {
     }
 
     /// Returns the height that `peer` claims, or 0.
-    pub(super) fn get_height(&self, now_ms: u64, peer: OperatorId) -> Height {
+    pub fn get_height(&self, now_ms: u64, peer: OperatorId) -> Height {
         let claim = self.peers.get(&peer);
         (claim.and_then(|claim| claim.get_height(now_ms))).unwrap_or_default()
     }

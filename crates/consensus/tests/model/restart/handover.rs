@@ -2,7 +2,7 @@
 //!
 //! The committees are disjoint, and each has three honest operators and a Byzantine one. The switch
 //! is ready at first. Each operator learns of the final commit or the document at any time, or never.
-//! No operator reports an epoch after the next; a false report of one is a known issue.
+//! The restarted chain does not switch, so no report names its final block.
 
 use std::collections::HashSet;
 
@@ -63,8 +63,10 @@ enum Mutation {
     RecordCancelledSwitch,
     /// The same, but only at the restart block, whose restart number exceeds that of the record.
     RecordAtRestartBlock,
-    /// A valid commit of the final block suffices, as it does after a false report of a later epoch.
+    /// A valid commit of the final block suffices.
     FollowWithoutReports,
+    /// The votes of `f + 1` operators of the next committee confirm the final block.
+    FollowUncertifiedDescendant,
 }
 
 #[derive(Debug, PartialEq)]
@@ -161,7 +163,13 @@ impl State {
             let has_document = self.has_quorum(CURRENT_COMMITTEE, |member| member.has_endorsed);
             add_step(has_document, &|next| next.position = Position::Restart);
             // Restates `Running::may_follow_final_block`.
+            let min_vote_count = match mutation {
+                Some(Mutation::FollowUncertifiedDescendant) => 1,
+                _ => HONEST_QUORUM,
+            };
             let may_follow = !operator.lacks_unrestarted_quorum
+                || self.count_operators(NEXT_COMMITTEE, |peer| peer.position == Position::Final)
+                    >= min_vote_count
                 || mutation == Some(Mutation::FollowWithoutReports);
             let has_commit = self.has_quorum(CURRENT_COMMITTEE, |member| member.has_final_vote);
             add_step(has_commit && may_follow, &|next| {
@@ -237,6 +245,14 @@ fn refute_weaker_confirmations_by_the_next_committee() {
 fn refute_following_a_final_block_without_reports() {
     assert_violation(
         Mutation::FollowWithoutReports,
+        Violation::AbandonedBlockFollowed,
+    );
+}
+
+#[test]
+fn refute_following_a_final_block_without_a_certified_descendant() {
+    assert_violation(
+        Mutation::FollowUncertifiedDescendant,
         Violation::AbandonedBlockFollowed,
     );
 }

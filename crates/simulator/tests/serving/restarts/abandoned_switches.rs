@@ -1,6 +1,8 @@
 //! Restart documents that abandon a final block whose commit a faulty leader has withheld.
 
+use vidalia_consensus::Body;
 use vidalia_simulator::Property;
+use vidalia_sync::catch_up::{self, BlockPage};
 
 use super::*;
 
@@ -156,7 +158,6 @@ fn start_newcomer_without_the_document_beside_the_holder_of_an_abandoned_block()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a false report leads to an abandoned final block")]
 fn follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch() {
     let scenario = build_idle_scenario(0, 7);
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -174,9 +175,97 @@ fn follow_no_abandoned_final_block_whose_holder_reports_a_later_epoch() {
     });
     cluster.start_operator(absent).unwrap();
     cluster.run_for(5_000).unwrap();
+    assert!(!cluster.has_switched(absent));
+}
+
+/// The absent member first receives only the reports of the restarted chain. The holder answers its
+/// requests for later blocks with that chain's, optionally with the abandoned block as their parent.
+fn return_after_restarted_chain_has_switched(should_relink: bool) -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    let (faulty, mut endorsers, honest) = halt_before_final_commit(&mut cluster, 7)?;
+    let absent = endorsers.pop_first().unwrap();
+    cluster.mark_byzantine(faulty);
+    cluster.run_for(1_000)?;
+    let log = cluster.get_frontend(faulty).unwrap().get_log();
+    let (final_block, certificate) = log.read_block(log.get_last_height()).unwrap().unwrap();
+    let final_hash = certificate.unwrap().get_committed_hash().unwrap();
+    assert!(final_block.is_final);
+    cluster.stop_operator(faulty);
+    cluster.restart_registry(&endorsers)?;
+    start_operators(&mut cluster, &(&honest - &[absent].into()))?;
+    run_until_signing(&mut cluster, &(&honest - &[absent].into()))?;
+    let log = (cluster.get_frontend(*endorsers.first().unwrap()).unwrap()).get_log();
+    cluster.set_filter(move |envelope| match envelope.message {
+        _ if envelope.to == faulty && envelope.from != absent => Delivery::Drop,
+        _ if envelope.to != absent => Delivery::Deliver,
+        Message::Consensus(message) if matches!(message.body, Body::Progress(_)) => {
+            let mut message = message.clone();
+            if let Body::Progress(progress) = &mut message.body {
+                progress.committed_height = log.get_last_height();
+            }
+            Delivery::Replace(Message::Consensus(message).into())
+        }
+        _ if envelope.from != faulty => Delivery::Drop,
+        Message::CatchUp(catch_up::Message::Blocks {
+            last: Some(last), ..
+        }) => {
+            let mut page = Box::<BlockPage>::default();
+            for height in final_block.height.0 + 1..log.get_last_height().0 {
+                let (mut block, certificate) = log.read_block(Height(height)).unwrap().unwrap();
+                if block.epoch > final_block.epoch && page.blocks.len() < 4 {
+                    if should_relink && page.blocks.is_empty() {
+                        block.parent.data.block_hash = final_hash;
+                    }
+                    page.blocks.push(block.into());
+                    page.certificate = certificate;
+                }
+            }
+            assert!(page.certificate.is_some());
+            let last = Some(*last);
+            Delivery::Replace(Message::CatchUp(catch_up::Message::Blocks { last, page }).into())
+        }
+        _ => Delivery::Deliver,
+    });
+    start_operators(&mut cluster, &[faulty, absent].into())?;
+    cluster.run_for(20_000)?;
+    assert!(!cluster.has_switched(absent));
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_signing(&mut cluster, &honest)
+}
+
+#[test]
+fn follow_no_abandoned_final_block_after_the_restarted_chain_has_switched() -> Result<(), Violation>
+{
+    return_after_restarted_chain_has_switched(false)?;
+    return_after_restarted_chain_has_switched(true)
+}
+
+#[test]
+#[should_panic(expected = "known issue: an absent operator follows lost blocks")]
+fn follow_no_lost_block_after_an_absence() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    cluster.run_for(3_000).unwrap();
+    let (endorsers, absent, faulty) = (list_operators(0..5), OperatorId(5), OperatorId(6));
+    // The checker allows one block at each height.
+    for operator in [faulty, absent] {
+        cluster.mark_byzantine(operator);
+    }
+    cluster.stop_operator(absent);
+    let backups = copy_disks(&mut cluster, &endorsers);
+    cluster.run_for(5_000).unwrap();
+    stop_operators(&mut cluster, &(&endorsers | &[faulty].into()));
+    halt_after_restore(&mut cluster, &endorsers, backups).unwrap();
+    let (file, _) = cluster.restart_registry(&endorsers).unwrap();
+    start_operators(&mut cluster, &[faulty, absent].into()).unwrap();
+    cluster.run_for(5_000).unwrap();
+    let [faulty_height, absent_height] =
+        [faulty, absent].map(|id| cluster.get_frontend(id).unwrap().get_status().height);
+    assert!(faulty_height > file.document.base_height);
     assert!(
-        !cluster.has_switched(absent),
-        "known issue: a false report leads to an abandoned final block"
+        absent_height <= file.document.base_height,
+        "known issue: an absent operator follows lost blocks"
     );
 }
 
