@@ -33,6 +33,8 @@ once as before, but asks for the proof for 2 s before it marks its log or replac
 
 The proof needs a period's end between the last lost block and the first new one, and a reachable peer that ran
 through that halt with this release and has kept its secrets directory. An operator without data compares nothing.
+Peers of `d8fc6ec` send none. With the halt messages dropped, the intact operator signs the fork in the simulator, so
+`refuse_snapshot_of_a_pruned_fork_from_peers_of_version_2` is expected to fail. No further fix was tried.
 
 ## Test
 

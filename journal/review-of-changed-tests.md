@@ -19,7 +19,7 @@ These rules stay. The leader's order and the voters' deadlines share the due tim
 saturated honest leaders, so no change would have been small or safe.
 
 A later verdict, by reading: the first three rows are the open bug of `complain_about_every_omission_within_the_deadline_of_a_period`,
-which has no case for the large batch, and the fifth is that of `sign_on_time_with_a_tenth_of_a_core`. The other three are
+with `complain_about_omitted_large_batch_within_the_deadline_of_a_period` for the large batch, and the fifth is that of `sign_on_time_with_a_tenth_of_a_core`. The other three are
 scheduling rules; no test shows that they miss a promised deadline.
 
 Two properties still held but had lost their tests, which are restored: the ordering rate under a flood that is 1 s old,

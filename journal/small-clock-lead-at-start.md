@@ -11,3 +11,5 @@
 **Test.** `correct_time_after_a_start_with_a_lead_below_the_step_limit`.
 
 **Limit.** A lead of up to 1 s still matches the members' time, because a report is uncertain by up to 500 ms. Such an operator counts as faulty.
+That breaks the promise of `d8fc6ec` that restarts one at a time sign no future period: with a lead of 900 ms, the simulator signs periods before their end.
+`sign_true_periods_after_each_operator_restarts_with_a_lead_below_1_second` is expected to fail. No fix was tried.

@@ -51,7 +51,8 @@ Letting only the 64 oldest call passed 48 seeds, but by calculation drains only 
 
 **Not fixed.** Those two writes went to a faulty operator with 3 s left. The outage had raised the answer timeout to almost 3 s, so their hedges came too late.
 A limit of 1.5 s on that timeout copied 2,343 of 30,000 writes to a saturated registry, and failed `sign_on_time_and_keep_the_rate_under_overload`.
-`hedge_dropped_write_within_2_seconds_after_an_outage` is expected to fail. It replaces a sweep of 100 seeds, all of which pass now.
+`hedge_dropped_write_within_2_seconds_after_an_outage` is expected to fail. Seed 3, which the sweep of seeds 16 to 115 lacks, left two writes unknown
+in three of three runs with identical reports; the other seeds below 16 left none. The count matches this case, but those writes were not traced again.
 
 ## Not fixed: slow operators
 

@@ -225,6 +225,35 @@ fn correct_time_after_a_start_with_a_lead_below_the_step_limit() -> Result<(), V
 }
 
 #[test]
+#[should_panic(expected = "known issue: a start adopts a clock that is up to 1 s ahead")]
+fn sign_true_periods_after_each_operator_restarts_with_a_lead_below_1_second() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    for operator in list_operators() {
+        cluster.run_for(4_000).unwrap();
+        cluster.set_clock_error(operator, 900);
+        cluster.restart_with_clock_error(operator).unwrap();
+    }
+    cluster
+        .run_until_checkpoint(&list_operators(), 10_000)
+        .unwrap();
+    for _ in 0..100 {
+        cluster.run_for(100).unwrap();
+        let frontend = cluster.get_frontend(OperatorId(0)).unwrap();
+        let end_ms = frontend
+            .get_latest_checkpoint()
+            .unwrap()
+            .period
+            .get_end_ms();
+        let lead_ms = end_ms.saturating_sub(cluster.get_unix_ms());
+        assert_eq!(
+            lead_ms, 0,
+            "known issue: a start adopts a clock that is up to 1 s ahead"
+        );
+    }
+}
+
+#[test]
 fn sign_true_periods_after_each_operator_restarts_with_a_future_clock() -> Result<(), Violation> {
     for reported_error_ms in [0, DAY_MS, DAY_MS / 2, -DAY_MS] {
         let scenario = Scenario::new(0, Setup::new(4));

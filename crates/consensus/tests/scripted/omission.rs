@@ -71,3 +71,28 @@ fn complain_about_every_omission_within_the_deadline_of_a_period() {
         "known issue: a faulty leader can omit a lane for over 5 s: {omissions_ms:?}"
     );
 }
+
+/// At 500 requests a second, an equal share carries a batch of 190 KB in 11 s.
+#[test]
+#[should_panic(expected = "known issue: a faulty leader can omit a large batch for over 5 s")]
+fn complain_about_omitted_large_batch_within_the_deadline_of_a_period() {
+    let mut harness = Harness::start_with_rate(3, 500);
+    harness.deliver_reports(&[1, 2], [0, 1, 1, 0]);
+    let [ordered, omitted] =
+        [1, 2].map(|lane| build_batch(lane, 1, &build_request(lane.into(), 190_000)));
+    let mut block = harness.build_block(None, 0, 1);
+    block.batches.push(build_reference(&ordered));
+    harness.deliver_message(1, Body::Batch(ordered));
+    harness.deliver_message(2, Body::Batch(omitted));
+    harness.deliver_block(&block, None);
+    let start_ms = harness.now.monotonic_ms;
+    while !harness.has_complained() {
+        assert!(harness.now.monotonic_ms < start_ms + 20_000);
+        block = harness.extend_chain(Some(block), 1, 100);
+    }
+    let omission_ms = harness.now.monotonic_ms - start_ms;
+    assert!(
+        omission_ms <= 5_000,
+        "known issue: a faulty leader can omit a large batch for over 5 s: {omission_ms} ms"
+    );
+}
