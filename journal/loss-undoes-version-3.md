@@ -18,7 +18,12 @@ shares would leave a sharing of the group key with removed operators. The rule o
 No switch follows the erasure of over a third of the shares. It refutes four weaker rules, among them [the first version of this one](report-precedes-execution.md).
 It assumes that an operator which has committed a restart block never executes a block that the restart abandons.
 
-**Not fixed.** A Byzantine recipient can complete the quorum of reports, so a committee can take over in which up to a third have erased their shares.
+**After a declared loss,** a change of the members that was ready at the base needs the reports of all recipients, so no Byzantine report hides an honest erasure.
+`defer_switch_until_its_cancellation_if_a_loss_restores_one_removed_newcomer` fails without that rule, and
+`check_that_honest_recipients_hold_a_quorum_of_shares_after_a_declared_loss` searches it. One absent recipient then blocks every resharing until version 3 cancels the switch.
+
+**Not fixed.** Without a loss, the state has no record of the restart's time, and nothing cancels a ready refresh, so that rule was not extended. By reading,
+version 3 also needs only a quorum of new reports then. A Byzantine recipient can complete the quorum of reports, so a committee can take over in which up to a third have erased their shares.
 It then needs the Byzantine shares. Only the reports of all recipients exclude that, and one absent recipient would then block every resharing under version 2.
 `check_that_honest_recipients_hold_a_quorum_of_shares_after_a_restart` is expected to fail.
 

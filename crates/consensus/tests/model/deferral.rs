@@ -24,6 +24,8 @@ struct Recipient {
 
 #[derive(Clone, Copy, Default, Hash)]
 struct State {
+    /// Whether the restart documents declare a loss.
+    has_declared_loss: bool,
     restart_number: usize,
     /// Whether the chain of each restart number has committed a cancellation.
     has_cancellation: [bool; MAX_RESTART_NUMBER + 1],
@@ -80,7 +82,11 @@ impl State {
         };
         let followers = (self.recipients.iter())
             .filter(|recipient| recipient.reported_number >= Some(min_number));
-        self.restart_number > 0 && followers.count() < HONEST_QUORUM_COUNT
+        let min_count = match self.has_declared_loss {
+            true => HONEST_COUNT,
+            false => HONEST_QUORUM_COUNT,
+        };
+        self.restart_number > 0 && followers.count() < min_count
     }
 
     fn apply_step(mut self, step: Step, mutation: Option<Mutation>) -> Self {
@@ -124,8 +130,16 @@ impl State {
     }
 }
 
-/// Checks that at least `min_holder_count` honest recipients have their secrets at the switch.
 fn search_states(
+    mutation: Option<Mutation>,
+    min_holder_count: usize,
+) -> Result<usize, Counterexample> {
+    search_states_from(State::default(), mutation, min_holder_count)
+}
+
+/// Checks that at least `min_holder_count` honest recipients have their secrets at the switch.
+fn search_states_from(
+    initial_state: State,
     mutation: Option<Mutation>,
     min_holder_count: usize,
 ) -> Result<usize, Counterexample> {
@@ -145,7 +159,7 @@ fn search_states(
             .map(|step| (step, state.apply_step(step, mutation)))
             .collect()
     };
-    search_graph(State::default(), list_successors, |state| {
+    search_graph(initial_state, list_successors, |state| {
         let holders = (state.recipients.iter()).filter(|recipient| !recipient.has_erased_secrets);
         (state.has_switched() && holders.count() < min_holder_count)
             .then_some(Violation::SwitchToErasedShares)
@@ -171,6 +185,16 @@ fn refute_weaker_rules_of_the_deferral() {
         let result = search_states(Some(mutation), HONEST_QUORUM_COUNT);
         assert!(result.is_err(), "{mutation:?} is not refuted");
     }
+}
+
+#[test]
+fn check_that_honest_recipients_hold_a_quorum_of_shares_after_a_declared_loss() {
+    let initial_state = State {
+        has_declared_loss: true,
+        ..State::default()
+    };
+    search_states_from(initial_state, None, HONEST_COUNT)
+        .unwrap_or_else(|failure| panic!("{failure:#?}"));
 }
 
 #[test]

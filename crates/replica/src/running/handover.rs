@@ -47,8 +47,25 @@ impl Running {
             let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
                 .filter(|peer| (chain.restart_claims).has_passed_restart(*peer, chain.restart_id))
                 .chain((!self.has_outdated_report(host)).then_some(host.local.id));
+            if self.is_switch_older_than_exclusion() {
+                let followers = Vec::from_iter(followers);
+                return (committee.members.iter()).any(|member| !followers.contains(&member.id));
+            }
             !committee.count_members(followers).has_quorum()
         })
+    }
+
+    /// Returns whether the agreement of a ready change of the members precedes the last exclusion.
+    /// Lost blocks may have cancelled it, and a quorum of reports could then hide `f` erased shares.
+    fn is_switch_older_than_exclusion(&self) -> bool {
+        let agreement = (self.find_ready_successor())
+            .and_then(|_| self.governance.get_running_ceremony()?.agreement);
+        // A reset of block time can leave an earlier agreement in the future.
+        (agreement.zip(self.governance.get_exclusions().0.last())).is_some_and(
+            |((_, agreed_ms), exclusion)| {
+                agreed_ms <= exclusion.timestamp_ms || agreed_ms > self.summary.timestamp_ms
+            },
+        )
     }
 
     /// Returns whether a restart may have undone the cancellation of the ceremony whose switch is ready.

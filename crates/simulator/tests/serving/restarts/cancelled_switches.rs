@@ -192,6 +192,36 @@ fn keep_members_if_a_loss_undoes_version_3_and_a_removal() -> Result<(), Violati
     run_until_signing(&mut cluster, &list_operators(0..4))
 }
 
+/// Any of the three other newcomers may be Byzantine, and may have reported without a share.
+#[test]
+fn defer_switch_until_its_cancellation_if_a_loss_restores_one_removed_newcomer()
+-> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, mut newcomers) =
+        undo_activation_and_cancellation(&scenario, |newcomers| Change::Membership {
+            added: Vec::new(),
+            removed: Vec::from_iter(newcomers.first().copied()),
+        })?;
+    cluster.run_for(30_000)?;
+    assert!(
+        !cluster
+            .get_governance(OBSERVER)
+            .unwrap()
+            .is_retired(OBSERVER),
+        "a committee that needs the share of a Byzantine member has taken over"
+    );
+    run_until_signing(&mut cluster, &list_operators(0..4))?;
+    // Execution skips every request that a lost block may have executed.
+    cluster.run_for(60_000)?;
+    approve_change(&mut cluster, Change::ProtocolVersion(ProtocolVersion::V3))?;
+    let (removed, added) = (newcomers.pop_first().unwrap(), cluster.create_newcomer());
+    cluster.propose_membership(&[added].into(), &[removed].into());
+    newcomers.insert(added);
+    run_until_signing(&mut cluster, &newcomers)?;
+    cluster.stop_operator(newcomers.pop_first().unwrap());
+    run_until_signing(&mut cluster, &newcomers)
+}
+
 /// An abandoned block that replaces a refresh makes its recipients erase their shares.
 fn restart_without_reported_shares(scenario: &Scenario) -> Result<Cluster<'_>, Violation> {
     let members = list_operators(0..4);
