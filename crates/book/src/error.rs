@@ -22,6 +22,10 @@ pub enum TableError {
         "line {0}: a quoted value does not end at a separator; close the quote, and double each quote within it"
     )]
     Quote(usize),
+    #[error(
+        "line {0}: a ditto mark (\") would merge the following rows into one cell; write the value instead"
+    )]
+    DittoMark(usize),
     #[error("no header row; expected a CSV file with the columns {0}")]
     NoHeader(String),
     #[error(

@@ -29,20 +29,30 @@ impl NumberParser {
         stated: Option<DecimalSeparator>,
     ) -> Self {
         let (mut counts, mut has_groups) = (BTreeMap::new(), false);
+        let (mut ambiguous_count, mut has_clear_decimal) = (0, false);
         for text in cells.map(normalize_keyword) {
             let separator = match [Point, Comma].map(|separator| read_decimal(&text, separator)) {
                 [Some(_), None] => Point,
                 [None, Some(_)] => Comma,
-                _ => continue,
+                [point, comma] => {
+                    ambiguous_count += usize::from(point != comma);
+                    continue;
+                }
             };
             *counts.entry(separator).or_default() += 1;
             has_groups |= text.contains(get_characters(separator).1);
+            has_clear_decimal |= is_clear_decimal(&text, separator);
         }
+        // A minority of unambiguous values may be typos, which must not rescale the others.
+        let unambiguous_count: usize = counts.values().sum();
+        let is_conclusive =
+            unambiguous_count >= ambiguous_count || (unambiguous_count > 1 && has_clear_decimal);
+        has_groups &= is_conclusive;
         let inferred = match (&Vec::from_iter(counts.keys().copied())[..], delimiter) {
-            ([], b',') => Some(Point),
+            ([] | [Point], b',') => Some(Point),
             // One dropped digit, as in `25,40`, would divide every `25,401` by 1,000.
             ([Comma], b',') if !has_groups => None,
-            ([separator], _) => Some(*separator),
+            ([separator], _) if is_conclusive => Some(*separator),
             _ => None,
         };
         Self {
@@ -83,6 +93,24 @@ impl NumberParser {
         };
         read_decimal(&text, separator).ok_or(ValueError::WrongSeparator)
     }
+}
+
+/// Returns whether `text` has a form such as `25.4`, `0.125` or `1,200.25`, which one dropped digit
+/// or one wrong separator does not produce in a column with the opposite of `separator`.
+fn is_clear_decimal(text: &str, separator: DecimalSeparator) -> bool {
+    let (decimal, thousands) = get_characters(separator);
+    text.split_once(decimal).is_some_and(|(integer, fraction)| {
+        fraction.len() == 1 || integer == "0" || integer.contains(thousands)
+    })
+}
+
+/// Returns whether `text` has separators and is an integer with either convention, as `1.001` is.
+pub(crate) fn is_formatted_integer(text: &str) -> bool {
+    !is_digits(text)
+        && [Point, Comma]
+            .into_iter()
+            .filter_map(|separator| read_decimal(text, separator))
+            .any(|number| number.trim_end_matches('0').ends_with('.'))
 }
 
 /// Returns the decimal and the thousands separator.

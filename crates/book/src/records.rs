@@ -44,12 +44,30 @@ pub(crate) fn check_quotes(
 ) -> Result<String, TableError> {
     let (mut checked, mut rest) = (String::with_capacity(text.len()), text);
     while !rest.is_empty() {
+        let get_line = || first_line + checked.matches('\n').count();
         let (cell, following) = split_first_cell(rest.trim_start_matches(' '), delimiter)
-            .ok_or_else(|| TableError::Quote(first_line + checked.matches('\n').count()))?;
+            .ok_or_else(|| TableError::Quote(get_line()))?;
+        if has_ditto_marks(cell, char::from(delimiter)) {
+            return Err(TableError::DittoMark(get_line()));
+        }
         checked.push_str(cell);
         rest = following;
     }
     Ok(checked)
+}
+
+/// Returns whether the quotes around `cell` may each be a whole cell of a different row.
+fn has_ditto_marks(cell: &str, delimiter: char) -> bool {
+    let content = cell
+        .strip_prefix('"')
+        .and_then(|rest| rest.rsplit_once('"'));
+    content.is_some_and(|(content, _)| {
+        let content = content.trim_matches(' ');
+        content.contains('\n')
+            && content.starts_with([delimiter, '\n'])
+            && content.ends_with([delimiter, '\n'])
+            && (content.starts_with(delimiter) || content.ends_with(delimiter))
+    })
 }
 
 /// Splits `text` after the separator of its first cell, unless a quote does not end that cell.

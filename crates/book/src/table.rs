@@ -3,10 +3,14 @@
 use csv::StringRecord;
 
 use crate::{
-    DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError,
+    DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError, build_number_key,
+    number::is_formatted_integer,
     records::{check_quotes, decode_text, has_quoted_cell, read_records},
     shifts::{CellJoiner, NumberKind},
-    text::{is_digits, normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
+    text::{
+        is_digits, is_total_label, normalize_heading, normalize_keyword, parse_account,
+        unwrap_text_formula,
+    },
 };
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -234,11 +238,15 @@ impl Table {
             .filter(|(_, cell)| !cell.is_empty());
         let cell_error = cells.find_map(|(index, cell)| {
             let role = self.roles.get(index).unwrap_or(&Role::Unnamed);
+            let is_new_number = matches!(role, Role::Known { name, is_required: true } if name == "receipt_number");
             let message = if *role == Role::Unnamed {
                 // An unquoted delimiter also shifts the values before this one.
                 "the column has no name; name it, or quote the value that contains the field separator"
-            } else if is_incomplete && normalize_keyword(cell).contains("total") {
+            } else if (is_incomplete && normalize_keyword(cell).contains("total")) || (is_new_number && is_total_label(cell)) {
                 "this is a row of totals; delete it (an import checks a sum with --expect-total)"
+            } else if is_new_number && unwrap_text_formula(cell) == cell && is_formatted_integer(&build_number_key(cell)) {
+                // The row parser must accept this form, so that `find_shift_error` detects it unquoted.
+                "a spreadsheet may have added the separators; if so, remove them; if they are part of the number, or it was issued with them, put an apostrophe before it"
             } else {
                 return None;
             };

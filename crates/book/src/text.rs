@@ -13,8 +13,25 @@ const TEXT_MARKER: char = '\'';
 const CELL_SEPARATORS: [char; 4] = [';', '\t', '\n', '\r'];
 /// A spreadsheet saves a longer integer with an exponent.
 const MAX_UNCHANGED_DIGITS: usize = 11;
-const SPREADSHEET_ERRORS: [&str; 7] = [
-    "#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!",
+const SPREADSHEET_ERRORS: [&str; 18] = [
+    "#N/A",
+    "#REF!",
+    "#VALUE!",
+    "#NAME?",
+    "#DIV/0!",
+    "#NUM!",
+    "#NULL!",
+    "#SPILL!",
+    "#CALC!",
+    "#FIELD!",
+    "#BLOCKED!",
+    "#CONNECT!",
+    "#BUSY!",
+    "#ERROR!",
+    "#NV",
+    "#WERT!",
+    "#BEZUG!",
+    "#ZAHL!",
 ];
 const MONTHS: [&str; 12] = [
     "january",
@@ -42,7 +59,9 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
     if text.contains(char::is_control) {
         return Err(ValueError::ControlCharacter);
     }
-    if SPREADSHEET_ERRORS.contains(&text) {
+    // A spreadsheet fills a cell with number signs if its column is too narrow.
+    let is_overflow = text.len() > 2 && text.bytes().all(|byte| byte == b'#');
+    if (is_overflow || SPREADSHEET_ERRORS.contains(&text)) && !cell.starts_with(TEXT_MARKER) {
         return Err(ValueError::SpreadsheetError);
     }
     let replace_space = |character: char| {
@@ -53,6 +72,14 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
         }
     };
     Ok(text.nfc().map(replace_space).collect())
+}
+
+/// Returns whether `cell` is only the label of a row of totals.
+pub(crate) fn is_total_label(cell: &str) -> bool {
+    matches!(
+        normalize_keyword(cell).trim_end_matches(':'),
+        "total" | "totals" | "subtotal" | "grand total"
+    )
 }
 
 /// Returns whether `segment` starts with a formula, after any spaces, quotes and markers.
@@ -74,7 +101,8 @@ pub(crate) fn unescape_text(cell: &str) -> String {
 }
 
 /// Returns `text`, with a marker if a spreadsheet might read it as a formula, a date, a boolean or
-/// a number that it saves differently. A formula after one of `CELL_SEPARATORS` gets one too.
+/// a number that it saves differently. A formula after one of `CELL_SEPARATORS` gets one too,
+/// as does a label that an import would refuse as a row of totals.
 pub(crate) fn escape_text(text: &str) -> String {
     let keyword = normalize_keyword(text);
     let first_word = keyword
@@ -82,6 +110,7 @@ pub(crate) fn escape_text(text: &str) -> String {
         .next();
     let is_word = text.starts_with(char::is_alphabetic)
         && first_word.and_then(parse_month).is_none()
+        && !is_total_label(text)
         && !matches!(keyword.as_str(), "true" | "false");
     let is_integer =
         text.len() <= MAX_UNCHANGED_DIGITS && !text.starts_with('0') && is_digits(text);

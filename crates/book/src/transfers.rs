@@ -73,7 +73,7 @@ impl Transfer {
     }
 }
 
-/// Parses a list of transfers. `default_site` is the site of every row if there is no such column.
+/// Parses a list of transfers. `default_site` is the site of every row; a `site` cell must agree.
 pub fn parse_transfers(
     bytes: &[u8],
     format: &FileFormat,
@@ -114,6 +114,15 @@ fn parse_transfer(
     let commodity = cells.parse_optional_column("commodity", parse_commodity);
     let number = cells.parse_optional_column("quantity", |cell| numbers.parse_number(cell));
     let unit = cells.parse_optional_column("unit", parse_unit);
+    if let Some((stated, expected)) = site?.zip(default_site)
+        && stated != expected
+    {
+        cells.report_error(
+            "site",
+            format!("--site is {expected}; correct the row, or omit --site"),
+        );
+        return None;
+    }
     Some(Transfer {
         id: id?,
         site: site?.or(default_site),

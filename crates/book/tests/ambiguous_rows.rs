@@ -205,3 +205,83 @@ fn refuse_unquoted_thousands_separator_in_each_numeric_column_of_a_book() {
                 A,7,corn,5,t,2026-10-14,2,401";
     assert_eq!(count_errors(text, &[]), 0);
 }
+
+/// Returns a book with one row for each receipt number and quantity in `rows`.
+fn build_book<'a>(delimiter: &str, rows: impl Iterator<Item = (String, &'a str)>) -> String {
+    let mut text = HEADER.replace(',', delimiter);
+    for (number, quantity) in rows {
+        let cells = [&number, "7", "corn", "2", quantity, "kg", "2026-10-14"];
+        text.push('\n');
+        text.push_str(&cells.map(|cell| format!("\"{cell}\"")).join(delimiter));
+    }
+    text
+}
+
+fn accepts_number(number: &str) -> bool {
+    list_error_lines(&build_book(",", [(number.to_owned(), "5")].into_iter())).is_empty()
+}
+
+#[test]
+fn refuse_quantities_that_a_typo_would_rescale() {
+    for (delimiter, quantity, others, is_refused) in [
+        ("\t", "25,401", ["25,40", "5"], true),
+        (";", "25.401", ["25.40", "25.41"], true),
+        (";", "25.401", ["25.4", "5"], true),
+        (",", "25.401", ["1.200.500", "5"], true),
+        (",", "25,401", ["1,200,500", "5"], true),
+        (",", "25.401", ["25.40", "5"], false),
+        (",", "25,401", ["1,200.25", "980.25"], false),
+        (";", "25,401", ["25,41", "25,4"], false),
+    ] {
+        let numbers = (1..).map(|index| format!("A{index}"));
+        let rows = numbers.zip([quantity; 20].into_iter().chain(others));
+        let error_count = list_error_lines(&build_book(delimiter, rows)).len();
+        assert_eq!(error_count, if is_refused { 20 } else { 0 }, "{others:?}");
+    }
+}
+
+#[test]
+fn refuse_receipt_number_with_thousands_groups() {
+    for number in ["1,001", "1.001", "1,001.00", "1.001,00", "1'001", "1,000"] {
+        assert!(!accepts_number(number), "{number}");
+        assert!(accepts_number(&format!("'{number}")), "{number}");
+    }
+    for number in ["0", "1001.00", "1 001", "2026.001", "1.01", "A-1,001"] {
+        assert!(accepts_number(number), "{number}");
+    }
+}
+
+#[test]
+fn refuse_error_value_or_total_label_as_receipt_number() {
+    for number in ["########", "#SPILL!", "#NV", "Total", "Grand total:"] {
+        assert!(!accepts_number(number), "{number}");
+        assert!(accepts_number(&format!("'{number}")), "{number}");
+    }
+    assert!(accepts_number("#17") && accepts_number("TOTAL-17"));
+}
+
+#[test]
+fn refuse_ditto_marks_that_merge_rows() {
+    let parse_file = |text: &str| parse_transfers(text.as_bytes(), &build_format(), None);
+    for text in [
+        "receipt_id,to,note\n1,7,sold\n2,7,\"\n3,7,\"\n",
+        "note,receipt_id,to\nsold,1,7\n\",2,7\n\",3,7",
+    ] {
+        assert!(
+            parse_file(text)
+                .unwrap_err()
+                .to_string()
+                .starts_with("line 3: a ditto")
+        );
+    }
+    let file = parse_file("receipt_id,to,note\n1,7,\"sold,\npaid\"\n2,7,\"\nsold, paid\n\"");
+    assert_eq!(file.unwrap().rows.len(), 2);
+}
+
+#[test]
+fn refuse_site_that_contradicts_the_option() {
+    let text = b"site,receipt_number,to\n0,A,7\n1,B,7";
+    let file = parse_transfers(text, &build_format(), Some(vidalia_types::SiteId(0))).unwrap();
+    assert_eq!(file.rows.len(), 1);
+    assert_eq!((file.errors[0].line, &*file.errors[0].column), (3, "site"));
+}

@@ -31,7 +31,7 @@ pub struct TransferFileArguments {
     /// Check every row against the registry, but transfer nothing
     #[arg(long)]
     dry_run: bool,
-    /// The site that issued every receipt, in a file without the column site
+    /// The site that issued every receipt; a column site must agree with it
     #[arg(long, value_name = "ID")]
     site: Option<SiteId>,
     #[command(flatten)]
