@@ -62,3 +62,6 @@ keep calling slow operators. `prove_on_time_in_every_seed_with_slow_operators` i
 **Attempt.** A leader had to commit three times in a timeout instead of twice. The seeds above 4 s fell from 5 to 1 of 48, and the worst from
 4.8 to 4.1 s, so the test still failed. No honest leader was replaced in 22 loaded runs. But seven scripted tests of the leader's deadlines
 failed, and that rate is exactly the pace of a leader near the ordering rate, which would have no margin on real machines.
+
+`commit_every_write_after_a_partition_in_seed_3` keeps a seed that still leaves two writes unknown, as an expected failure.
+Its cause was not traced.

@@ -201,6 +201,16 @@ fn commit_every_write_after_a_partition_in_every_seed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: writes expire after a partition")]
+fn commit_every_write_after_a_partition_in_seed_3() {
+    let unknown_count = run_long_partition(3).count_unknown_outcomes();
+    assert_eq!(
+        unknown_count, 0,
+        "known issue: writes expire after a partition"
+    );
+}
+
+#[test]
 fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
     let runs = Runs::run_case("degraded-banned", |test| {
         (test.requests_per_second, test.load_ms) = (45_000, 15_000)
