@@ -33,3 +33,18 @@ except those of [the dials](dials-exhaust-descriptors.md) and [the full disk](fu
 | [A cursor of lost blocks](cursor-of-lost-blocks.md) | It ends at the refusal of that cursor. |
 | [A restore in place](restore-of-previous-release-backup.md), [codes](code-column-refuses-valid-file.md) and [times of day](date-with-time-refuses-valid-row.md) in CSV files | The parts that the README listed still show. |
 | [A founder's backup](founder-backup-lacks-group-key.md) | It still shows, because only the runbook had changed. |
+
+## On `b7c8e44`
+
+A model that wrote none of the fixes rebuilt the six adapted copies, and adapted two more scripts:
+
+| Script | Adaptation |
+|---|---|
+| A duplicate API URL | `d8fc6ec` accepts the trigger, and the operators upgrade before the check. |
+| [Sharded history](bulk-directory-drops-shards.md) | Its set-up timed out, because segments now [follow the current parameters](segment-length-ignores-parameters.md). `d8fc6ec` writes the 4,096 segments, and the tested build creates the shard. |
+
+The script of the future clock ran unchanged. It and all eight copies show their bugs on `d8fc6ec`. On `b7c8e44`, 76 scripts
+and all 77 controls passed, and the administration commands of 0.1.0 still fail. The set-ups of 25 scripts failed at first, while
+that model's own leftover cluster held their ports; they passed in one rerun without it.
+
+The script of [lost blocks](lost-blocks-from-archive.md) passes because the restored operator reports no health, so it compares no history.
