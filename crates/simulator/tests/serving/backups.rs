@@ -5,6 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use vidalia_replica::{HaltMessage, HaltProof, Input, Message};
 use vidalia_simulator::{Delivery, Disks};
 use vidalia_storage::FileSystem;
+use vidalia_types::Period;
 
 use crate::*;
 
@@ -395,6 +396,37 @@ fn keep_transfer_if_no_intact_operator_answers_restored_machines() {
         !is_current || receipt.unwrap().version == 1,
         "known issue: machine snapshots of a quorum lose a transfer"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: machine snapshots of a quorum sign a second root")]
+fn sign_no_second_root_if_no_intact_operator_answers_restored_machines() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    (0..7).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
+    restore_quorum(&mut cluster, |disks, backup| *disks = backup).unwrap();
+    if let Err(violation) = cluster.run_for(30_000) {
+        assert_eq!(violation.property, vidalia_simulator::Property::Promise3, "{violation}");
+        panic!("known issue: machine snapshots of a quorum sign a second root: {violation}");
+    }
+}
+
+#[test]
+fn sign_periods_of_a_joint_outage_while_a_third_stays_down() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario)?;
+    let get_period = |cluster: &Cluster| Period::from_timestamp(cluster.get_unix_ms());
+    let first_period = get_period(&cluster);
+    stop_operators(&mut cluster, &list_operators(0..7));
+    cluster.run_for(10_000)?;
+    let last_period = get_period(&cluster);
+    start_operators(&mut cluster, &list_operators(0..5))?;
+    cluster.run_for(30_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let mut unsigned_periods = Vec::from_iter((first_period.0..=last_period.0).map(Period));
+    unsigned_periods.retain(|period| frontend.get_checkpoint(*period).unwrap().is_none());
+    assert_eq!(unsigned_periods, []);
+    Ok(())
 }
 
 #[test]
