@@ -33,3 +33,10 @@ partition, and 4.7 s after the start of all.
 
 Not run: power loss, a resharing, a change of members, the full rate or size, and operations other than transfers, pledges
 and releases. The checks cover the five promises only.
+
+## Commit `bf31158`
+
+Another model wrote a checker that replays all results and recomputes each signed state. One run on 100 local operators, 33 of
+them Byzantine, with kills, pauses, partitions and wiped disks, found no violation in 308,992 requests of 156 s, of which 511
+had no result. The largest lag of the 60 periods with a deadline was 977 ms; 17 periods around two outages were exempt. The test
+suite ran on the same machine meanwhile. There was no resharing.

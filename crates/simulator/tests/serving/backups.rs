@@ -406,7 +406,11 @@ fn sign_no_second_root_if_no_intact_operator_answers_restored_machines() {
     (0..7).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
     restore_quorum(&mut cluster, |disks, backup| *disks = backup).unwrap();
     if let Err(violation) = cluster.run_for(30_000) {
-        assert_eq!(violation.property, vidalia_simulator::Property::Promise3, "{violation}");
+        assert_eq!(
+            violation.property,
+            vidalia_simulator::Property::Promise3,
+            "{violation}"
+        );
         panic!("known issue: machine snapshots of a quorum sign a second root: {violation}");
     }
 }
