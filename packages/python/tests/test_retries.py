@@ -4,7 +4,7 @@ from vidalia.failover.policy import Attempts, Plan
 from vidalia.failover.pool import Pool
 
 
-def count_calls_to_first_operator(seed):
+def count_calls_to_first_operator(seed: int) -> int:
     """Operator 0 refuses transiently, and the other three fail, for the default timeout."""
     attempts = Attempts(Pool(4, 512, seed), Plan("write", needs_agreement=False, ready_at_ms=0))
     now_ms = call_count = 0
@@ -18,7 +18,7 @@ def count_calls_to_first_operator(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: random retries")
-def test_retry_only_answering_operator_before_the_timeout():
+def test_retry_only_answering_operator_before_the_timeout() -> None:
     min_call_count = min(map(count_calls_to_first_operator, range(2_000)))
     assert min_call_count >= 1
     if min_call_count == 1:
