@@ -285,3 +285,27 @@ fn refuse_site_that_contradicts_the_option() {
     assert_eq!(file.rows.len(), 1);
     assert_eq!((file.errors[0].line, &*file.errors[0].column), (3, "site"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: two typos rescale a column")]
+fn refuse_quantities_that_two_typos_would_rescale() {
+    let numbers = (1..).map(|index| format!("A{index}"));
+    let rows = numbers.zip(["25,401"; 20].into_iter().chain(["25,40", "25,4"]));
+    let error_lines = list_error_lines(&build_book("\t", rows));
+    assert!(
+        !error_lines.is_empty(),
+        "known issue: two typos rescale a column"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a localized label is a receipt number")]
+fn refuse_localized_error_value_or_total_label() {
+    assert!(accepts_number("A1"));
+    assert!(
+        !["Sum", "Gesamt", "#VALEUR!"]
+            .into_iter()
+            .any(accepts_number),
+        "known issue: a localized label is a receipt number"
+    );
+}

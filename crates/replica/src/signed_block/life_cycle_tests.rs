@@ -425,3 +425,37 @@ fn detect_deleted_guard_file_that_only_an_earlier_release_has_written() {
         "known issue: the earlier release's guard file leaves no trace"
     );
 }
+
+/// Returns `operator` after a power loss that directly follows its next change of the guard file.
+fn interrupt_guard_write(operator: &Operator, write_delay_ms: u64) -> Operator {
+    let mut candidates = (0..100).map(|write_count| {
+        let mut candidate = operator.advance_clock();
+        candidate.directory.lock_volume().remaining_writes = Some(write_count);
+        candidate.directory.lock_volume().write_delay_ms = write_delay_ms;
+        drop(candidate.run_event(CurrentRelease(Write::Share)));
+        (candidate.directory.lock_volume()).discard_unsynced_bytes(last_write::FILE_NAME);
+        candidate
+    });
+    (candidates.find(|candidate| candidate.open_guard().block != operator.open_guard().block))
+        .expect("the write changes the guard file")
+}
+
+#[test]
+#[should_panic(expected = "known issue: an interrupted late write looks like a restore")]
+fn accept_late_guard_write_that_a_power_loss_interrupts() {
+    let signed = Operator::new().run_events(&[CurrentRelease(Write::Share)]);
+    let on_time = interrupt_guard_write(&signed, 0);
+    assert!(!on_time.detect_copy());
+    let method = RestoreMethod {
+        is_in_place: true,
+        ..CHECKSUM_RESTORE
+    };
+    let restored = (on_time.run_events(&[EarlierRelease(Write::Share)]))
+        .restore_backup(&on_time.copy_files(), method);
+    let late = interrupt_guard_write(&signed, restored.get_now_ms() - on_time.get_now_ms());
+    assert_equal_files(&late, &restored);
+    assert!(
+        !late.detect_copy(),
+        "known issue: an interrupted late write looks like a restore"
+    );
+}

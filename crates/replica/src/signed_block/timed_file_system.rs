@@ -18,6 +18,8 @@ pub struct Volume {
     pub now_ms: u64,
     /// The number of changes that still succeed, as before a kill.
     pub remaining_writes: Option<usize>,
+    /// The time that passes after each change, as on a stalled disk.
+    pub write_delay_ms: u64,
     names: BTreeMap<String, usize>,
     inodes: Vec<Inode>,
     /// The content of each inode at its last sync.
@@ -65,7 +67,9 @@ impl TimedFileSystem {
             let cause = std::io::Error::other("remaining_writes is 0");
             *count = (count.checked_sub(1)).ok_or(StorageError::from_io("write", "", cause))?;
         }
-        Ok(apply_change(&mut volume))
+        let result = apply_change(&mut volume);
+        volume.now_ms += volume.write_delay_ms;
+        Ok(result)
     }
 }
 

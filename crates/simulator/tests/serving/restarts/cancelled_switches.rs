@@ -173,14 +173,62 @@ fn switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3() -> Res
     run_until_signing(&mut cluster, &newcomers)
 }
 
+fn build_removal(operators: &OperatorSet) -> Change {
+    Change::Membership {
+        added: Vec::new(),
+        removed: operators.iter().copied().collect(),
+    }
+}
+
+/// Release d8fc6ec reports its height without a share too, so the test replaces each height of 0.
+#[test]
+#[should_panic(expected = "known issue: a recipient of an earlier release hides its erased share")]
+fn keep_members_if_recipients_without_shares_run_an_earlier_release() {
+    use vidalia_replica::{Input, Message};
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, newcomers) =
+        undo_activation_and_cancellation(&scenario, build_removal).unwrap();
+    let (sender, reports) = std::sync::mpsc::channel();
+    let height = cluster
+        .get_frontend(OBSERVER)
+        .unwrap()
+        .get_log()
+        .get_last_height();
+    cluster.set_filter(move |envelope| {
+        let (from, mut message) = (envelope.from, envelope.message.clone());
+        if let Message::Consensus(consensus) = &mut message
+            && let vidalia_consensus::Body::Progress(progress) = &mut consensus.body
+            && progress.committed_height.0 == 0
+            && newcomers.contains(&from)
+            && !newcomers.contains(&envelope.to)
+        {
+            progress.committed_height = height;
+            sender
+                .send((envelope.to, Input::Message { from, message }))
+                .unwrap();
+            return Delivery::Drop;
+        }
+        Delivery::Deliver
+    });
+    for _ in 0..300 {
+        cluster.run_for(100).unwrap();
+        for (to, input) in reports.try_iter() {
+            cluster.deliver_input(to.0.into(), input).unwrap();
+        }
+        assert!(
+            !cluster
+                .get_governance(OBSERVER)
+                .unwrap()
+                .is_retired(OBSERVER),
+            "known issue: a recipient of an earlier release hides its erased share"
+        );
+    }
+}
+
 #[test]
 fn keep_members_if_a_loss_undoes_version_3_and_a_removal() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, _) =
-        undo_activation_and_cancellation(&scenario, |newcomers| Change::Membership {
-            added: Vec::new(),
-            removed: newcomers.iter().copied().collect(),
-        })?;
+    let (mut cluster, _) = undo_activation_and_cancellation(&scenario, build_removal)?;
     cluster.run_for(30_000)?;
     assert!(
         !cluster
