@@ -1,4 +1,4 @@
-"""Builds a later release from a copy of the source, with one more rule and one changed message."""
+"""Builds a later release from a copy of the source, with one more protocol version."""
 
 import subprocess
 from pathlib import Path
@@ -7,31 +7,12 @@ from programs import PACKAGES_DIRECTORY
 
 _REPOSITORY = PACKAGES_DIRECTORY.parent
 _EDITS = {
-    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V3;": "NEWEST: Self = Self(4);"},
-    # Protocol version 4 allows a split into two parts only.
+    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V4;": "NEWEST: Self = Self(5);"},
+    # Protocol version 5 allows a split into two parts only.
     "crates/ledger/src/operations.rs": {
         "(2..=MAX_SPLIT_PARTS).contains(&quantities.len()),": """
             (2..=MAX_SPLIT_PARTS).contains(&quantities.len())
-                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(4))),"""
-    },
-    # Peer version 4 adds a field to the report of versions.
-    "crates/node/src/transport/hello.rs": {"<u16> = 2..=3;": "<u16> = 3..=4;"},
-    "crates/replica/src/message.rs": {
-        "}\n\nimpl Message {": "NamedVersions(String, VersionReport) } impl Message {",
-        "| Self::Versions(_)": "| Self::Versions(_) | Self::NamedVersions(..)",
-    },
-    "crates/replica/src/running/mod.rs": {
-        "Message::Versions(report)": "Message::Versions(report) | Message::NamedVersions(_, report)"
-    },
-    "crates/replica/src/running/versions.rs": {
-        "VersionAction::Send(to, report) => {": """VersionAction::Send(to, report) => {
-            let named = Message::NamedVersions("next".to_owned(), report.clone());
-            host.send_message(Recipient::Operator(to), named);"""
-    },
-    "crates/node/src/driver.rs": {
-        "_ => PEER_VERSIONS,": """Self::Versions(_) => 3..=3,
-            Self::NamedVersions(..) => 4..=4,
-            _ => PEER_VERSIONS,"""
+                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(5))),"""
     },
 }
 

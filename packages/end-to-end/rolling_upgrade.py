@@ -73,14 +73,13 @@ def _split_new_receipt(devnet: Devnet, receipt_number: str) -> str:
 
 
 def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_binary: str) -> None:
-    propose = "governance propose protocol-version 4 --json"
+    propose = "governance propose protocol-version 5 --json"
     for index in (0, 1):
         administrators.restart_operator(index, next_binary)
-    administrators.wait_for_output(0, "status", "4 with 1 peers, 3 with operators 2, 3")
     for command in ("status", "governance list"):
-        expected = "and 1 others support it; operators 2, 3 support up to version 3"
+        expected = "and 1 others support it; operators 2, 3 support up to version 4"
         administrators.wait_for_output(0, command, expected)
-        administrators.wait_for_output(2, command, "operators 0, 1 support up to version 4")
+        administrators.wait_for_output(2, command, "operators 0, 1 support up to version 5")
     assert "operators 2, 3 do not support" in administrators.run_command(0, propose).stdout
     assert "upgrade it first" in administrators.run_command(2, propose).stdout
 
@@ -93,7 +92,7 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
 
     # A rollback is possible until the activation, also while the proposal is open.
     administrators.restart_operator(3, devnet.binary)
-    administrators.wait_for_output(1, "status", "operators 3 support up to version 3")
+    administrators.wait_for_output(1, "status", "operators 3 support up to version 4")
     assert "operators 3 do not support" in administrators.run_command(1, approve).stderr
     administrators.restart_operator(3, next_binary)
 
@@ -101,12 +100,12 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
         administrators.wait_for_output(index, "status", "and 3 others support it")
         administrators.run_command(index, approve).check_returncode()
     for index in range(OPERATOR_COUNT):
-        administrators.wait_for_output(index, "governance list", "protocol version 4\n  ")
+        administrators.wait_for_output(index, "governance list", "protocol version 5\n  ")
         assert "invalid frames none" in administrators.run_command(index, "status").stdout
     assert _split_new_receipt(devnet, "A-2") == "invalid_operation"
 
     administrators.replace_binary(3, devnet.binary)
-    assert "protocol version 4 is required" in administrators.run_command(3, "node").stderr
+    assert "protocol version 5 is required" in administrators.run_command(3, "node").stderr
     administrators.restart_operator(3, next_binary)
 
 

@@ -4,7 +4,6 @@
 //! once, and writes to each peer once.
 
 use std::{
-    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -27,7 +26,7 @@ use crate::{
     clock::{Clock, CoreClock},
     http::CheckpointFeed,
     jobs::{JobPools, create_duration_histogram},
-    transport::{MailSender, Mailbox, PEER_VERSIONS, Peer, PeerMessage, PeerTable, Transport},
+    transport::{MailSender, Mailbox, Peer, PeerMessage, PeerTable, Transport},
 };
 
 /// Completions and submissions that wait for the core; at this limit their senders block.
@@ -38,14 +37,6 @@ const MAX_TURN_INTERVAL_MS: u64 = 50;
 impl PeerMessage for Message {
     fn get_channel(&self) -> Channel {
         Message::get_channel(self)
-    }
-
-    fn get_peer_versions(&self) -> RangeInclusive<u16> {
-        match self {
-            Self::Halt(_) => 3..=*PEER_VERSIONS.end(),
-            Self::Sync(message) if message.needs_peer_version_3() => 3..=*PEER_VERSIONS.end(),
-            _ => PEER_VERSIONS,
-        }
     }
 
     fn is_urgent(&self) -> bool {

@@ -90,25 +90,6 @@ impl Message {
         }
     }
 
-    /// Returns whether peer version 2 lacks this message.
-    pub fn needs_peer_version_3(&self) -> bool {
-        match self {
-            Self::Request(item) | Self::Response { item, .. } => {
-                matches!(
-                    item,
-                    Item::RetainedHeights(_)
-                        | Item::RetainedPeriods(_)
-                        | Item::RetainedSignatures(_)
-                        | Item::SignedState(_)
-                )
-            }
-            _ => matches!(
-                self,
-                Self::OfferHistory | Self::LimitNextPage(_) | Self::StoreSignatures { .. }
-            ),
-        }
-    }
-
     /// Returns whether this message is for a `SyncServer` rather than a client.
     pub fn is_request(&self) -> bool {
         matches!(

@@ -27,12 +27,14 @@ pub struct ProtocolVersion(pub u8);
 impl ProtocolVersion {
     /// The rules of release 0.1.0.
     pub const V1: Self = Self(1);
-    /// The rules of release 0.2.0.
+    /// Portfolio counts, quotas of active receipts, split limits and proposals bound to a roster.
     pub const V2: Self = Self(2);
     /// Resharings wait for new encryption keys, and a quorum can cancel a ready switch.
     pub const V3: Self = Self(3);
+    /// The rules of release 0.3.0.
+    pub const V4: Self = Self(4);
     /// The newest version that this build executes, at which a new registry starts.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// Checks that this build executes the version.
     pub fn check_support(self) -> Result<(), UnsupportedVersion> {

@@ -170,7 +170,6 @@ impl EventLoop {
             Ok(frame) => frame,
             Err(error) => return tracing::error!(?channel, %error, "cannot send a message"),
         };
-        let versions = message.get_peer_versions();
         let (first, last) = match to {
             Recipient::Operator(operator) => (operator, operator),
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
@@ -180,7 +179,7 @@ impl EventLoop {
             .chain(has_copy.then_some(Channel::ControlCopy))
         {
             let links = self.links.range_mut((channel, first)..=(channel, last));
-            for (key, link) in links.filter(|(_, link)| versions.contains(&link.version)) {
+            for (key, link) in links {
                 if !link.peer.is_former || (to != Recipient::All && channel != Channel::ControlCopy)
                 {
                     link.push_frame(&frame, to, now);
@@ -365,7 +364,6 @@ impl EventLoop {
                         self.context.peers.borrow().clone(),
                     );
                     limit_socket_buffers(&socket, key.0, &link.peer, &table)?;
-                    link.set_version(session.version);
                     let connection = Connection::register_session(*session, registry, token, now)?;
                     link.adopt_connection(connection, now);
                     self.readable_links.insert(key);

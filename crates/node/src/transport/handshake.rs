@@ -22,9 +22,7 @@ use vidalia_types::{Channel, OperatorId, PublicKey, RegistryId, decode, encode};
 use super::{
     dialer::Dialer,
     handshake_limit::HandshakeLimit,
-    hello::{
-        HELLO_BYTES, Hello, HelloError, PEER_VERSIONS, SHORT_HELLO_BYTES, SHORT_HELLO_VERSION,
-    },
+    hello::{HELLO_BYTES, Hello, HelloError, PEER_VERSION},
     peers::{Peer, PeerWatch, find_operator},
     statistics::TransportStatistics,
     tls,
@@ -70,8 +68,6 @@ pub struct Session {
     pub operator: OperatorId,
     pub identity_key: PublicKey,
     pub channel: Channel,
-    /// The negotiated peer version.
-    pub version: u16,
     pub is_outbound: bool,
     pub socket: std::net::TcpStream,
     pub tls: rustls::Connection,
@@ -177,10 +173,10 @@ impl Handshaker {
         channel: Channel,
     ) -> Result<Hello, HandshakeError> {
         let hello = Hello {
-            newest_version: *PEER_VERSIONS.end(),
+            version: PEER_VERSION,
             registry_id: self.registry_id,
             channel,
-            oldest_version: *PEER_VERSIONS.start(),
+            repeated_version: PEER_VERSION,
             process_id: self.process_id,
             reports_duplicate: self
                 .statistics
@@ -197,12 +193,13 @@ impl Handshaker {
         sent: &Hello,
         received: &Hello,
     ) -> Result<Session, HandshakeError> {
-        let (version, channel) = (sent.negotiate_version(received)?, sent.channel);
+        sent.check_peer(received)?;
+        let channel = sent.channel;
         if received.channel != channel {
             return Err(HandshakeError::MalformedHello);
         }
         let (operator, identity_key) = (self.identify_peer(&stream)?, get_peer_key(&stream)?);
-        self.statistics.record_hello(operator, received, version);
+        self.statistics.record_hello(operator, received);
         let (socket, tls, is_outbound) = match stream {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
@@ -215,7 +212,6 @@ impl Handshaker {
         };
         Ok(Session {
             operator,
-            version,
             identity_key,
             channel,
             is_outbound,
@@ -245,12 +241,6 @@ fn get_peer_key(stream: &TlsStream<TcpStream>) -> Result<PublicKey, HandshakeErr
 
 async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello, HandshakeError> {
     let mut bytes = [0; HELLO_BYTES];
-    stream.read_exact(&mut bytes[..SHORT_HELLO_BYTES]).await?;
-    if bytes.starts_with(&SHORT_HELLO_VERSION.to_le_bytes()) {
-        return Err(
-            HelloError::Version(PEER_VERSIONS, SHORT_HELLO_VERSION..=SHORT_HELLO_VERSION).into(),
-        );
-    }
-    stream.read_exact(&mut bytes[SHORT_HELLO_BYTES..]).await?;
+    stream.read_exact(&mut bytes).await?;
     decode(&bytes).map_err(|_| HandshakeError::MalformedHello)
 }

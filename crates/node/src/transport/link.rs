@@ -12,7 +12,6 @@ use vidalia_types::{Channel, OperatorId, Recipient, TokenBucket};
 use super::{
     connection::{Connection, ConnectionError, SendQueue},
     frame::HEARTBEAT_FRAME,
-    hello::PEER_VERSIONS,
     memory::{MemoryUsage, QueuedFrame},
     peers::Peer,
     statistics::TransportStatistics,
@@ -55,8 +54,6 @@ pub struct Link {
     pub channel: Channel,
     pub peer: Peer,
     pub connection: Option<Connection>,
-    /// The peer version of the queued frames: that of the last connection.
-    pub version: u16,
     /// Nothing is read before this time.
     pub paused_until: Instant,
     /// The size of the messages that were read and that the core may not have taken yet.
@@ -90,7 +87,6 @@ impl Link {
             channel,
             peer,
             connection: None,
-            version: *PEER_VERSIONS.end(),
             memory: MemoryUsage::default(),
             queue: SendQueue::for_channel(channel),
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
@@ -193,13 +189,6 @@ impl Link {
                 && current.is_outbound == self.has_lower_id
                 && is_outbound != self.has_lower_id
         })
-    }
-
-    /// Sets the peer version of the next connection, and drops the frames of another one.
-    pub fn set_version(&mut self, version: u16) {
-        if std::mem::replace(&mut self.version, version) != version {
-            self.queue = SendQueue::for_channel(self.channel);
-        }
     }
 
     pub fn adopt_connection(&mut self, connection: Connection, now: Instant) {

@@ -37,7 +37,6 @@ use vidalia_types::{Channel, OperatorId, Recipient, RegistryId};
 
 pub use self::{
     connection::select_bbr,
-    hello::PEER_VERSIONS,
     mailbox::{MailSender, Mailbox, Notifier},
     message::PeerMessage,
     peers::{Peer, PeerTable},

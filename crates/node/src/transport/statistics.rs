@@ -30,8 +30,6 @@ pub struct PeerStatus {
     pub last_error: Option<String>,
     /// Oversized or malformed frames on any channel.
     pub violation_count: u64,
-    /// The peer version of the last connection.
-    pub version: Option<u16>,
     /// Whether the peer claims that a second process has this operator's identity.
     pub reports_duplicate: bool,
 }
@@ -64,9 +62,8 @@ impl TransportStatistics {
             .is_some_and(|detector| detector.is_peer_duplicated(Instant::now()))
     }
 
-    pub(super) fn record_hello(&self, operator: OperatorId, hello: &Hello, version: u16) {
-        if let Some(peer) = self.peers.lock().get_mut(&operator) {
-            peer.version = Some(version);
+    pub(super) fn record_hello(&self, operator: OperatorId, hello: &Hello) {
+        if self.peers.lock().contains_key(&operator) {
             (self.duplicates.lock().entry(operator).or_default())
                 .record_hello(hello, Instant::now());
         }

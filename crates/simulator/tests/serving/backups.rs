@@ -236,22 +236,6 @@ fn refuse_snapshot_of_a_pruned_fork() {
     assert!(!check_fork_adoption(true, 600_000));
 }
 
-#[test]
-#[should_panic(expected = "known issue: peer version 2 carries no halt proof")]
-fn refuse_snapshot_of_a_pruned_fork_from_peers_of_version_2() {
-    let has_adopted_fork = check_fork_adoption_after(true, |cluster| {
-        cluster.set_filter(|envelope| match envelope.message {
-            Message::Halt(_) => Delivery::Drop,
-            _ => Delivery::Deliver,
-        });
-        cluster.run_for(600_000)
-    });
-    assert!(
-        !has_adopted_fork,
-        "known issue: peer version 2 carries no halt proof"
-    );
-}
-
 /// Stops the intact operator once it has found the conflict, and lets the fork prune those blocks.
 fn prune_fork_after_conflict(cluster: &mut Cluster) -> Result<(), Violation> {
     let intact = OperatorId(3);

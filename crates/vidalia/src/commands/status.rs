@@ -1,7 +1,6 @@
 //! `status`: one screen about a running operator.
 
 use std::{
-    collections::BTreeMap,
     fmt::Display,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
@@ -19,7 +18,6 @@ use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
     files::read_json,
-    transport::PEER_VERSIONS,
 };
 use vidalia_replica::{ProtocolStatus, Status};
 use vidalia_types::{Genesis, ProtocolVersion, get_fault_limit};
@@ -235,27 +233,6 @@ pub fn describe_protocol(status: &ProtocolStatus) -> String {
     parts.join("; ")
 }
 
-/// Names the peers whose connections do not have the newest version of this release.
-fn describe_peer_versions(diagnostics: &Diagnostics) -> String {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (id, peer) in diagnostics
-        .peers
-        .iter()
-        .filter(|(_, peer)| peer.is_connected)
-    {
-        groups
-            .entry(peer.version.unwrap_or(0))
-            .or_default()
-            .push(id);
-    }
-    join_items(groups.into_iter().rev().map(|(version, ids)| {
-        match version == *PEER_VERSIONS.end() {
-            true => format!("{version} with {} peers", ids.len()),
-            false => format!("{version} with operators {}", join_items(ids)),
-        }
-    }))
-}
-
 fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
     let Diagnostics { status, peers, .. } = diagnostics;
     let disconnected: Vec<_> = peers
@@ -284,7 +261,6 @@ fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
                 peers.len()
             ),
         ),
-        ("peer versions", describe_peer_versions(diagnostics)),
         ("disconnected", join_items(disconnected)),
         ("silent", join_items(silent)),
         (

@@ -164,8 +164,7 @@ fn leave_half_of_a_slow_link_to_live_blocks_during_a_backfill() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a page of peer version 2 occupies a slow link")]
-fn limit_page_bytes_on_a_slow_link_to_peers_of_version_2() {
+fn limit_page_bytes_on_a_slow_link() {
     const BYTES_PER_MS: u64 = 500;
     let mut source = Source::create_with_snapshot();
     (0..100).for_each(|_| source.issue_receipts(200));
@@ -174,30 +173,24 @@ fn limit_page_bytes_on_a_slow_link_to_peers_of_version_2() {
     }
     let last_height = source.ledger.get_position().height.0 - 32;
     source.write_snapshot();
-    // `LimitNextPage` precedes its request in peer version 3, and never arrives in version 2.
-    let [limited_ms, unlimited_ms] = [0, u32::MAX.into()].map(|page_limit_delay_ms| {
-        let (disk, log) = copy_source_disk(&source, |height, record| {
-            height > last_height || is_checkpoint(record)
-        });
-        let (_, mut client) = start_client(&disk, log.clone());
-        let mut network = Network::new(&source, &[], 0);
-        network.link_bytes_per_ms = Some(BYTES_PER_MS);
-        network.page_limit_delay_ms = page_limit_delay_ms;
-        let (mut total_bytes, mut max_page_bytes) = (0, 0);
-        while network.now.monotonic_ms < 60_000 {
-            network.run_tick(&mut client).unwrap();
-            let previous_bytes = std::mem::replace(
-                &mut total_bytes,
-                network.received_bytes.values().sum::<u64>(),
-            );
-            max_page_bytes = max_page_bytes.max(total_bytes - previous_bytes);
-        }
-        assert_eq!(log.get_first_height().0, 1);
-        max_page_bytes / BYTES_PER_MS
+    let (disk, log) = copy_source_disk(&source, |height, record| {
+        height > last_height || is_checkpoint(record)
     });
-    assert!(limited_ms < 1_000, "limited_ms {limited_ms}");
-    assert!(
-        unlimited_ms < 1_000,
-        "known issue: a page of peer version 2 occupies a slow link for {unlimited_ms} ms"
-    );
+    let (_, mut client) = start_client(&disk, log.clone());
+    let mut network = Network::new(&source, &[], 0);
+    network.link_bytes_per_ms = Some(BYTES_PER_MS);
+    // `LimitNextPage` precedes its request on the connection.
+    network.page_limit_delay_ms = 0;
+    let (mut total_bytes, mut max_page_bytes) = (0, 0);
+    while network.now.monotonic_ms < 60_000 {
+        network.run_tick(&mut client).unwrap();
+        let previous_bytes = std::mem::replace(
+            &mut total_bytes,
+            network.received_bytes.values().sum::<u64>(),
+        );
+        max_page_bytes = max_page_bytes.max(total_bytes - previous_bytes);
+    }
+    assert_eq!(log.get_first_height().0, 1);
+    let page_ms = max_page_bytes / BYTES_PER_MS;
+    assert!(page_ms < 1_000, "page_ms {page_ms}");
 }
