@@ -13,7 +13,7 @@ const SECOND_SLOT_OFFSET: usize = 4_096;
 
 /// A block is read only from a slot that equals its encoding, checksum included.
 pub fn build_signed_block_target() -> Target {
-    let original = include_bytes!("../../vidalia/tests/fixtures/signed-block.public");
+    let original = include_bytes!("../../vidalia/tests/fixtures/signed-block-2.public");
     Target::new([original.to_vec()], |input| {
         let files = Arc::new(MemoryFileSystem::new());
         let open_file = || SignedBlockFile::open(files.clone(), RegistryId([7; 32]));

@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::RwLock;
 use vidalia_governance::Governance;
+use vidalia_guard::ServingConditions;
 use vidalia_ledger::{LedgerError, LedgerReader, LedgerResult};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_types::{
@@ -23,7 +24,6 @@ use crate::{
     Refusal, Restriction, ServingState, Status, Submission,
     admission::{Admission, PublishedState},
     protocol_clock::ClockOrigin,
-    serving_state::ServingConditions,
 };
 
 /// How long, in block time, a block's digest and signature stay in memory.

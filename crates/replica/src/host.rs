@@ -7,6 +7,7 @@ use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, CeremonyStatus};
 use vidalia_consensus::{Body, LocalOperator};
 use vidalia_governance::Governance;
+use vidalia_guard::ChainGuard;
 use vidalia_ledger::LedgerContext;
 use vidalia_peers::RateLimiter;
 use vidalia_storage::SignatureWriter;
@@ -34,6 +35,7 @@ pub(crate) struct Host {
     pub context: LedgerContext,
     pub settings: Settings,
     pub frontend: Frontend,
+    pub guard: ChainGuard,
     pub log: LogWriter,
     pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,

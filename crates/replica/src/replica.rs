@@ -7,6 +7,7 @@ use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, OperatorSecrets};
 use vidalia_consensus::{Body, LocalOperator};
 use vidalia_devnet_state::write_test_state;
+use vidalia_guard::{ChainGuard, ServingConditions};
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
 use vidalia_peers::RateLimiter;
 use vidalia_storage::{BlockLog, LogReader, Recovered, SignatureWriter};
@@ -26,7 +27,6 @@ use crate::{
     replay_retry::ReplayRetry,
     restart::read_restart_record,
     running::{Rebuild, Running},
-    serving_state::ServingConditions,
     signed_block::SignedBlockFile,
     successor::Successor,
     value_file::ValueFile,
@@ -406,12 +406,8 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
     let restart_record = read_restart_record(&*secrets, registry_id)?;
-    let ceremony = Ceremony::open(
-        genesis.clone(),
-        operator,
-        secrets.clone(),
-        entropy.split_source(),
-    )?;
+    let source = entropy.split_source();
+    let ceremony = Ceremony::open(genesis.clone(), operator, secrets.clone(), source)?;
     remove_discarded_data(&data, &bulk, committee_file.get_content().is_some())?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
@@ -420,6 +416,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         data,
         bulk,
     };
+    let endorsed = restart_record.as_ref().map(Into::into);
     let host = Host {
         server: PeerServer::new(
             log.get_reader(),
@@ -455,6 +452,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         successor_file: Successor::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
+        guard: ChainGuard::new(signed_block_file.get_block(), endorsed),
         signed_block_file,
         start_monotonic_ms: now.monotonic_ms,
         newcomer_fence: None,
@@ -547,7 +545,7 @@ impl Core for Replica {
             }
         }
         let may_respond = |peer| match &self.state {
-            State::Running(running) => running.may_respond(peer),
+            State::Running(running) => running.may_respond(&self.host.guard, peer),
             _ => true,
         };
         for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {

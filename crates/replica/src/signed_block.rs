@@ -3,16 +3,15 @@
 //! A backup restores the log but not this file. It is durable before any share leaves, so of any
 //! quorum of restored operators, one still knows a descendant of every block that the group signed.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_guard::SignedBlock;
 use vidalia_storage::{
     CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
     append_checksum, ignore_corruption, replace_file, strip_checksum,
 };
 use vidalia_types::{
-    Block, BlockHash, Epoch, Height, Job, Period, Queue, RegistryId, RestartId, Round, View,
-    decode, encode, limits::MAX_CLOCK_LEAD_MS,
+    Epoch, Job, Period, Queue, RegistryId, decode, encode, limits::MAX_CLOCK_LEAD_MS,
 };
 
 use crate::{
@@ -24,51 +23,18 @@ use crate::{
 const FILE_NAME: &str = "signed-block.public";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLSGBLK",
+    version: 2,
+};
+/// A slot of this format ends before `is_final`.
+const FORMAT_1: FileFormat = FileFormat {
     version: 1,
+    ..FORMAT
 };
 /// Writes alternate between two pages, so that each needs one sync and a torn one loses nothing.
 const SLOT_OFFSETS: [u64; 2] = [0, 4_096];
 
-/// A committed block. It covers the blocks up to `height`, and the periods before `period`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedBlock {
-    pub height: Height,
-    pub hash: BlockHash,
-    pub period: Period,
-    pub epoch: Epoch,
-    pub round: Round,
-}
-
-impl SignedBlock {
-    pub(crate) fn new(block: &Block, hash: BlockHash) -> Self {
-        Self {
-            height: block.height,
-            hash,
-            period: Period::from_timestamp(block.timestamp_ms),
-            epoch: block.epoch,
-            round: block.round,
-        }
-    }
-
-    pub(crate) fn get_restart_id(&self) -> RestartId {
-        RestartId::from_view(self.epoch, self.round.view)
-    }
-
-    fn get_position(&self) -> Position {
-        (self.epoch, self.get_restart_id().number, self.height)
-    }
-
-    /// Returns the lowest round of `epoch` whose certificates all extend this block.
-    pub fn get_min_parent_round(&self, epoch: Epoch) -> Round {
-        match epoch.cmp(&self.epoch) {
-            Ordering::Less => Round {
-                view: View(u64::MAX),
-                index: u64::MAX,
-            },
-            Ordering::Equal => self.round,
-            Ordering::Greater => Round::default(),
-        }
-    }
+fn get_position(block: SignedBlock) -> Position {
+    (block.epoch, block.get_restart_id().number, block.height)
 }
 
 /// The result of writing a slot; after a success, the error of recording the origin, if any.
@@ -103,10 +69,16 @@ fn encode_slot(registry_id: RegistryId, block: SignedBlock) -> Vec<u8> {
 }
 
 fn read_slot(file: &dyn File, offset: u64) -> StorageResult<Option<(RegistryId, SignedBlock)>> {
-    let content_bytes = encode(&<(RegistryId, SignedBlock)>::default()).len();
-    let bytes = file.read_bytes(offset, HEADER_BYTES + content_bytes + CHECKSUM_BYTES)?;
-    FORMAT.check_header(FILE_NAME, &bytes)?;
-    Ok(strip_checksum(&bytes[HEADER_BYTES..]).and_then(|content| decode(content).ok()))
+    let header = file.read_bytes(offset, HEADER_BYTES)?;
+    let missing_bytes = match FORMAT_1.check_header(FILE_NAME, &header) {
+        Ok(()) => encode(&false),
+        Err(_) => FORMAT
+            .check_header(FILE_NAME, &header)
+            .map(|()| Vec::new())?,
+    };
+    let content_bytes = encode(&<(RegistryId, SignedBlock)>::default()).len() - missing_bytes.len();
+    let bytes = file.read_bytes(offset + HEADER_BYTES as u64, content_bytes + CHECKSUM_BYTES)?;
+    Ok(strip_checksum(&bytes).and_then(|content| decode(&[content, &missing_bytes].concat()).ok()))
 }
 
 /// Syncs `bytes` to the slot at `offset`. With `should_replace`, the file gets no other slot.
@@ -137,7 +109,7 @@ fn record_origin(
     result.and(record_write(
         directory,
         registry_id,
-        block.get_position(),
+        get_position(block),
         should_sync,
     ))
 }
@@ -160,10 +132,10 @@ impl SignedBlockFile {
             }
         }
         let is_rolled_back =
-            !is_corrupt && detect_rollback(&*directory, registry_id, block.get_position())?;
+            !is_corrupt && detect_rollback(&*directory, registry_id, get_position(block))?;
         let origin = observe_origin(&*directory, block)?;
         let is_block_recorded = read_record(&*directory, registry_id)?
-            .map(|(position, _)| position == block.get_position());
+            .map(|(position, _)| position == get_position(block));
         Ok(Self {
             is_copied: origin.is_copied(is_block_recorded) || is_rolled_back,
             first_start_ms: origin.get_first_start_ms().unwrap_or(0),
@@ -226,7 +198,7 @@ impl SignedBlockFile {
     /// Records the present files as the original ones, on an administrator's word. Fails if they show a later block.
     pub fn accept_copy(&self) -> StorageResult<()> {
         if let Some((position, _)) = read_record(&*self.directory, self.registry_id)?
-            && position > self.block.get_position()
+            && position > get_position(self.block)
         {
             let reason = format!(
                 "it has height {}, but last-write.public shows a later block at height {}; put back the newest file, start intact operators, or restart the registry",
@@ -332,15 +304,12 @@ mod timed_file_system;
 #[cfg(test)]
 mod tests {
     use vidalia_storage::{DiskFileSystem, MemoryFileSystem};
+    use vidalia_types::{BlockHash, Height, Round, View};
 
     use super::*;
 
-    #[test]
-    fn write_and_read_file_of_format_version_1() -> StorageResult<()> {
-        let expected = include_bytes!("../../vidalia/tests/fixtures/signed-block.public");
-        let directory = Arc::new(MemoryFileSystem::new());
-        let open_file = || SignedBlockFile::open(directory.clone(), RegistryId([7; 32]));
-        let build_block = |height| SignedBlock {
+    fn build_fixture_block(height: u64, is_final: bool) -> SignedBlock {
+        SignedBlock {
             height: Height(height),
             hash: BlockHash([3; 32]),
             period: Period(4),
@@ -349,13 +318,32 @@ mod tests {
                 view: View(6),
                 index: 8,
             },
-        };
+            is_final,
+        }
+    }
+
+    #[test]
+    fn read_file_of_format_version_1() -> StorageResult<()> {
+        let directory = Arc::new(MemoryFileSystem::new());
+        let bytes = include_bytes!("../../vidalia/tests/fixtures/signed-block.public");
+        directory.create_file(FILE_NAME)?.append(bytes)?;
+        let file = SignedBlockFile::open(directory, RegistryId([7; 32]))?;
+        assert_eq!(file.get_block(), build_fixture_block(2, false));
+        Ok(())
+    }
+
+    #[test]
+    fn write_and_read_file_of_format_version_2() -> StorageResult<()> {
+        let expected = include_bytes!("../../vidalia/tests/fixtures/signed-block-2.public");
+        let directory = Arc::new(MemoryFileSystem::new());
+        let open_file = || SignedBlockFile::open(directory.clone(), RegistryId([7; 32]));
         for height in [1, 2] {
-            open_file()?.start_write(build_block(height)).run()?;
+            let block = build_fixture_block(height, height == 2);
+            open_file()?.start_write(block).run()?;
         }
         let file = directory.open_file(FILE_NAME)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
-        assert_eq!(open_file()?.get_block(), build_block(2));
+        assert_eq!(open_file()?.get_block(), build_fixture_block(2, true));
         Ok(())
     }
 

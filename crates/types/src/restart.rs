@@ -16,7 +16,7 @@ use crate::{
 const VIEW_BITS: u32 = 48;
 
 /// A consensus epoch: the part of `epoch` after its restart `number`, or before any if that is 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RestartId {
     pub epoch: Epoch,
     pub number: u16,

@@ -19,9 +19,7 @@ use super::{
     record::{read_restart_record, write_restart_record},
 };
 use crate::{
-    halts::HaltProofs,
-    known_committee::CommitteeFile,
-    signed_block::{SignedBlock, SignedBlockFile},
+    SignedBlock, halts::HaltProofs, known_committee::CommitteeFile, signed_block::SignedBlockFile,
     value_file::ValueFile,
 };
 

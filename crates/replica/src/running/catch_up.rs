@@ -74,7 +74,7 @@ impl Running {
         match &message.body {
             Body::Progress(progress) => {
                 self.record_claim(host, now, from, progress.committed_height);
-                (self.signed_chain.restart_claims).record_progress(from, message.epoch, progress);
+                (self.restart_claims).record_progress(from, message.epoch, progress);
                 if let Some(anchor) = &mut self.epoch_anchor {
                     anchor.handle_progress(host, now, (from, message.epoch), progress);
                 }
@@ -148,7 +148,7 @@ impl Running {
             return;
         };
         // A certificate from before a restart may commit a block that the restart abandoned.
-        let min_id = self.signed_chain.restart_id;
+        let min_id = host.guard.get_restart_id();
         let verify = |certificate: &QuorumCertificate| {
             RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
                 && consensus.verify_commit(now, certificate)

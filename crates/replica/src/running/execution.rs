@@ -17,8 +17,8 @@ const MAX_WAITING_RECORDS: usize = 128;
 
 impl Running {
     pub(super) fn handle_commit(&mut self, host: &mut Host, commit: CommittedBlock) {
-        self.signed_chain.handle_commit(&commit.block, commit.hash);
-        if self.signed_chain.has_conflict {
+        host.guard.handle_commit(&commit.block, commit.hash);
+        if host.guard.has_conflict() {
             return;
         }
         host.server.catch_up.record_commit(&commit);
@@ -70,7 +70,7 @@ impl Running {
     pub(super) fn finish_execution(&mut self, host: &mut Host, now: Now, execution: Execution) {
         let (ledger, events) = self.executor.finish_job(execution);
         let governance = ledger.get_governance();
-        (self.signed_chain).check_state(&ledger.get_position(), governance.get_exclusions());
+        (host.guard).handle_execution(&ledger.get_position(), governance.get_exclusions());
         let has_replay_ended = matches!(events.last(), Some(Event::ReplayEnded));
         let is_new_epoch = self.consensus.is_some()
             && governance.get_committee().epoch != self.governance.get_committee().epoch;
@@ -95,7 +95,7 @@ impl Running {
                 Event::Executed(record) => {
                     let (height, hash) =
                         (record.digest.record.height, record.digest.record.block_hash);
-                    if !self.signed_chain.check_block(height, hash) {
+                    if !host.guard.check_block(height, hash) {
                         tracing::error!(%height, "the log holds another block than this operator has signed");
                         return self.abandon_diverged_state(host, self.summary.height);
                     }
@@ -115,9 +115,7 @@ impl Running {
                     return self.abandon_diverged_state(host, height);
                 }
                 Event::UnlinkedBlock(height) => return self.handle_unlinked_block(host, height),
-                Event::UncertifiedLastBlock(height) => {
-                    self.signed_chain.uncertified_height = Some(height)
-                }
+                Event::UncertifiedLastBlock(height) => host.guard.record_uncertified_block(height),
                 Event::ReplayEnded => {
                     self.replayed_height = self.summary.height;
                     self.read_recent_signatures(host)
@@ -157,7 +155,7 @@ impl Running {
     pub(super) fn report_executed_state(&mut self, host: &mut Host, now: Now) {
         let is_switch_ready = self.try_record_successor(host)
             && self.governance.is_switch_ready()
-            && !(self.may_have_undone_cancellation() && self.should_defer_switch(host, now));
+            && !(self.may_have_undone_cancellation(host) && self.should_defer_switch(host, now));
         let max_final_height =
             (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
         if let Some(consensus) = &mut self.consensus {
@@ -172,7 +170,7 @@ impl Running {
     fn handle_unlinked_block(&mut self, host: &mut Host, height: Height) {
         if height == self.snapshot_height.get_next() {
             tracing::error!(%height, "the log does not continue the snapshot: {}", crate::Restriction::ConflictingChain);
-            self.signed_chain.has_conflict = true;
+            host.guard.record_conflict();
         } else {
             tracing::error!(%height, "the log holds a block that is no child of the previous one");
             self.abandon_diverged_state(host, height);

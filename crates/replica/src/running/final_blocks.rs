@@ -46,9 +46,8 @@ impl Running {
     /// follows no restart which could have abandoned the final block at `final_height`.
     fn has_unrestarted_quorum(&self, host: &Host, final_height: Height) -> bool {
         let has_quorum = |committee: &Committee| {
-            let chain = &self.signed_chain;
-            let peers =
-                (chain.restart_claims).iterate_unrestarted_peers(chain.restart_id, final_height);
+            let peers = (self.restart_claims)
+                .iterate_unrestarted_peers(host.guard.get_restart_id(), final_height);
             (committee.count_members(peers.chain([host.local.id]))).has_quorum()
         };
         has_quorum(self.governance.get_committee())

@@ -67,14 +67,14 @@ impl Running {
 
     pub(super) fn handle_halt_proof(
         &mut self,
-        host: &Host,
+        host: &mut Host,
         now: Now,
         from: OperatorId,
         proof: &HaltProof,
     ) {
         // A replay has not reached the restarts that its log holds.
         if (self.consensus.is_some() || self.fork_check.is_some())
-            && !self.signed_chain.has_fork_proof
+            && !host.guard.is_fork_suspected()
             && [self.governance.get_exclusions(), &host.collect_exclusions()]
                 .iter()
                 .all(|exclusions| proof.contradicts_state(&self.summary, exclusions))
@@ -83,7 +83,7 @@ impl Running {
                 .is_some_and(|key| proof.verify_signature(&*host.local.scheme, &key))
         {
             tracing::error!(period = %proof.checkpoint.period, signed_height = %proof.state.height, local_height = %self.summary.height, "the group has signed a lower height than this operator had in that period");
-            self.signed_chain.has_fork_proof = true;
+            host.guard.set_fork_suspected(true);
             if self.fork_check.take().is_some() {
                 self.rebuild = None;
             }

@@ -32,8 +32,8 @@ impl Running {
     }
 
     /// Returns the committee of a ready switch that changes the members or follows a restart.
-    pub(super) fn find_deferrable_committee(&self) -> Option<&Committee> {
-        match self.may_have_undone_cancellation() {
+    pub(super) fn find_deferrable_committee(&self, host: &Host) -> Option<&Committee> {
+        match self.may_have_undone_cancellation(host) {
             true => Some(&self.governance.get_running_ceremony()?.committee),
             false => self.find_ready_successor(),
         }
@@ -42,17 +42,19 @@ impl Running {
     /// Returns whether such a switch is ready, but too few of the next committee follow
     /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
     pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
-        let (chain, claims) = (&self.signed_chain, self.catch_up.get_claims());
-        self.find_deferrable_committee().is_some_and(|committee| {
-            let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
-                .filter(|peer| (chain.restart_claims).has_passed_restart(*peer, chain.restart_id))
-                .chain((!self.has_outdated_report(host)).then_some(host.local.id));
-            if self.is_switch_older_than_exclusion() {
-                let followers = Vec::from_iter(followers);
-                return (committee.members.iter()).any(|member| !followers.contains(&member.id));
-            }
-            !committee.count_members(followers).has_quorum()
-        })
+        let (id, claims) = (host.guard.get_restart_id(), self.catch_up.get_claims());
+        self.find_deferrable_committee(host)
+            .is_some_and(|committee| {
+                let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
+                    .filter(|peer| self.restart_claims.has_passed_restart(*peer, id))
+                    .chain((!self.has_outdated_report(host)).then_some(host.local.id));
+                if self.is_switch_older_than_exclusion() {
+                    let followers = Vec::from_iter(followers);
+                    return (committee.members.iter())
+                        .any(|member| !followers.contains(&member.id));
+                }
+                !committee.count_members(followers).has_quorum()
+            })
     }
 
     /// Returns whether the agreement of a ready change of the members precedes the last exclusion.
@@ -69,8 +71,8 @@ impl Running {
     }
 
     /// Returns whether a restart may have undone the cancellation of the ceremony whose switch is ready.
-    pub(super) fn may_have_undone_cancellation(&self) -> bool {
-        self.signed_chain.restart_id.number > 0
+    pub(super) fn may_have_undone_cancellation(&self, host: &Host) -> bool {
+        host.guard.get_restart_id().number > 0
             && (self.governance.get_running_ceremony())
                 .is_some_and(|ceremony| ceremony.is_switch_ready)
     }
@@ -78,7 +80,7 @@ impl Running {
     /// A restart under protocol version 2 keeps the reports, also if it has undone version 3. A state
     /// from before the restart block may not name the ceremony yet.
     fn has_outdated_report(&self, host: &Host) -> bool {
-        let committed_id = self.signed_chain.restart_id;
+        let committed_id = host.guard.get_restart_id();
         committed_id.number > 0
             && (self.get_executed_restart_id() < committed_id
                 || host.ceremony.has_lost_next_share(&self.governance))

@@ -12,10 +12,10 @@ mod halts;
 mod handover;
 mod old_statements;
 mod repair;
+mod restart_claims;
 mod restarts;
 mod restrictions;
 mod signed_chain;
-mod signed_chain_state;
 mod signing;
 mod snapshots;
 mod takeover_check;
@@ -29,6 +29,7 @@ use rand::RngExt;
 use vidalia_checkpoint::{Subject, ThresholdSigner};
 use vidalia_consensus::Consensus;
 use vidalia_governance::Governance;
+use vidalia_guard::ChainGuard;
 use vidalia_ledger::{Ledger, LedgerReader};
 use vidalia_peers::RateLimiter;
 use vidalia_storage::{Record, Recovered};
@@ -71,7 +72,7 @@ pub(crate) struct Running {
     successors: BTreeSet<OperatorId>,
     executor: Executor,
     signer: ThresholdSigner,
-    signed_chain: signed_chain_state::SignedChain,
+    restart_claims: restart_claims::RestartClaims,
     backlog: BacklogScan,
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
@@ -129,11 +130,7 @@ impl Running {
             host.rng.random(),
         );
         let identity_key = host.local.identity_key.clone();
-        let signed_chain = signed_chain_state::SignedChain::new(
-            host.signed_block_file.get_block(),
-            &ledger.get_position(),
-            governance.get_exclusions(),
-        );
+        (host.guard).load_state(&ledger.get_position(), governance.get_exclusions());
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
             consensus: None,
@@ -153,7 +150,7 @@ impl Running {
                 (host.frontend.admission.clone(), host.local.id),
             ),
             signer,
-            signed_chain,
+            restart_claims: restart_claims::RestartClaims::default(),
             backlog: BacklogScan::new(
                 now,
                 &host.frontend.get_log(),
@@ -198,7 +195,7 @@ impl Running {
 
     /// After a conflict the state stays: a new one could be that of the other chain.
     fn start_rebuild(&mut self, host: &Host, reason: Rebuild) {
-        if self.signed_chain.is_halted() {
+        if host.guard.is_halted() {
             return;
         }
         tracing::warn!(?reason, height = %self.summary.height, "stopped signing; rebuilding the state from peers");
@@ -224,7 +221,7 @@ impl Running {
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
-            _ if self.signed_chain.has_fork_proof => {}
+            _ if host.guard.is_fork_suspected() => {}
             Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::Time(_) | Message::Halt(HaltMessage::Request(_)) => {}
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
@@ -257,7 +254,7 @@ impl Running {
         match completion {
             RunningCompletion::SignedBlock(result) => {
                 let durable = (host.signed_block_file).finish_write(now.monotonic_ms, result);
-                self.signed_chain.finish_write(durable)
+                host.guard.finish_write(durable)
             }
             _ if self.rebuild.is_some() => {}
             RunningCompletion::Verified(batches) => self
@@ -327,8 +324,8 @@ impl Running {
     }
 
     /// See `Consensus::may_respond`. A halted instance is not polled, so its debts would remain.
-    pub fn may_respond(&self, peer: OperatorId) -> bool {
-        self.signed_chain.has_conflict
+    pub fn may_respond(&self, guard: &ChainGuard, peer: OperatorId) -> bool {
+        guard.has_conflict()
             || (self.consensus.as_ref()).is_none_or(|consensus| consensus.may_respond(peer))
     }
 
@@ -346,17 +343,17 @@ impl Running {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
         self.update_serving_state(host, now);
-        if self.rebuild.is_some() || self.signed_chain.has_conflict {
+        if self.rebuild.is_some() || host.guard.has_conflict() {
             return None;
         }
-        if self.signed_chain.has_fork_proof {
+        if host.guard.is_fork_suspected() {
             self.consensus.as_mut()?.set_abstaining(true);
             self.poll_consensus(host, now);
             self.poll_execution(host);
             self.poll_catch_up(host, now);
             return None;
         }
-        if self.find_deferrable_committee().is_some() {
+        if self.find_deferrable_committee(host).is_some() {
             self.report_executed_state(host, now);
         }
         let should_defer_switch = self.should_defer_switch(host, now);
@@ -454,7 +451,7 @@ impl Running {
     ) {
         self.repair.set_governance(&self.governance);
         self.start_catch_up_epoch(host, &position);
-        self.signed_chain.handle_epoch_start(&position);
+        host.guard.handle_epoch_start(&position);
         let signed_block = host.signed_block_file.get_block();
         let committee = self.governance.get_committee();
         // The clock may have been wrong at the first start, and no copy has run beside this process.
@@ -495,7 +492,7 @@ impl Running {
             status.block_timestamp_ms = self.summary.timestamp_ms;
             status.is_history_complete = self.repair.is_history_complete();
         }
-        status.signed_height = self.signed_chain.get_signed_height();
+        status.signed_height = host.guard.get_signed_block().height;
         status.protocol = Some(self.versions.get_status());
         status.key_epoch = self.governance.get_committee().epoch.0.saturating_sub(1);
         status.consensus = self

@@ -36,7 +36,9 @@ impl Running {
                 }
             }
         }
-        self.signed_chain.has_conflict |= self.repair.has_abandoned_block();
+        if self.repair.has_abandoned_block() {
+            host.guard.record_conflict();
+        }
         if let Some(height) = self.repair.take_altered_height() {
             tracing::error!(%height, "the log holds a block that is not the parent of the next one");
             host.log

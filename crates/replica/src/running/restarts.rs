@@ -1,27 +1,15 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_types::{Block, Height, Now, RestartId, Round};
+use vidalia_types::{Block, Height, Now, Round};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
 
 impl Running {
-    /// Returns whether the operator has endorsed a restart that it has not executed, or has entered a
-    /// view after one that `signed-block.public` does not yet record.
-    pub(super) fn is_restart_pending(&self, host: &Host, view_id: RestartId) -> bool {
-        (host.restart_record.as_ref()).is_some_and(|document| {
-            (document.get_id(), document.base_height)
-                >= (self.signed_chain.restart_id, self.summary.height)
-        }) || !self.signed_chain.has_recorded_restart(view_id)
-    }
-
     /// Returns whether a switch is ready after a restart that no quorum of the next committee has
     /// committed. The restart may have abandoned a final block from which that committee signs.
     pub(super) fn is_restart_unconfirmed(&self, host: &Host) -> bool {
-        let (id, claims) = (
-            self.signed_chain.restart_id,
-            &self.signed_chain.restart_claims,
-        );
+        let (id, claims) = (host.guard.get_restart_id(), &self.restart_claims);
         // Lost blocks may have made a switch ready.
         let recorded =
             Some(host.successor_file.get_value()).filter(|successor| successor.epoch > id.epoch);
@@ -31,7 +19,7 @@ impl Running {
         };
         // A later block shows that a quorum has ruled out a takeover.
         id.number > 0
-            && self.signed_chain.latest.round.is_restart()
+            && host.guard.get_latest_block().round.is_restart()
             && (recorded.is_some_and(lacks_quorum)
                 || (self.find_ready_successor()).is_some_and(|ready| lacks_quorum(&ready.into())))
     }
@@ -46,7 +34,7 @@ impl Running {
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
     /// members can complete those of a superseded document, but no quorum then reports its view.
     fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
-        let (id, claims) = (block.get_restart_id(), &self.signed_chain.restart_claims);
+        let (id, claims) = (block.get_restart_id(), &self.restart_claims);
         let committee = self.governance.get_committee();
         let supporters = claims.iterate_supporters(id).chain([host.local.id]);
         (host.restart_record.as_ref()).is_none_or(|document| document.get_id() <= id)
@@ -63,7 +51,7 @@ impl Running {
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,
     /// which it would serve as history. It reads no archived block, because that may block.
-    pub(super) fn check_restart_blocks(&mut self, host: &Host) {
+    pub(super) fn check_restart_blocks(&self, host: &mut Host) {
         let log = host.frontend.get_log();
         let heights = self
             .governance
@@ -73,7 +61,7 @@ impl Running {
             .map(|exclusion| exclusion.height);
         for height in heights.filter(|height| !log.is_height_archived(*height)) {
             if matches!(log.read_block(height), Ok(Some((block, _))) if !block.round.is_restart()) {
-                self.signed_chain.has_conflict = true;
+                host.guard.record_conflict();
             }
         }
     }
@@ -82,7 +70,7 @@ impl Running {
     /// The signer reads those that it still needs from the log.
     pub(super) fn handle_new_exclusion(&mut self, host: &mut Host, now: Now) {
         tracing::warn!(exclusion = ?self.governance.get_exclusions().0.last(), "a restart document excludes periods");
-        self.signed_chain.has_fork_proof = false;
+        host.guard.set_fork_suspected(false);
         host.frontend
             .remove_excluded(self.governance.get_exclusions());
         (host.halt_file.edit_value()).remove_excluded_proofs(self.governance.get_exclusions());

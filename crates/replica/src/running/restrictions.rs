@@ -1,13 +1,10 @@
 //! Computes the serving state of a running operator, once at the start of each poll.
 
+use vidalia_guard::{ServingConditions, is_block_recent};
 use vidalia_types::{Now, Period, RestartId, limits::MAX_CHECKPOINT_LAG_MS};
 
 use super::{Running, task_state::RecoveryProgress};
-use crate::{
-    Capability, Restriction,
-    host::Host,
-    serving_state::{ServingConditions, is_block_recent},
-};
+use crate::{Capability, Restriction, host::Host};
 
 /// Time without a current block or a peer that is ahead, after which a start counts as one in a halt.
 const HALT_DETECTION_MS: u64 = 5_000;
@@ -42,7 +39,7 @@ impl Running {
     }
 
     fn observe_conditions(&mut self, host: &Host, now: Now) -> ServingConditions {
-        if self.signed_chain.is_halted() {
+        if host.guard.is_halted() {
             return ServingConditions::Unavailable(Restriction::ConflictingChain);
         }
         if self.rebuild.is_some() || host.sync_client.is_some() {
@@ -58,7 +55,7 @@ impl Running {
         self.recovery
             .update_min_period(host, now, is_behind_peers || is_catching_up);
         self.recovery.has_caught_up |= !is_catching_up
-            && self.signed_chain.has_reached_signed_block
+            && host.guard.has_reached_signed_block()
             && is_block_recent(block_timestamp_ms, now.unix_ms);
         if is_catching_up {
             self.recovery.level_since_ms = None;
@@ -77,11 +74,10 @@ impl Running {
         // A switch needs a quorum's reports, so a quorum of every committee has the history.
         let is_changing_members = (self.governance.get_running_ceremony())
             .is_some_and(|ceremony| self.governance.is_membership_change(ceremony));
+        let view_id = RestartId::from_view(committee.epoch, consensus.get_view());
         #[rustfmt::skip]
         let observations = [
-            (Restriction::RestartPending, self.is_restart_pending(host, RestartId::from_view(committee.epoch, consensus.get_view()))),
             (Restriction::RestartUnconfirmed, is_member && self.is_restart_unconfirmed(host)),
-            (Restriction::BehindSignedBlock, !self.signed_chain.has_reached_signed_block),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::HandoverPending, self.is_handover_pending(host)),
@@ -98,6 +94,7 @@ impl Running {
         ServingConditions::Running {
             restrictions: (observations.into_iter())
                 .filter_map(|(restriction, is_present)| is_present.then_some(restriction))
+                .chain(host.guard.list_restrictions(view_id))
                 .collect(),
             block_timestamp_ms,
             min_period: if has_started_in_halt {

@@ -30,12 +30,11 @@ impl Running {
 
     /// Returns whether the state is unconfirmed, and may not be of the members' chain.
     pub fn should_discard_data(&self, host: &Host) -> bool {
-        let chain = &self.signed_chain;
         if !self.is_unconfirmed_newcomer(host) || self.known_epoch.is_none() {
             return false;
         }
-        let peers =
-            (chain.restart_claims).iterate_restarted_peers(chain.restart_id, self.summary.height);
+        let peers = (self.restart_claims)
+            .iterate_restarted_peers(host.guard.get_restart_id(), self.summary.height);
         // A download would pass the restart, and leave the lost blocks in the log.
         let has_new_exclusion = self.download.as_ref().is_some_and(|download| {
             (download.client.get_exclusions().0.iter()).any(|exclusion| {
@@ -43,7 +42,7 @@ impl Running {
                     && !self.governance.get_exclusions().0.contains(exclusion)
             })
         });
-        chain.is_halted()
+        host.guard.is_halted()
             || self.rebuild == Some(Rebuild::Diverged)
             || has_new_exclusion
             || self

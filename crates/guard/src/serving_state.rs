@@ -220,7 +220,7 @@ impl ServingState {
         }
     }
 
-    pub(crate) fn add_restriction(&mut self, restriction: Restriction) {
+    pub fn add_restriction(&mut self, restriction: Restriction) {
         self.restrictions.push(restriction);
         self.restrictions.sort();
     }
@@ -251,7 +251,7 @@ impl ServingState {
 /// What the core has observed. Each reader evaluates it with its own clock reading, so a core
 /// that is paused or blocked cannot leave a state that looks current.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum ServingConditions {
+pub enum ServingConditions {
     /// There is no usable state, for this reason.
     Unavailable(Restriction),
     Running {
@@ -302,6 +302,6 @@ impl ServingConditions {
     }
 }
 
-pub(crate) fn is_block_recent(block_timestamp_ms: u64, unix_ms: u64) -> bool {
+pub fn is_block_recent(block_timestamp_ms: u64, unix_ms: u64) -> bool {
     unix_ms.saturating_sub(block_timestamp_ms) <= MAX_BLOCK_AGE_MS
 }

@@ -1,0 +1,21 @@
+//! Decides whether an operator may vote, sign and serve. It has no I/O and no clock, so the model
+//! checks search the production type.
+//!
+//! [`ChainGuard`] compares the operator's chain with what it has signed and endorsed, and yields
+//! [`Restriction`]s. [`ServingState`] maps those to [`Capability`] values.
+#![warn(
+    clippy::disallowed_types,
+    clippy::disallowed_methods,
+    clippy::float_arithmetic,
+    clippy::unwrap_used
+)]
+
+mod chain_guard;
+mod serving_state;
+mod signed_block;
+
+pub use chain_guard::{ChainGuard, EndorsedRestart};
+pub use serving_state::{
+    Capability, Restriction, ServingConditions, ServingState, is_block_recent,
+};
+pub use signed_block::SignedBlock;
