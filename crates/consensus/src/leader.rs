@@ -278,6 +278,7 @@ impl Leader {
             proposer: context.local.id,
             parent: inputs.chain.highest,
             is_final: tip.position.height < inputs.max_final_height && !tip.is_final,
+            activates: context.local.limits.activates,
             batches,
         };
         Some((block, tip.is_final))

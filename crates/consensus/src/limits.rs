@@ -117,7 +117,8 @@ impl LaneLimits {
     }
 }
 
-/// How far consensus follows a commit by itself, before it relies on catch-up.
+/// How far consensus follows a commit by itself, before it relies on catch-up, and which blocks
+/// it accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainLimits {
     /// Distance to a known commit beyond which an operator stops voting.
@@ -125,6 +126,9 @@ pub struct ChainLimits {
     /// Most blocks kept without a vote while a distant commit is known. Beyond it each new highest
     /// block replaces the lowest, which is fetched again later.
     pub max_unvoted_blocks: usize,
+    /// `Block::activates` of each block that this operator proposes or votes for. Only the simulator
+    /// clears it, to produce the chain of a registry before its upgrade.
+    pub activates: bool,
 }
 
 impl Default for ChainLimits {
@@ -132,6 +136,7 @@ impl Default for ChainLimits {
         Self {
             max_uncommitted_blocks: 32,
             max_unvoted_blocks: 128,
+            activates: true,
         }
     }
 }

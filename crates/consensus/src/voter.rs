@@ -44,6 +44,8 @@ enum ProposalError {
     Timestamp { min_ms: u64, actual_ms: u64 },
     #[error("a descendant of the final block at height {0} has content")]
     AfterFinal(Height),
+    #[error("the flag activates is {0}")]
+    Activation(bool),
     #[error("batch {} is not the next one of lane {}", .0.digest, .0.lane)]
     Reference(BatchReference),
     #[error("the batches before the last have {byte_count} bytes, expected fewer than {allowance}")]
@@ -179,6 +181,9 @@ impl Voter {
         candidate: &Candidate,
     ) -> Result<Option<(VoteData, Batches)>, ProposalError> {
         let block = &candidate.block;
+        if block.activates != context.local.limits.activates {
+            return Err(ProposalError::Activation(block.activates));
+        }
         safety::check_vote(
             inputs.safety,
             block.round,

@@ -1,7 +1,8 @@
 //! Changes of the protocol version and of the parameters (`docs/protocol/versions.md`).
 //!
-//! A version is scheduled by one block and applies from the following one, so a release that lacks
-//! it still computes the root of the scheduling block.
+//! Version 4 applies from the first block with `Block::activates`. Any other version is scheduled by
+//! one block and applies from the following one, so a release that lacks it still computes the root
+//! of the scheduling block.
 
 use vidalia_types::{
     Block, OperatorId, ParameterOverride, Parameters, ProtocolVersion, Rules, Signature,
@@ -27,8 +28,11 @@ impl Governance {
         &self.scheduled_rules
     }
 
-    /// Adopts the scheduled version, before the first request of a block. An error changes nothing.
-    pub fn begin_block(&mut self) -> Result<(), UnsupportedVersion> {
+    /// Adopts the version of `block`, before its first request. An error changes nothing.
+    pub fn begin_block(&mut self, block: &Block) -> Result<(), UnsupportedVersion> {
+        if block.activates && self.scheduled_rules.version < ProtocolVersion::V4 {
+            self.schedule_version(ProtocolVersion::V4);
+        }
         let version = self.scheduled_rules.version;
         if version != self.rules.version {
             version.check_support()?;

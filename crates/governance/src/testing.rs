@@ -194,6 +194,7 @@ impl TestChain {
             proposer: governance.get_leader_schedule().order[0],
             parent: QuorumCertificate::default(),
             is_final: false,
+            activates: false,
             batches: Vec::new(),
         };
         Self {
@@ -241,7 +242,7 @@ impl TestChain {
             .governance
             .get_leader_schedule()
             .get_leader(self.block.round.view);
-        (self.governance.begin_block()).expect("the scheduled version is supported");
+        (self.governance.begin_block(&self.block)).expect("the scheduled version is supported");
     }
 
     /// Returns a proposal of `change` that expires in a minute.

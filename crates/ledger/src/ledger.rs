@@ -160,7 +160,7 @@ impl Ledger {
     ) -> LedgerResult<ExecutionRecord> {
         assert_eq!(block.height, self.summary.height.get_next(), "block height");
         let height = block.height;
-        (self.working_governance.begin_block())
+        (self.working_governance.begin_block(block))
             .map_err(|cause| LedgerError::UnsupportedVersion { height, cause })?;
         if self.system.is_new_period(block) {
             self.commit_counts();

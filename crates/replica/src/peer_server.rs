@@ -246,6 +246,7 @@ mod tests {
             proposer: OperatorId(0),
             parent: Default::default(),
             is_final: false,
+            activates: true,
             batches: Vec::new(),
         }
     }

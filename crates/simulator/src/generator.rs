@@ -58,6 +58,7 @@ pub(crate) fn draw_limits(rng: &mut ChaCha8Rng) -> ProtocolLimits {
         chain: ChainLimits {
             max_uncommitted_blocks,
             max_unvoted_blocks: max_uncommitted_blocks as usize * rng.random_range(1..=2),
+            ..ChainLimits::default()
         },
         catch_up: CatchUpLimits {
             min_page_blocks: page_blocks,

@@ -325,6 +325,7 @@ fn forge_commit(
         height: parent.height.get_next(),
         timestamp_ms: parent.timestamp_ms + 1,
         is_final,
+        activates: true,
         batches: Vec::new(),
         ..*parent
     };

@@ -1,6 +1,6 @@
 //! Blocks, certificates and the durable consensus state.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -89,8 +89,8 @@ pub struct BatchReference {
     pub digest: BatchDigest,
 }
 
-/// A block: an ordered list of batches.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A block: an ordered list of batches. Its encoding has one byte for `is_final` and `activates`.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub epoch: Epoch,
     pub round: Round,
@@ -102,7 +102,44 @@ pub struct Block {
     pub parent: QuorumCertificate,
     /// Marks the last block of the epoch. Its descendants are empty and never executed.
     pub is_final: bool,
+    /// Raises a lower protocol version to 4, before the block's first request. Only blocks of
+    /// release 0.2.0 and earlier lack it (`docs/protocol/versions.md`).
+    pub activates: bool,
     pub batches: Vec<BatchReference>,
+}
+
+const FINAL_FLAG: u8 = 1;
+const ACTIVATION_FLAG: u8 = 2;
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags =
+            u8::from(self.is_final) * FINAL_FLAG + u8::from(self.activates) * ACTIVATION_FLAG;
+        (self.epoch, self.round, self.height, self.timestamp_ms).serialize(writer)?;
+        (self.proposer, &self.parent, flags, &self.batches).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, round, height, timestamp_ms, proposer, parent, flags): (_, _, _, _, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(FINAL_FLAG | ACTIVATION_FLAG) != 0 {
+            let message = format!("expected block flags of at most 3, got {flags}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self {
+            epoch,
+            round,
+            height,
+            timestamp_ms,
+            proposer,
+            parent,
+            is_final: flags & FINAL_FLAG != 0,
+            activates: flags & ACTIVATION_FLAG != 0,
+            batches: Vec::deserialize_reader(reader)?,
+        })
+    }
 }
 
 impl Block {

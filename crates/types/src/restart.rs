@@ -53,6 +53,9 @@ pub struct RestartDocument {
     pub lost_height: Height,
     /// Never signed again, because they were signed on lost blocks or ahead of time.
     pub excluded_periods: Range<Period>,
+    /// `Block::activates` of the restart block. Documents of release 0.2.0 lack it.
+    #[serde(default)]
+    pub activates: bool,
 }
 
 impl RestartDocument {
@@ -79,6 +82,7 @@ impl RestartDocument {
             proposer: OperatorId(0),
             parent,
             is_final: false,
+            activates: self.activates,
             batches: Vec::new(),
         }
     }

@@ -332,6 +332,7 @@ impl Harness {
             proposer: OperatorId((view % 4) as u16),
             parent: parent.map(certify_block).unwrap_or_default(),
             is_final: false,
+            activates: true,
             batches: Vec::new(),
         }
     }

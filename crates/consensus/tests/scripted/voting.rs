@@ -43,13 +43,14 @@ fn repeat_first_vote_for_conflicting_proposal() {
 
 #[test]
 fn refuse_each_kind_of_invalid_proposal() {
-    let mutations: [(&str, Mutation); 9] = [
+    let mutations: [(&str, Mutation); 10] = [
         ("not the leader", |block| block.proposer = OperatorId(1)),
         ("skipped round", |block| block.round.index += 1),
         ("skipped height", |block| block.height.0 += 1),
         ("timestamp of the parent", |block| block.timestamp_ms -= 100),
         ("timestamp ahead", |block| block.timestamp_ms += 5_000),
         ("other epoch", |block| block.epoch = Epoch(1)),
+        ("no activation", |block| block.activates = false),
         ("early final block", |block| block.is_final = true),
         ("certificate below the quorum", |block| {
             block.parent.votes = sign_jointly(&[0, 1], Statement::Vote(block.parent.data))

@@ -134,7 +134,10 @@ fn schedule_only_the_next_version_by_proposal_and_stop_if_it_is_unsupported() {
     chain.governance.finish_block(&chain.block);
     let leaves = chain.governance.to_leaves();
     let mut restored = Governance::from_leaves(&derive_genesis(4), &leaves).unwrap();
-    assert_eq!(restored.begin_block(), Err(UnsupportedVersion(next)));
+    assert_eq!(
+        restored.begin_block(&chain.block),
+        Err(UnsupportedVersion(next))
+    );
     assert_eq!(restored.to_leaves(), leaves);
 }
 

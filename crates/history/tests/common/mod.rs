@@ -152,6 +152,7 @@ impl TestLog {
             proposer: OperatorId(0),
             parent: QuorumCertificate::default(),
             is_final: false,
+            activates: false,
             batches: references.collect(),
         });
         let record = BlockRecord {

@@ -142,7 +142,7 @@ impl<'a> Redo<'a> {
         };
         let StateParts { system, tables, .. } = state;
         check_log(!block.is_final || governance.is_switch_ready())?;
-        check_log(governance.begin_block().is_ok())?;
+        check_log(governance.begin_block(&block).is_ok())?;
         tables.rules = *governance.get_rules();
         // Only the last commitment is part of the checkpoint's state.
         if system.is_new_period(&block)

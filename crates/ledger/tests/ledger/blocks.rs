@@ -72,6 +72,7 @@ pub fn build_block(
         proposer: ledger.get_governance().get_leader_schedule().order[0],
         parent: Default::default(),
         is_final: false,
+        activates: false,
         batches: references.collect(),
     };
     (block, batches)

@@ -102,6 +102,7 @@ mod tests {
             proposer: OperatorId(0),
             parent: Default::default(),
             is_final: false,
+            activates: true,
             batches: Vec::new(),
         });
         let (block_hash, parent_state_root, results, registry_id, state_root) = Default::default();

@@ -29,6 +29,7 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
         base_height: base.height,
         base_hash: base.hash,
         timestamp_ms: base.timestamp_ms,
+        activates: true,
         ..RestartDocument::default()
     };
     let mut periods = base.get_period()..base.get_period().get_next();

@@ -27,6 +27,8 @@ pub enum RestartError {
         "expected a base block in epoch {expected}, the latest that is known, got epoch {actual}"
     )]
     OtherEpoch { expected: Epoch, actual: Epoch },
+    #[error("an earlier release has drafted the document; draft a new one from new reports")]
+    NoActivation,
     #[error("operator {0} is not a member of the committee")]
     NotMember(OperatorId),
     #[error("no report names a block; restore a backup of the data at one operator")]

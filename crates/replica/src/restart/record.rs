@@ -6,7 +6,7 @@ use vidalia_storage::{
 use vidalia_types::{RegistryId, RestartDocument};
 
 const FILE_NAME: &str = "restart.public";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// A file of another registry counts as absent. A corrupt one is an error, because an operator that
 /// forgets an endorsement can sign the abandoned chain.
@@ -23,8 +23,30 @@ pub fn read_restart_record(
         ),
         error => error,
     };
-    let document = read_atomic_file(secrets, FILE_NAME, FORMAT_VERSION).map_err(add_remedy)?;
+    let document = match read_atomic_file(secrets, FILE_NAME, FORMAT_VERSION) {
+        Err(StorageError::Version { actual: 1, .. }) => read_version_1(secrets),
+        result => result,
+    };
+    let document = document.map_err(add_remedy)?;
     Ok(document.filter(|document: &RestartDocument| document.registry_id == registry_id))
+}
+
+fn read_version_1(secrets: &dyn FileSystem) -> StorageResult<Option<RestartDocument>> {
+    let fields = read_atomic_file(secrets, FILE_NAME, 1)?;
+    Ok(fields.map(|fields| {
+        let mut document = RestartDocument::default();
+        (
+            document.registry_id,
+            document.epoch,
+            document.number,
+            document.base_height,
+            document.base_hash,
+            document.timestamp_ms,
+            document.lost_height,
+            document.excluded_periods,
+        ) = fields;
+        document
+    }))
 }
 
 pub(super) fn write_restart_record(

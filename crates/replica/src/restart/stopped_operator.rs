@@ -156,6 +156,7 @@ impl StoppedOperator {
     ) -> RestartResult<Endorsement> {
         let document = &file.document;
         if self.record.as_ref() != Some(document) {
+            (document.activates.then_some(())).ok_or(RestartError::NoActivation)?;
             self.check_committee(document)?;
             let (latest, operator) = (self.get_latest_id(), self.secrets.identity.id);
             (self.committee.find_index(operator)).ok_or(RestartError::NotMember(operator))?;

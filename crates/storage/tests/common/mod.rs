@@ -45,6 +45,7 @@ pub fn build_block_of(height: u64, view: u64, batches: &[Arc<ParsedBatch>]) -> A
         proposer: OperatorId(0),
         parent: QuorumCertificate::default(),
         is_final: false,
+        activates: false,
         batches: references.collect(),
     })
 }

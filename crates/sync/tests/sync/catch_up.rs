@@ -71,6 +71,7 @@ fn build_chain(
                 proposer,
                 parent,
                 is_final: is_last && (run_index + 1) % epoch_runs == 0,
+                activates: true,
                 batches: Vec::new(),
             });
             let hash = block.compute_hash(&REGISTRY_ID);

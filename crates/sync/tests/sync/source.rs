@@ -169,6 +169,7 @@ impl Source {
             proposer: self.ledger.get_governance().get_leader_schedule().order[0],
             parent: self.parent,
             is_final,
+            activates: true,
             batches: references.collect(),
         });
         let checkpoint = self

@@ -124,157 +124,10 @@ fn approve_change(cluster: &mut Cluster, change: Change) -> Result<(), Violation
     Ok(())
 }
 
-/// Makes a switch to four newcomers ready under version 2, activates version 3, and cancels the switch
-/// with the change of `build_change`. Declares both lost, starts all operators and returns the newcomers.
-fn undo_activation_and_cancellation(
-    scenario: &Scenario,
-    build_change: fn(&OperatorSet) -> Change,
-) -> Result<(Cluster<'_>, OperatorSet), Violation> {
-    let mut cluster = Cluster::open_with(scenario, |genesis| {
-        genesis.format_version = ProtocolVersion::V2.0;
-        genesis.parameters.switch_deadline_ms = 6_000;
-    })?;
-    let is_ready =
-        |cluster: &mut Cluster| cluster.get_governance(OBSERVER).unwrap().is_switch_ready();
-    let (members, newcomers) = (
-        list_operators(0..4),
-        handover::prepare_switch(&mut cluster)?,
-    );
-    stop_operators(&mut cluster, &newcomers);
-    cluster.run_until(10_000, is_ready)?;
-    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
-    cluster.run_for(1_000)?;
-    let all = &members | &newcomers;
-    let backups = copy_disks(&mut cluster, &all);
-    approve_change(&mut cluster, Change::ProtocolVersion(ProtocolVersion::V3))?;
-    let absent = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
-    stop_operators(&mut cluster, &absent);
-    cluster.propose_membership(&absent, &OperatorSet::new());
-    cluster.run_until(60_000, |cluster| !is_ready(cluster))?;
-    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
-    start_operators(&mut cluster, &newcomers)?;
-    cluster.run_for(10_000)?;
-    approve_change(&mut cluster, build_change(&newcomers))?;
-    cluster.run_for(10_000)?;
-    restore_disks(&mut cluster, &all, backups);
-    start_operators(&mut cluster, &members)?;
-    cluster.run_until_halted(&members)?;
-    stop_operators(&mut cluster, &members);
-    cluster.restart_registry(&members)?;
-    start_operators(&mut cluster, &all)?;
-    Ok((cluster, newcomers))
-}
-
-#[test]
-fn switch_to_newcomers_that_decrypt_again_after_a_loss_undoes_version_3() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, newcomers) =
-        undo_activation_and_cancellation(&scenario, |_| Change::Refresh)?;
-    run_until_signing(&mut cluster, &newcomers)
-}
-
-fn build_removal(operators: &OperatorSet) -> Change {
-    Change::Membership {
-        added: Vec::new(),
-        removed: operators.iter().copied().collect(),
-    }
-}
-
-/// Release d8fc6ec reports its height without a share too, so the test replaces each height of 0.
-#[test]
-#[should_panic(expected = "known issue: a recipient of an earlier release hides its erased share")]
-fn keep_members_if_recipients_without_shares_run_an_earlier_release() {
-    use vidalia_replica::{Input, Message};
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, newcomers) =
-        undo_activation_and_cancellation(&scenario, build_removal).unwrap();
-    let (sender, reports) = std::sync::mpsc::channel();
-    let height = cluster
-        .get_frontend(OBSERVER)
-        .unwrap()
-        .get_log()
-        .get_last_height();
-    cluster.set_filter(move |envelope| {
-        let (from, mut message) = (envelope.from, envelope.message.clone());
-        if let Message::Consensus(consensus) = &mut message
-            && let vidalia_consensus::Body::Progress(progress) = &mut consensus.body
-            && progress.committed_height.0 == 0
-            && newcomers.contains(&from)
-            && !newcomers.contains(&envelope.to)
-        {
-            progress.committed_height = height;
-            sender
-                .send((envelope.to, Input::Message { from, message }))
-                .unwrap();
-            return Delivery::Drop;
-        }
-        Delivery::Deliver
-    });
-    for _ in 0..300 {
-        cluster.run_for(100).unwrap();
-        for (to, input) in reports.try_iter() {
-            cluster.deliver_input(to.0.into(), input).unwrap();
-        }
-        assert!(
-            !cluster
-                .get_governance(OBSERVER)
-                .unwrap()
-                .is_retired(OBSERVER),
-            "known issue: a recipient of an earlier release hides its erased share"
-        );
-    }
-}
-
-#[test]
-fn keep_members_if_a_loss_undoes_version_3_and_a_removal() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, _) = undo_activation_and_cancellation(&scenario, build_removal)?;
-    cluster.run_for(30_000)?;
-    assert!(
-        !cluster
-            .get_governance(OBSERVER)
-            .unwrap()
-            .is_retired(OBSERVER),
-        "a committee without shares has taken over"
-    );
-    run_until_signing(&mut cluster, &list_operators(0..4))
-}
-
-/// Any of the three other newcomers may be Byzantine, and may have reported without a share.
-#[test]
-fn defer_switch_until_its_cancellation_if_a_loss_restores_one_removed_newcomer()
--> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, mut newcomers) =
-        undo_activation_and_cancellation(&scenario, |newcomers| Change::Membership {
-            added: Vec::new(),
-            removed: Vec::from_iter(newcomers.first().copied()),
-        })?;
-    cluster.run_for(30_000)?;
-    assert!(
-        !cluster
-            .get_governance(OBSERVER)
-            .unwrap()
-            .is_retired(OBSERVER),
-        "a committee that needs the share of a Byzantine member has taken over"
-    );
-    run_until_signing(&mut cluster, &list_operators(0..4))?;
-    // Execution skips every request that a lost block may have executed.
-    cluster.run_for(60_000)?;
-    approve_change(&mut cluster, Change::ProtocolVersion(ProtocolVersion::V3))?;
-    let (removed, added) = (newcomers.pop_first().unwrap(), cluster.create_newcomer());
-    cluster.propose_membership(&[added].into(), &[removed].into());
-    newcomers.insert(added);
-    run_until_signing(&mut cluster, &newcomers)?;
-    cluster.stop_operator(newcomers.pop_first().unwrap());
-    run_until_signing(&mut cluster, &newcomers)
-}
-
 /// An abandoned block that replaces a refresh makes its recipients erase their shares.
 fn restart_without_reported_shares(scenario: &Scenario) -> Result<Cluster<'_>, Violation> {
     let members = list_operators(0..4);
     let mut cluster = Cluster::open_with(scenario, |genesis| {
-        genesis.format_version = ProtocolVersion::V2.0;
         genesis.parameters.switch_deadline_ms = 30_000;
     })?;
     cluster.run_for(15_000)?;
@@ -312,22 +165,14 @@ fn keep_group_key_if_reported_shares_are_missing_after_a_restart_without_a_loss(
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing cancels a ready refresh")]
-fn reshare_after_a_refresh_whose_shares_are_missing() {
+fn reshare_after_a_refresh_whose_shares_are_missing() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
-    let mut cluster = restart_without_reported_shares(&scenario).unwrap();
-    for change in [
-        Change::ProtocolVersion(ProtocolVersion::V3),
-        Change::Refresh,
-    ] {
-        approve_change(&mut cluster, change).unwrap();
-    }
-    cluster.run_for(60_000).unwrap();
-    let governance = cluster.get_governance(OBSERVER).unwrap();
-    assert!(
-        governance.get_committee().epoch.0 > 1,
-        "known issue: nothing cancels a ready refresh"
-    );
+    let mut cluster = restart_without_reported_shares(&scenario)?;
+    approve_change(&mut cluster, Change::Refresh)?;
+    cluster.run_until(60_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        governance.get_committee().epoch.0 > 1
+    })
 }
 
 #[test]

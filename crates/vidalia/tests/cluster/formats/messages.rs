@@ -103,6 +103,7 @@ fn build_block() -> Arc<Block> {
         proposer: OPERATOR,
         parent: CERTIFICATE,
         is_final: true,
+        activates: false,
         batches: vec![BatchReference {
             lane: OPERATOR,
             digest: DIGEST,
