@@ -2,19 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vidalia_types::{AccountId, Hash, Mass, SiteId, hash_parts};
+use vidalia_types::{AccountId, CommodityId, Hash, Mass, SiteId, TradeUnit, hash_parts};
 
 use crate::{
-    Entry, FileFormat, ParsedFile, TableError, TermsFields, ValueError, build_number_key,
-    date::DateParser,
-    entry::{STANDARD_FIELDS, parse_receipt_number},
+    Entry, FileFormat, ParsedFile, RowError, TableError, TermsFields, ValueError, build_number_key,
+    build_ungrouped_key,
+    date::parse_date,
+    entry::{STANDARD_FIELDS, parse_issued_mass},
+    has_text_marker,
     number::NumberParser,
-    parse_terms, parse_text,
+    parse_receipt_number, parse_terms, parse_text,
     table::{Cells, Column, Table, define_column},
     text::{
         is_digits, normalize_id, normalize_keyword, normalize_name, parse_account, parse_commodity,
         parse_id, parse_unit, unescape_text,
     },
+    total_rows::{find_sum_lines, is_label},
 };
 
 const COLUMNS: [Column; 9] = [
@@ -45,7 +48,6 @@ pub type Book = ParsedFile<Entry>;
 struct BookParser<'a> {
     format: &'a FileFormat,
     numbers: &'a NumberParser,
-    dates: &'a DateParser,
     included_columns: &'a [String],
     /// The keys of all numbers that the file states.
     stated_keys: &'a BTreeSet<String>,
@@ -107,12 +109,7 @@ pub fn parse_book(
     }
     let initial_parser = BookParser {
         format,
-        numbers: &NumberParser::new(
-            table.iterate_column("quantity"),
-            table.delimiter,
-            format.decimal_separator,
-        ),
-        dates: &DateParser::new(table.iterate_column("issue_date"), format.date_order),
+        numbers: &table.build_number_parser(),
         included_columns: &included_columns,
         stated_keys: &(table.iterate_column("receipt_number"))
             .filter_map(|cell| Some(build_number_key(&parse_receipt_number(cell).ok()?)))
@@ -122,49 +119,113 @@ pub fn parse_book(
         part_masses: BTreeMap::new(),
     };
     let mut parser = initial_parser.clone();
-    Ok(table.parse_rows(
+    let mut book = table.parse_rows(
         |cells| parser.parse_entry(cells),
         |cells| initial_parser.clone().parse_entry(cells),
-    ))
+    );
+    refuse_unconfirmed_numbers(&mut book);
+    Ok(book)
+}
+
+/// Turns each row of `book` into an error whose unconfirmed number may be the label of a total, or
+/// another spelling of the number of another row.
+fn refuse_unconfirmed_numbers(book: &mut Book) {
+    let sum_lines = find_sum_lines(&book.rows);
+    let mut key_lines = BTreeMap::<String, Vec<usize>>::new();
+    for row in &book.rows {
+        let key = build_ungrouped_key(&row.value.receipt_number);
+        key_lines.entry(key).or_default().push(row.line);
+    }
+    let find_cause = |line: usize, number: &str| {
+        if is_label(number) {
+            let cause = "this has no digit or names a total, so the row may be a row of totals";
+            return Some(cause.to_owned());
+        }
+        if sum_lines.binary_search(&line).is_ok() {
+            let cause = "no other number starts like this one and the quantity is the sum of other \
+                         rows, so the row may be a row of totals";
+            return Some(cause.to_owned());
+        }
+        let lines = &key_lines[&build_ungrouped_key(number)];
+        (lines.iter().find(|other| **other != line))
+            .map(|other| format!("line {other} has this number with other thousands separators"))
+    };
+    book.rows.retain(|row| {
+        let number = &row.value.receipt_number;
+        let Some(cause) = find_cause(row.line, number).filter(|_| !row.value.is_number_confirmed)
+        else {
+            return true;
+        };
+        let message = format!(
+            "{cause}; delete the row, or put an apostrophe before the number if it is a receipt of its own"
+        );
+        (book.errors).push(RowError::new(row.line, "receipt_number", number, message));
+        false
+    });
+    book.errors.sort_by_key(|error| error.line);
 }
 
 impl BookParser<'_> {
+    /// Returns the quantity of a row and its unit. `issued_mass` is the quantity in its terms.
+    fn parse_quantity(
+        &self,
+        cells: &mut Cells,
+        commodity: Option<CommodityId>,
+        issued_mass: Option<Mass>,
+    ) -> Option<(Mass, TradeUnit)> {
+        let unit = parse_unit(cells.get_cell("unit")).ok();
+        let measure = unit.zip(commodity).map(|(unit, commodity)| {
+            let bushel = self.format.get_bushel(commodity);
+            (unit.resolve_bushel(bushel, commodity), commodity)
+        });
+        let is_issued_mass = |number: &str| {
+            (measure.zip(issued_mass)).is_some_and(|((unit, commodity), mass)| {
+                Mass::parse(number, unit, commodity) == Ok(mass)
+            })
+        };
+        let number = cells.parse_cell("quantity", |cell| {
+            self.numbers.parse_number(cell, unit, is_issued_mass)
+        });
+        cells.parse_cell("unit", parse_unit)?;
+        let (number, (unit, commodity)) = number.zip(measure)?;
+        cells.parse_cell("quantity", |_| {
+            let mass = Mass::parse(&number, unit, commodity)?;
+            mass.to_quantity(unit.get_stored_unit())?;
+            Ok((mass, unit))
+        })
+    }
+
     fn parse_entry(&mut self, cells: &mut Cells) -> Option<Entry> {
+        let terms = parse_terms(unescape_text(cells.get_cell("terms")).as_bytes());
         let receipt_number = self.parse_unique_number(cells);
         let holder = cells.parse_cell("holder", parse_account);
         let commodity = cells.parse_cell("commodity", parse_commodity);
         let grade = cells.parse_cell("grade", parse_text);
-        let number = cells.parse_cell("quantity", |cell| self.numbers.parse_number(cell));
-        let unit =
-            (cells.parse_cell("unit", parse_unit).zip(commodity)).map(|(unit, commodity)| {
-                unit.resolve_bushel(self.format.get_bushel(commodity), commodity)
-            });
-        let mass = number
-            .zip(unit)
-            .zip(commodity)
-            .and_then(|((number, unit), commodity)| {
-                cells.parse_cell("quantity", |_| {
-                    let mass = Mass::parse(&number, unit, commodity)?;
-                    Ok(mass.to_quantity(unit.get_stored_unit()).map(|_| mass)?)
-                })
-            });
-        let issue_date = cells.parse_cell("issue_date", |cell| self.dates.parse_date(cell));
+        let issued_mass = (terms.as_ref().zip(commodity))
+            .and_then(|(fields, commodity)| parse_issued_mass(fields, commodity));
+        let quantity = self.parse_quantity(cells, commodity, issued_mass);
+        let issue_date = cells.parse_cell("issue_date", |cell| {
+            parse_date(cell, self.format.date_order)
+        });
         let pledgee = cells.parse_optional_cell("pledgee", parse_pledgee);
         let further_fields = self.parse_further_fields(cells);
         check_status(cells)?;
+        let (mass, unit) = quantity?;
         let mut entry = Entry {
             receipt_number: receipt_number?,
+            is_number_confirmed: is_number_confirmed(cells.get_cell("receipt_number"), &terms),
             holder: holder?,
             pledgee: pledgee?,
             commodity: commodity?,
             grade: grade?,
-            mass: mass?,
-            unit: unit?,
+            mass,
+            unit,
             issue_date: issue_date?,
             further_fields: further_fields?,
         };
-        self.check_part_masses(&entry, cells)?;
-        if let Some(id) = find_part_id(&entry, cells) {
+        self.check_part_masses(mass, issued_mass, cells)?;
+        let is_part = terms.is_some() && issued_mass != Some(mass);
+        if is_part && let Ok(id) = parse_id::<u64>(cells.get_cell("receipt_id")) {
             // Otherwise an equal part in another file would count as issued before.
             (entry.further_fields).insert("exported_receipt_id".to_owned(), id.to_string());
         }
@@ -190,15 +251,19 @@ impl BookParser<'_> {
     }
 
     /// Refuses a further part of a receipt with which the parts exceed the quantity at issue.
-    fn check_part_masses(&mut self, entry: &Entry, cells: &mut Cells) -> Option<()> {
-        let Some((key, issued_mass)) = build_issue_key(cells).zip(parse_issued_mass(entry, cells))
-        else {
+    fn check_part_masses(
+        &mut self,
+        mass: Mass,
+        issued_mass: Option<Mass>,
+        cells: &mut Cells,
+    ) -> Option<()> {
+        let Some((key, issued_mass)) = build_issue_key(cells).zip(issued_mass) else {
             return Some(());
         };
         let sum = *(self.part_masses.entry(key))
-            .and_modify(|sum| *sum += entry.mass)
-            .or_insert(entry.mass);
-        if sum > issued_mass.max(entry.mass) {
+            .and_modify(|sum| *sum += mass)
+            .or_insert(mass);
+        if sum > issued_mass.max(mass) {
             let message = "the rows with this number exceed the quantity in their terms; keep \
                            either the original or its parts";
             cells.report_error("receipt_number", message);
@@ -244,18 +309,11 @@ impl BookParser<'_> {
     }
 }
 
-/// Returns the id of an exported row, unless its terms show that `entry` is the whole receipt.
-fn find_part_id(entry: &Entry, cells: &Cells) -> Option<u64> {
-    parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
-    (parse_id(cells.get_cell("receipt_id")).ok())
-        .filter(|_| parse_issued_mass(entry, cells) != Some(entry.mass))
-}
-
-/// Returns the quantity in the terms of an exported row.
-fn parse_issued_mass(entry: &Entry, cells: &Cells) -> Option<Mass> {
-    let fields = parse_terms(unescape_text(cells.get_cell("terms")).as_bytes())?;
-    let unit = parse_unit(fields.get("unit")?).ok()?;
-    Mass::parse(fields.get("quantity")?, unit, entry.commodity).ok()
+/// Returns whether the receipt number in `cell` has an apostrophe or is that of the row's `terms`.
+fn is_number_confirmed(cell: &str, terms: &Option<TermsFields>) -> bool {
+    let issued_number = (terms.as_ref()).and_then(|fields| fields.get("receipt_number"));
+    has_text_marker(cell)
+        || issued_number.is_some_and(|number| build_number_key(number) == build_number_key(cell))
 }
 
 /// Returns the further fields in the `terms` cell of an export.

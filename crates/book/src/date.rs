@@ -1,6 +1,6 @@
 //! Dates in numeric forms and with English month names.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 
@@ -14,64 +14,31 @@ const YEARS: RangeInclusive<i16> = 1900..=2199;
 /// A smaller two-digit year is in the 21st century, as in POSIX.
 const CENTURY_PIVOT: i16 = 69;
 
-/// Reads the dates of one column. Only a value such as `02/10/2026` depends on the other values.
-pub(crate) struct DateParser {
-    stated: Option<DateOrder>,
-    /// The orders of day and month that the column's unambiguous numeric values use.
-    observed: Vec<DateOrder>,
-}
-
-impl DateParser {
-    pub(crate) fn new<'a>(cells: impl Iterator<Item = &'a str>, stated: Option<DateOrder>) -> Self {
-        let mut orders = BTreeSet::new();
-        for text in cells.map(normalize_date) {
-            if let [(order @ (DayMonthYear | MonthDayYear), _)] = list_readings(&text)[..]
-                && !text.contains(char::is_alphabetic)
-            {
-                orders.insert(order);
-            }
-        }
-        Self {
-            stated,
-            observed: Vec::from_iter(orders),
-        }
-    }
-
-    pub(crate) fn parse_date(&self, cell: &str) -> Result<Date, ValueError> {
-        let text = normalize_date(cell);
-        let readings = list_readings(&text);
-        let Some(&(first_order, first_date)) = readings.first() else {
-            let is_serial = text.len() == 5 && is_digits(&text);
-            return Err(if is_serial {
-                ValueError::SerialDate
-            } else {
-                ValueError::Date
-            });
-        };
-        let has_month_name = text.contains(char::is_alphabetic);
-        let is_unique = readings.iter().all(|(_, date)| *date == first_date);
-        let order = match self.stated {
-            _ if is_unique && (has_month_name || first_order == YearMonthDay) => first_order,
-            Some(order) => order,
-            None if is_unique => first_order,
-            // Spreadsheets write `14-Oct-26`.
-            None if has_month_name => DayMonthYear,
-            None => match self.observed[..] {
-                [order] => order,
-                // A date with points and the year last starts with the day.
-                [] if text.contains('.')
-                    && readings.iter().all(|(order, _)| *order != YearMonthDay) =>
-                {
-                    DayMonthYear
-                }
-                _ => return Err(ValueError::AmbiguousDate),
-            },
-        };
-        (readings
-            .iter()
-            .find_map(|reading| (reading.0 == order).then_some(reading.1)))
+/// Parses the date in `cell`. A value such as `02/10/2026` needs `stated_order`.
+pub(crate) fn parse_date(cell: &str, stated_order: Option<DateOrder>) -> Result<Date, ValueError> {
+    let text = normalize_date(cell);
+    let readings = list_readings(&text);
+    let Some(&(first_order, first_date)) = readings.first() else {
+        let is_serial = text.len() == 5 && is_digits(&text);
+        return Err(if is_serial {
+            ValueError::SerialDate
+        } else {
+            ValueError::Date
+        });
+    };
+    let has_month_name = text.contains(char::is_alphabetic);
+    let is_unique = readings.iter().all(|(_, date)| *date == first_date);
+    let order = match stated_order {
+        _ if is_unique && (has_month_name || first_order == YearMonthDay) => first_order,
+        Some(order) => order,
+        None if is_unique => first_order,
+        // Spreadsheets write `14-Oct-26`.
+        None if has_month_name => DayMonthYear,
+        None => return Err(ValueError::AmbiguousDate),
+    };
+    (readings.iter())
+        .find_map(|reading| (reading.0 == order).then_some(reading.1))
         .ok_or(ValueError::Date)
-    }
 }
 
 /// Parses a date in the form of ISO 8601 that an import also accepts.

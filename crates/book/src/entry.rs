@@ -9,11 +9,7 @@ use vidalia_types::{
     limits::MAX_TERMS_BYTES,
 };
 
-use crate::{
-    ValueError,
-    number::split_exponent,
-    text::{is_digits, normalize_id, normalize_keyword, parse_text, unwrap_text_formula},
-};
+use crate::{ValueError, text::parse_unit};
 
 /// The keys of the terms that `Entry::build_issuance` writes itself.
 pub(crate) const STANDARD_FIELDS: [&str; 8] = [
@@ -34,6 +30,9 @@ pub type TermsFields = BTreeMap<String, String>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub receipt_number: String,
+    /// Whether an apostrophe or the terms of an export show that `receipt_number` is meant as
+    /// written, even if it resembles another number or a label.
+    pub is_number_confirmed: bool,
     pub holder: AccountId,
     pub pledgee: Option<AccountId>,
     pub commodity: CommodityId,
@@ -105,28 +104,8 @@ pub fn get_issue_unit(receipt: &Receipt, fields: &TermsFields) -> Option<TradeUn
         .filter(|unit| unit.get_stored_unit() == receipt.unit)
 }
 
-/// Refuses a number that a spreadsheet has rounded, such as `1.2E+11`.
-pub fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
-    if cell.contains('+') && split_exponent(&normalize_keyword(cell)).is_some() {
-        return Err(ValueError::RoundedNumber);
-    }
-    parse_text(cell)
-}
-
-/// Returns the form in which a receipt number is unique. It ignores what a spreadsheet or a typist
-/// may change: letter case, white space, invisible characters, the kind of dash, a text formula,
-/// and an integer's leading zeros and zero fraction.
-pub fn build_number_key(receipt_number: &str) -> String {
-    let text = normalize_keyword(unwrap_text_formula(receipt_number));
-    let key = String::from_iter(text.chars().filter_map(|character| match character {
-        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' => None,
-        '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
-        _ => Some(character).filter(|character| !character.is_whitespace()),
-    }));
-    let integer = normalize_id(&key);
-    if is_digits(&integer) {
-        integer.trim_start_matches('0').to_owned()
-    } else {
-        key
-    }
+/// Returns the quantity at issue that `fields`, the terms of a receipt of `commodity`, state.
+pub(crate) fn parse_issued_mass(fields: &TermsFields, commodity: CommodityId) -> Option<Mass> {
+    let unit = parse_unit(fields.get("unit")?).ok()?;
+    Mass::parse(fields.get("quantity")?, unit, commodity).ok()
 }

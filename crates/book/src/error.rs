@@ -69,7 +69,9 @@ pub enum ValueError {
     Empty,
     #[error("the text has a control character or a line break; remove it")]
     ControlCharacter,
-    #[error("this is a spreadsheet error value; restore the original")]
+    #[error(
+        "this is a spreadsheet error value; restore the original, or put an apostrophe before it if it is the real text"
+    )]
     SpreadsheetError,
     #[error("expected a positive number, such as 25401.2")]
     Number,
@@ -78,9 +80,9 @@ pub enum ValueError {
     )]
     AmbiguousNumber,
     #[error(
-        "other quantities have the other decimal separator; correct this one, or pass --decimal-separator"
+        "the quantity in line {0} has the other decimal separator; correct one of them, or pass --decimal-separator point or comma to list the wrong ones"
     )]
-    MixedSeparators,
+    MixedSeparators(usize),
     #[error("the number does not fit --decimal-separator; correct it")]
     WrongSeparator,
     #[error("the exponent hides digits that a spreadsheet may have rounded; write all digits")]

@@ -4,7 +4,10 @@ use std::io::{self, Write};
 
 use vidalia_types::{AccountId, Mass, Receipt, ReceiptStatus, Terms};
 
-use crate::{Totals, get_issue_unit, parse_terms, text::escape_text};
+use crate::{
+    Totals, entry::parse_issued_mass, get_issue_unit, number::has_two_readings, parse_terms,
+    text::escape_text,
+};
 
 /// Makes spreadsheets read the file as UTF-8.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -55,7 +58,12 @@ impl<W: Write> ExportWriter<W> {
                 .into_iter()
                 .chain([receipt.unit.get_trade_unit()]),
         );
-        let (amount, unit) = mass.format_amount(&units, receipt.commodity);
+        let (mut amount, unit) = mass.format_amount(&units, receipt.commodity);
+        // An import reads `37.421` only if the terms confirm it. `37.4210` has one reading.
+        if has_two_readings(&amount) && parse_issued_mass(&fields, receipt.commodity) != Some(mass)
+        {
+            amount.push('0');
+        }
         let status = match receipt.status {
             ReceiptStatus::Active => {
                 self.totals.add_mass(receipt.commodity, unit, mass);

@@ -7,7 +7,7 @@ use vidalia_types::{CommodityId, TradeUnit};
 
 use crate::ValueError;
 
-/// The default infers each field from the file, and expects UTF-8 or a byte-order mark.
+/// The default refuses a value with two readings, and expects UTF-8 or a byte-order mark.
 #[derive(Clone, Debug, Default)]
 pub struct FileFormat {
     pub encoding: Option<TextEncoding>,
@@ -51,13 +51,13 @@ impl FromStr for BushelWeight {
 #[derive(Clone, Copy, Debug)]
 pub struct TextEncoding(pub(crate) &'static Encoding);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalSeparator {
     Point,
     Comma,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateOrder {
     DayMonthYear,
     MonthDayYear,

@@ -1,6 +1,6 @@
 //! Decimal numbers with either separator, thousands groups and exponents.
 
-use std::collections::BTreeMap;
+use vidalia_types::TradeUnit;
 
 use crate::{
     DecimalSeparator::{self, Comma, Point},
@@ -8,100 +8,95 @@ use crate::{
     text::{is_digits, normalize_keyword},
 };
 
-/// Reads the numbers of one column. They must agree on the decimal separator, which then decides
-/// a value such as `1,234`.
+/// Reads the quantities of one file. Other cells can cause a refusal, but never select a reading.
 pub(crate) struct NumberParser {
     stated: Option<DecimalSeparator>,
-    /// The only convention that the column's unambiguous values use; if there are none, the point
-    /// in a file with commas as delimiters. Programs with either convention write the others.
-    inferred: Option<DecimalSeparator>,
-    /// Whether an unambiguous value has thousands groups. Otherwise one stray decimal separator
-    /// could multiply the other values by 1,000.
-    has_groups: bool,
-    /// The number of unambiguous values with each convention.
-    counts: BTreeMap<DecimalSeparator, usize>,
+    /// Whether the delimiter is a comma and no cell has a decimal comma.
+    allows_default_point: bool,
+    /// The first line whose quantity is valid only with a decimal point.
+    point_line: Option<usize>,
+    /// The first line whose quantity is valid only with a decimal comma.
+    comma_line: Option<usize>,
 }
 
 impl NumberParser {
+    /// `quantities` has the line and the cell of each quantity, and `cells` every cell of the file.
     pub(crate) fn new<'a>(
-        cells: impl Iterator<Item = &'a str>,
+        quantities: impl Iterator<Item = (usize, &'a str)> + Clone,
+        mut cells: impl Iterator<Item = &'a str>,
         delimiter: u8,
         stated: Option<DecimalSeparator>,
     ) -> Self {
-        let (mut counts, mut has_groups) = (BTreeMap::new(), false);
-        let (mut ambiguous_count, mut has_clear_decimal) = (0, false);
-        for text in cells.map(normalize_keyword) {
-            let separator = match [Point, Comma].map(|separator| read_decimal(&text, separator)) {
-                [Some(_), None] => Point,
-                [None, Some(_)] => Comma,
-                [point, comma] => {
-                    ambiguous_count += usize::from(point != comma);
-                    continue;
-                }
-            };
-            *counts.entry(separator).or_default() += 1;
-            has_groups |= text.contains(get_characters(separator).1);
-            has_clear_decimal |= is_clear_decimal(&text, separator);
-        }
-        // A minority of unambiguous values may be typos, which must not rescale the others.
-        let unambiguous_count: usize = counts.values().sum();
-        let is_conclusive =
-            unambiguous_count >= ambiguous_count || (unambiguous_count > 1 && has_clear_decimal);
-        has_groups &= is_conclusive;
-        let inferred = match (&Vec::from_iter(counts.keys().copied())[..], delimiter) {
-            ([] | [Point], b',') => Some(Point),
-            // One dropped digit, as in `25,40`, would divide every `25,401` by 1,000.
-            ([Comma], b',') if !has_groups => None,
-            ([separator], _) if is_conclusive => Some(*separator),
-            _ => None,
+        let find_line = |separator| {
+            (quantities.clone())
+                .find(|(_, cell)| find_required_separator(cell) == Some(separator))
+                .map(|(line, _)| line)
+        };
+        // A currency, a unit or a percent sign may surround the number.
+        let has_decimal_comma = |cell: &str| {
+            let number = cell.trim_matches(|character: char| !character.is_numeric());
+            number.contains([',', '.']) && find_required_separator(number) == Some(Comma)
         };
         Self {
             stated,
-            inferred,
-            has_groups,
-            counts,
+            allows_default_point: delimiter == b',' && !cells.any(has_decimal_comma),
+            point_line: find_line(Point),
+            comma_line: find_line(Comma),
         }
     }
 
-    /// Returns `separator` if more unambiguous values have it than `other`.
-    fn check_majority(
+    /// Returns the number in `cell` as ASCII digits with an optional decimal point. `unit` is that
+    /// of its row, and `is_confirmed` returns whether the row states a number a second time.
+    pub(crate) fn parse_number(
         &self,
-        separator: DecimalSeparator,
-        other: DecimalSeparator,
-    ) -> Result<DecimalSeparator, ValueError> {
-        (self.counts.get(&separator) > self.counts.get(&other))
-            .then_some(separator)
-            .ok_or(ValueError::MixedSeparators)
-    }
-
-    /// Returns the number in `cell` as ASCII digits with an optional decimal point.
-    pub(crate) fn parse_number(&self, cell: &str) -> Result<String, ValueError> {
+        cell: &str,
+        unit: Option<TradeUnit>,
+        is_confirmed: impl Fn(&str) -> bool,
+    ) -> Result<String, ValueError> {
         let text = normalize_keyword(cell);
         if let Some((significand, exponent)) = split_exponent(&text) {
             return apply_exponent(significand, exponent);
         }
-        let readings = [Point, Comma].map(|separator| read_decimal(&text, separator));
-        let separator = match (&readings, self.stated) {
-            ([None, None], _) => return Err(ValueError::Number),
-            (_, Some(stated)) => stated,
-            ([Some(point), Some(comma)], None) if point != comma => (self.inferred)
-                .filter(|separator| self.has_groups || text.contains(get_characters(*separator).0))
-                .ok_or(ValueError::AmbiguousNumber)?,
-            ([Some(_), Some(_)], None) => Point,
-            ([Some(_), None], None) => self.check_majority(Point, Comma)?,
-            ([None, _], None) => self.check_majority(Comma, Point)?,
+        let check_column = |number, other_line: Option<usize>| {
+            other_line.map_or(Ok(number), |line| Err(ValueError::MixedSeparators(line)))
         };
-        read_decimal(&text, separator).ok_or(ValueError::WrongSeparator)
+        match (list_readings(&text), self.stated) {
+            ([None, None], _) => Err(ValueError::Number),
+            (_, Some(stated)) => read_decimal(&text, stated).ok_or(ValueError::WrongSeparator),
+            ([Some(point), None], None) => check_column(point, self.comma_line),
+            ([None, Some(comma)], None) => check_column(comma, self.point_line),
+            ([Some(point), Some(comma)], None) => {
+                // In kilograms or pounds, an ordinary load has one thousands separator.
+                let is_default = self.allows_default_point
+                    && text.contains('.')
+                    && !matches!(unit, Some(TradeUnit::Kilogram | TradeUnit::Pound));
+                if point == comma || is_default {
+                    return Ok(point);
+                }
+                let mut readings = [point, comma].into_iter();
+                (readings.find(|number| is_confirmed(number))).ok_or(ValueError::AmbiguousNumber)
+            }
+        }
     }
 }
 
-/// Returns whether `text` has a form such as `25.4`, `0.125` or `1,200.25`, which one dropped digit
-/// or one wrong separator does not produce in a column with the opposite of `separator`.
-fn is_clear_decimal(text: &str, separator: DecimalSeparator) -> bool {
-    let (decimal, thousands) = get_characters(separator);
-    text.split_once(decimal).is_some_and(|(integer, fraction)| {
-        fraction.len() == 1 || integer == "0" || integer.contains(thousands)
-    })
+/// Returns the values of `text` with a decimal point and with a decimal comma.
+fn list_readings(text: &str) -> [Option<String>; 2] {
+    [Point, Comma].map(|separator| read_decimal(text, separator))
+}
+
+/// Returns the decimal separator with which `cell` is a number, unless that holds for both or none.
+fn find_required_separator(cell: &str) -> Option<DecimalSeparator> {
+    match list_readings(&normalize_keyword(cell)) {
+        [Some(_), None] => Some(Point),
+        [None, Some(_)] => Some(Comma),
+        _ => None,
+    }
+}
+
+/// Returns whether the value of `text` depends on the decimal separator, as that of `37.421` does.
+pub(crate) fn has_two_readings(text: &str) -> bool {
+    matches!(list_readings(text), [Some(point), Some(comma)] if point != comma)
 }
 
 /// Returns whether `text` has separators and is an integer with either convention, as `1.001` is.
@@ -125,7 +120,11 @@ fn get_characters(separator: DecimalSeparator) -> (char, char) {
 pub(crate) fn read_decimal(text: &str, separator: DecimalSeparator) -> Option<String> {
     let (decimal, thousands) = get_characters(separator);
     let (integer, fraction) = text.split_once(decimal).unwrap_or((text, "0"));
-    let groups = Vec::from_iter(integer.split([thousands, ' ', '\'', '\u{2019}']));
+    // A number has one kind of thousands separator, so `1 234,567` has one reading.
+    let group_separator = [' ', '\'', '\u{2019}']
+        .into_iter()
+        .find(|other| integer.contains(*other));
+    let groups = Vec::from_iter(integer.split(group_separator.unwrap_or(thousands)));
     let is_valid = match groups.as_slice() {
         [only] => is_digits(only) || (only.is_empty() && !text.is_empty()),
         [first, rest @ ..] => {

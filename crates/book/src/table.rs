@@ -4,13 +4,10 @@ use csv::StringRecord;
 
 use crate::{
     DecimalSeparator, FileFormat, Row, RowError, TableError, ValueError, build_number_key,
-    number::is_formatted_integer,
+    number::{NumberParser, is_formatted_integer},
     records::{check_quotes, decode_text, has_quoted_cell, read_records},
     shifts::{CellJoiner, NumberKind},
-    text::{
-        is_digits, is_total_label, normalize_heading, normalize_keyword, parse_account,
-        unwrap_text_formula,
-    },
+    text::{is_digits, normalize_heading, normalize_keyword, parse_account, unwrap_text_formula},
 };
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -52,7 +49,7 @@ pub struct ParsedFile<T> {
 
 /// The rows below the header that have any text, with trimmed cells.
 pub(crate) struct Table {
-    pub(crate) delimiter: u8,
+    delimiter: u8,
     header_line: usize,
     /// The normalized headings.
     pub(crate) names: Vec<String>,
@@ -242,7 +239,7 @@ impl Table {
             let message = if *role == Role::Unnamed {
                 // An unquoted delimiter also shifts the values before this one.
                 "the column has no name; name it, or quote the value that contains the field separator"
-            } else if (is_incomplete && normalize_keyword(cell).contains("total")) || (is_new_number && is_total_label(cell)) {
+            } else if is_incomplete && normalize_keyword(cell).contains("total") {
                 "this is a row of totals; delete it (an import checks a sum with --expect-total)"
             } else if is_new_number && unwrap_text_formula(cell) == cell && is_formatted_integer(&build_number_key(cell)) {
                 // The row parser must accept this form, so that `find_shift_error` detects it unquoted.
@@ -277,6 +274,16 @@ impl Table {
         self.records
             .iter()
             .map(move |record| self.get_cell(&record.value, name))
+    }
+
+    pub(crate) fn build_number_parser(&self) -> NumberParser {
+        let records = self.records.iter();
+        NumberParser::new(
+            (records.clone()).map(|row| (row.line, self.get_cell(&row.value, "quantity"))),
+            records.flat_map(|row| &row.value),
+            self.delimiter,
+            self.decimal_separator,
+        )
     }
 
     fn has_standard_cell_after(&self, record: &StringRecord, index: usize) -> bool {

@@ -13,26 +13,6 @@ const TEXT_MARKER: char = '\'';
 const CELL_SEPARATORS: [char; 4] = [';', '\t', '\n', '\r'];
 /// A spreadsheet saves a longer integer with an exponent.
 const MAX_UNCHANGED_DIGITS: usize = 11;
-const SPREADSHEET_ERRORS: [&str; 18] = [
-    "#N/A",
-    "#REF!",
-    "#VALUE!",
-    "#NAME?",
-    "#DIV/0!",
-    "#NUM!",
-    "#NULL!",
-    "#SPILL!",
-    "#CALC!",
-    "#FIELD!",
-    "#BLOCKED!",
-    "#CONNECT!",
-    "#BUSY!",
-    "#ERROR!",
-    "#NV",
-    "#WERT!",
-    "#BEZUG!",
-    "#ZAHL!",
-];
 const MONTHS: [&str; 12] = [
     "january",
     "february",
@@ -59,9 +39,7 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
     if text.contains(char::is_control) {
         return Err(ValueError::ControlCharacter);
     }
-    // A spreadsheet fills a cell with number signs if its column is too narrow.
-    let is_overflow = text.len() > 2 && text.bytes().all(|byte| byte == b'#');
-    if (is_overflow || SPREADSHEET_ERRORS.contains(&text)) && !cell.starts_with(TEXT_MARKER) {
+    if is_error_value(text) && !has_text_marker(cell) {
         return Err(ValueError::SpreadsheetError);
     }
     let replace_space = |character: char| {
@@ -74,12 +52,16 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
     Ok(text.nfc().map(replace_space).collect())
 }
 
-/// Returns whether `cell` is only the label of a row of totals.
-pub(crate) fn is_total_label(cell: &str) -> bool {
-    matches!(
-        normalize_keyword(cell).trim_end_matches(':'),
-        "total" | "totals" | "subtotal" | "grand total"
-    )
+/// Returns whether `cell` starts with an apostrophe, which states that the rest is meant as written.
+pub fn has_text_marker(cell: &str) -> bool {
+    cell.starts_with(TEXT_MARKER)
+}
+
+/// Returns whether `text` has the form of a spreadsheet's error value in any language, such as
+/// `#N/A`, `#DIV/0!` or `Err:502`, or of the `####` in a column that is too narrow.
+fn is_error_value(text: &str) -> bool {
+    (text.starts_with('#') && (!text.contains(char::is_numeric) || text.ends_with(['!', '?'])))
+        || text.strip_prefix("Err:").is_some_and(is_digits)
 }
 
 /// Returns whether `segment` starts with a formula, after any spaces, quotes and markers.
@@ -89,7 +71,7 @@ fn is_formula(segment: &str) -> bool {
 
 /// Inverts `escape_text`.
 pub(crate) fn unescape_text(cell: &str) -> String {
-    if !cell.starts_with(TEXT_MARKER) {
+    if !has_text_marker(cell) {
         return cell.to_owned();
     }
     let segments = cell.split_inclusive(CELL_SEPARATORS).enumerate();
@@ -100,9 +82,9 @@ pub(crate) fn unescape_text(cell: &str) -> String {
     }))
 }
 
-/// Returns `text`, with a marker if a spreadsheet might read it as a formula, a date, a boolean or
-/// a number that it saves differently. A formula after one of `CELL_SEPARATORS` gets one too,
-/// as does a label that an import would refuse as a row of totals.
+/// Returns `text`, with a marker if a spreadsheet might read it as a formula, a date, a boolean, an
+/// error value or a number that it saves differently. A formula after one of `CELL_SEPARATORS` gets
+/// one too.
 pub(crate) fn escape_text(text: &str) -> String {
     let keyword = normalize_keyword(text);
     let first_word = keyword
@@ -110,7 +92,7 @@ pub(crate) fn escape_text(text: &str) -> String {
         .next();
     let is_word = text.starts_with(char::is_alphabetic)
         && first_word.and_then(parse_month).is_none()
-        && !is_total_label(text)
+        && !is_error_value(text)
         && !matches!(keyword.as_str(), "true" | "false");
     let is_integer =
         text.len() <= MAX_UNCHANGED_DIGITS && !text.starts_with('0') && is_digits(text);

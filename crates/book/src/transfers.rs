@@ -3,11 +3,9 @@
 use vidalia_types::{AccountId, CommodityId, Mass, Receipt, ReceiptId, SiteId, Terms};
 
 use crate::{
-    Amount, FileFormat, ParsedFile, RowError, TableError, build_number_key,
-    entry::parse_receipt_number,
-    get_issue_unit,
+    Amount, FileFormat, ParsedFile, RowError, TableError, build_number_key, get_issue_unit,
     number::NumberParser,
-    parse_terms,
+    parse_receipt_number, parse_terms,
     table::{Cells, Column, Table, define_column},
     text::{parse_account, parse_commodity, parse_id, parse_unit},
 };
@@ -93,11 +91,7 @@ pub fn parse_transfers(
         table.require_column("quantity")?;
         table.require_column("unit")?;
     }
-    let numbers = NumberParser::new(
-        table.iterate_column("quantity"),
-        table.delimiter,
-        format.decimal_separator,
-    );
+    let numbers = table.build_number_parser();
     let parse_row = |cells: &mut Cells| parse_transfer(cells, &numbers, default_site);
     Ok(table.parse_rows(parse_row, parse_row))
 }
@@ -112,7 +106,10 @@ fn parse_transfer(
     let site = cells.parse_optional_column("site", parse_id);
     let to = cells.parse_cell("to", parse_account);
     let commodity = cells.parse_optional_column("commodity", parse_commodity);
-    let number = cells.parse_optional_column("quantity", |cell| numbers.parse_number(cell));
+    let stated_unit = parse_unit(cells.get_cell("unit")).ok();
+    let number = cells.parse_optional_column("quantity", |cell| {
+        numbers.parse_number(cell, stated_unit, |_| false)
+    });
     let unit = cells.parse_optional_column("unit", parse_unit);
     if let Some((stated, expected)) = site?.zip(default_site)
         && stated != expected

@@ -31,7 +31,7 @@ fn refuse_row_that_a_value_with_a_currency_shifts() {
         let file = parse_transfers(text.as_bytes(), &build_format(), None).unwrap();
         assert_eq!((file.rows.len(), &*file.errors[0].value), (0, price));
     }
-    let rows = "A,7,corn,2,5,t,2026-10-14,B12,401\nB,7,corn,2,5,t,2026-10-14,B13,";
+    let rows = "A-1,7,corn,2,5,t,2026-10-14,B12,401\nB-1,7,corn,2,5,t,2026-10-14,B13,";
     assert!(list_error_lines(&format!("{HEADER},note,pledgee\n{rows}")).is_empty());
 }
 
@@ -49,7 +49,7 @@ fn refuse_row_that_a_currency_suffix_shifts() {
 #[test]
 fn read_code_before_an_account() {
     for code in ["PO-7731,43", "LN-2041,7", "INV-7731,43", "Bin 12,401"] {
-        let text = format!("{HEADER},note,pledgee\nA,7,corn,2,5,t,2026-10-14,{code}");
+        let text = format!("{HEADER},note,pledgee\nA-1,7,corn,2,5,t,2026-10-14,{code}");
         assert!(list_error_lines(&text).is_empty(), "{code}");
     }
 }
@@ -81,7 +81,7 @@ fn refuse_repeated_number_of_rows_that_cannot_be_parts() {
 fn read_quantity_before_a_pledgee_of_three_digits() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
     assert!(
-        list_error_lines(&format!("{header}\nA,2026-10-14,42,corn,2,t,25,401")).is_empty(),
+        list_error_lines(&format!("{header}\nA-1,2026-10-14,42,corn,2,t,25,401")).is_empty(),
         "known issue: a valid row is refused"
     );
 }
@@ -89,7 +89,7 @@ fn read_quantity_before_a_pledgee_of_three_digits() {
 #[test]
 fn refuse_row_whose_included_column_shifts_a_standard_one() {
     let count_errors = |columns: &str, cells: &str| {
-        let text = format!("{HEADER},{columns}\nA,7,corn,2,5,t,2026-10-14,{cells}");
+        let text = format!("{HEADER},{columns}\nA-1,7,corn,2,5,t,2026-10-14,{cells}");
         let included = ["bin", "value"].map(str::to_owned);
         parse_book(text.as_bytes(), &build_format(), &included)
             .unwrap()
@@ -134,10 +134,10 @@ fn refuse_account_with_an_unquoted_thousands_separator() {
     ] {
         assert!(list_refused_values(rows).is_empty(), "{rows}");
     }
-    let text = format!("{HEADER},pledgee,note\nA,7,corn,2,5,t,2026-10-14,1,042");
+    let text = format!("{HEADER},pledgee,note\nA-1,7,corn,2,5,t,2026-10-14,1,042");
     assert_eq!(list_error_lines(&text), [2]);
     let header = "receipt_number,commodity,grade,quantity,unit,issue_date,holder,note";
-    let text = format!("{header}\nA,corn,2,5,t,2026-10-14,1,042");
+    let text = format!("{header}\nA-1,corn,2,5,t,2026-10-14,1,042");
     assert_eq!(list_error_lines(&text), [2]);
 }
 
@@ -202,7 +202,7 @@ fn refuse_unquoted_thousands_separator_in_each_numeric_column_of_a_book() {
         0
     );
     let text = "receipt_number,holder,commodity,quantity,unit,issue_date,grade,pledgee\n\
-                A,7,corn,5,t,2026-10-14,2,401";
+                A-1,7,corn,5,t,2026-10-14,2,401";
     assert_eq!(count_errors(text, &[]), 0);
 }
 
@@ -223,20 +223,20 @@ fn accepts_number(number: &str) -> bool {
 
 #[test]
 fn refuse_quantities_that_a_typo_would_rescale() {
-    for (delimiter, quantity, others, is_refused) in [
-        ("\t", "25,401", ["25,40", "5"], true),
-        (";", "25.401", ["25.40", "25.41"], true),
-        (";", "25.401", ["25.4", "5"], true),
-        (",", "25.401", ["1.200.500", "5"], true),
-        (",", "25,401", ["1,200,500", "5"], true),
-        (",", "25.401", ["25.40", "5"], false),
-        (",", "25,401", ["1,200.25", "980.25"], false),
-        (";", "25,401", ["25,41", "25,4"], false),
+    for (delimiter, quantity, others) in [
+        ("\t", "25,401", ["25,40", "5"]),
+        (";", "25.401", ["25.40", "25.41"]),
+        (";", "25.401", ["25.4", "5"]),
+        (",", "25.401", ["1.200.500", "5"]),
+        (",", "25,401", ["1,200,500", "5"]),
+        (",", "25.401", ["25.40", "5"]),
+        (",", "25,401", ["1,200.25", "980.25"]),
+        (";", "25,401", ["25,41", "25,4"]),
     ] {
         let numbers = (1..).map(|index| format!("A{index}"));
         let rows = numbers.zip([quantity; 20].into_iter().chain(others));
         let error_count = list_error_lines(&build_book(delimiter, rows)).len();
-        assert_eq!(error_count, if is_refused { 20 } else { 0 }, "{others:?}");
+        assert_eq!(error_count, 20, "{others:?}");
     }
 }
 
@@ -280,32 +280,113 @@ fn refuse_ditto_marks_that_merge_rows() {
 
 #[test]
 fn refuse_site_that_contradicts_the_option() {
-    let text = b"site,receipt_number,to\n0,A,7\n1,B,7";
+    let text = b"site,receipt_number,to\n0,A-1,7\n1,B-1,7";
     let file = parse_transfers(text, &build_format(), Some(vidalia_types::SiteId(0))).unwrap();
     assert_eq!(file.rows.len(), 1);
     assert_eq!((file.errors[0].line, &*file.errors[0].column), (3, "site"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: two typos rescale a column")]
 fn refuse_quantities_that_two_typos_would_rescale() {
     let numbers = (1..).map(|index| format!("A{index}"));
     let rows = numbers.zip(["25,401"; 20].into_iter().chain(["25,40", "25,4"]));
     let error_lines = list_error_lines(&build_book("\t", rows));
-    assert!(
-        !error_lines.is_empty(),
-        "known issue: two typos rescale a column"
-    );
+    assert_eq!(error_lines, Vec::from_iter(2..22));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a localized label is a receipt number")]
+fn read_point_before_three_digits_only_in_large_units_of_a_file_without_decimal_commas() {
+    for (delimiter, unit, note, is_read) in [
+        (",", "t", "13.5", true),
+        (",", "bu", "\"dry, clean\"", true),
+        (",", "cwt", "\"$1,200\"", true),
+        (",", "kg", "13.5", false),
+        (",", "LB", "13.5", false),
+        (",", "t", "\"13,5\"", false),
+        (",", "t", "\"13,5 %\"", false),
+        (",", "t", "R$ 1.200.000", false),
+        (";", "t", "13.5", false),
+    ] {
+        let text = format!("{HEADER},note\nA1,7,corn,2,37.425,{unit},2026-10-14,");
+        let other_row = "\nA2,7,corn,2,5,t,2026-10-14,";
+        let text = (text + other_row).replace(',', delimiter) + note;
+        let book = parse_book(text.as_bytes(), &build_format(), &[]).unwrap();
+        let errors = Vec::from_iter(book.errors.iter().map(ToString::to_string));
+        let expected = format!(
+            "line 2: quantity \"37.425\": {}",
+            ValueError::AmbiguousNumber
+        );
+        assert_eq!(
+            errors,
+            Vec::from_iter((!is_read).then_some(expected)),
+            "{text}"
+        );
+    }
+    let text = b"receipt_id,to,quantity,unit\n7,42,37.420,kg\n8,42,37.420,t";
+    let file = parse_transfers(text, &build_format(), None).unwrap();
+    assert_eq!((file.errors[0].line, file.rows[0].line), (2, 3));
+}
+
+#[test]
 fn refuse_localized_error_value_or_total_label() {
+    for number in [
+        "Sum",
+        "Gesamt",
+        "合计",
+        "Total 2026",
+        "#VALEUR!",
+        "#¡DIV/0!",
+        "#¿NOMBRE?",
+        "#Н/Д",
+        "Err:502",
+    ] {
+        assert!(!accepts_number(number), "{number}");
+        assert!(accepts_number(&format!("'{number}")), "{number}");
+    }
     assert!(accepts_number("A1"));
-    assert!(
-        !["Sum", "Gesamt", "#VALEUR!"]
-            .into_iter()
-            .any(accepts_number),
-        "known issue: a localized label is a receipt number"
-    );
+    let rows = "A1,7,corn,#2,5,t,2026-10-14\nA2,7,corn,#VALEUR!,5,t,2026-10-14";
+    assert_eq!(list_error_lines(&format!("{HEADER}\n{rows}")), [3]);
+}
+
+#[test]
+fn refuse_sum_only_if_its_number_has_a_unique_prefix() {
+    for (rows, expected_lines) in [
+        ("A1 corn 25|A2 corn 25|A3 corn 50", &[][..]),
+        ("A1 corn 25|A2 corn 25|B1 corn 50|B2 corn 50", &[]),
+        ("A1 corn 25|B1 corn 25", &[]),
+        ("A1 corn 25|A2 corn 25|B1 corn 51", &[]),
+        ("A1 corn 25|A2 corn 25|'B1 corn 50", &[]),
+        ("A1 corn 25|A2 wheat 26|Summe2026 corn 51", &[4]),
+        ("2 corn 51|A1 corn 25|A2 corn 26", &[2]),
+        ("A1 corn 25|B1 corn 26|Summe1 corn 51", &[4]),
+        ("A1 corn 1|A2 rye 9|A3 corn 2|Mais1 corn 3", &[5]),
+        (
+            "A1 corn 1|A2 corn 2|Nord1 corn 3|A3 corn 4|A4 corn 5|Ost1 corn 9|Alle1 corn 12",
+            &[4, 7, 8],
+        ),
+    ] {
+        let mut text = "receipt_number,commodity,quantity,unit,holder,grade,issue_date".to_owned();
+        for row in rows.split('|') {
+            text += &format!("\n{},bu,7,2,2026-10-14", row.replace(' ', ","));
+        }
+        assert_eq!(list_error_lines(&text), expected_lines, "{rows}");
+    }
+}
+
+#[test]
+fn refuse_numbers_of_one_file_that_differ_only_in_thousands_separators() {
+    for (numbers, expected_lines) in [
+        (["'1,001", "1001"], &[3][..]),
+        (["01001.0", "'1.001,00"], &[2]),
+        (["A-1,001", "a-1001"], &[2, 3]),
+        (["'1,001", "'1001"], &[]),
+        (["1.11", "11.1"], &[]),
+        (["A.100", "A100"], &[]),
+    ] {
+        let text = build_book(
+            ",",
+            numbers.map(|number| (number.to_owned(), "5")).into_iter(),
+        );
+        assert_eq!(list_error_lines(&text), expected_lines, "{numbers:?}");
+    }
 }

@@ -13,6 +13,14 @@ const ROWS: &str = "A-0017,42,corn,US No. 2,25401.2,kg,2026-10-14,\n\
 
 type Cells<'a> = &'a [&'a str];
 
+/// Returns the first row of `ROWS` with a pledgee, as an export of it imports.
+fn build_exported_entry() -> Entry {
+    Entry {
+        is_number_confirmed: true,
+        ..get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1)
+    }
+}
+
 fn parse(text: &str) -> Book {
     parse_book(text.as_bytes(), &ignore_columns(&["bin"]), &[]).unwrap()
 }
@@ -104,17 +112,21 @@ fn read_spreadsheet_variants_like_clean_file() {
         A-0018;43,0;wheat;Qualite\u{301} 1;1\u{a0}200,5;Bushels;02.10.2026;7;;\r\n\
         A-0019;44;corn;dry, clean;27,125;tonnes;03.09.2026 00:00:00";
     for variant in [
-        european,
         &clean.replace('\n', "\r"),
         &clean.replace(",\"", ", \"").replace(",4", " , 4"),
     ] {
         assert_eq!(get_entries(parse(variant)), expected, "{variant}");
     }
+    let european_format = FileFormat {
+        decimal_separator: Some(DecimalSeparator::Comma),
+        date_order: Some(DateOrder::DayMonthYear),
+        ..ignore_columns(&["bin"])
+    };
     let utf16 = Vec::from_iter(european.encode_utf16().flat_map(u16::to_le_bytes));
-    assert_eq!(
-        get_entries(parse_book(&utf16, &ignore_columns(&["bin"]), &[]).unwrap()),
-        expected
-    );
+    for bytes in [european.as_bytes(), &utf16] {
+        let book = parse_book(bytes, &european_format, &[]).unwrap();
+        assert_eq!(get_entries(book), expected);
+    }
 
     let latin = Vec::from_iter(clean.chars().map(|character| character as u8));
     let error = parse_book(&latin, &FileFormat::default(), &[]).unwrap_err();
@@ -136,7 +148,7 @@ fn read_spreadsheet_variants_like_clean_file() {
 }
 
 #[test]
-fn read_number_only_if_its_column_makes_it_unambiguous() {
+fn read_number_only_if_it_has_one_reading() {
     let [ambiguous, rounded, malformed, wrong] = [
         ValueError::AmbiguousNumber,
         ValueError::RoundedNumber,
@@ -144,23 +156,26 @@ fn read_number_only_if_its_column_makes_it_unambiguous() {
         ValueError::WrongSeparator,
     ]
     .map(|error| error.to_string());
-    let mixed = "other quantities have the other decimal separator; correct this one, or pass --decimal-separator";
+    let [mixed_2, mixed_3] = [2, 3].map(|line| ValueError::MixedSeparators(line).to_string());
     #[rustfmt::skip]
-    let cases: [(&str, Option<&str>, Cells, Cells); 17] = [
-        (",", None, &["25,401.2", "25,40", "5.5"], &["25401.2", mixed, "5.5"]),
-        (";", None, &["5,5", "5.5", "5"], &[mixed, mixed, "5"]),
+    let cases: [(&str, Option<&str>, Cells, Cells); 20] = [
+        (",", None, &["25,401.2", "25,40", "5.5"], &[&mixed_3, &mixed_2, &mixed_3]),
+        (";", None, &["5,5", "5.5", "5"], &[&mixed_3, &mixed_2, "5"]),
         (",", None, &["25,401", "25,40"], &[&ambiguous, "25.4"]),
         (",", None, &["25401¹", "①2", "1½"], &[&malformed, &malformed, &malformed]),
         (",", None, &["1.234", "0,125"], &[&ambiguous, "0.125"]),
-        (",", None, &["1.234", "5"], &["1.234", "5"]),
+        (",", None, &["1.234", "5"], &[&ambiguous, "5"]),
+        (",", None, &["1.2340", "1234.567", "0.125"], &["1.234", "1234.567", "0.125"]),
         (",", None, &["1,234", "5.5"], &[&ambiguous, "5.5"]),
-        (",", None, &["1,234", "1,200.5"], &["1234", "1200.5"]),
-        (",", Some("point"), &["1,234", "5,5"], &["1234", &wrong]),
+        (",", None, &["1,234", "1,200.5"], &[&ambiguous, "1200.5"]),
+        (",", Some("point"), &["1,234", "1.234", "5,5"], &["1234", "1.234", &wrong]),
+        (",", Some("comma"), &["1,234", "1.234", "5.5"], &["1.234", "1234", &wrong]),
         (";", None, &["12,805", "232"], &[&ambiguous, "232"]),
-        (";", None, &["1,234", "5,5"], &["1.234", "5.5"]),
+        (";", None, &["1,234", "5,5"], &[&ambiguous, "5.5"]),
         (";", None, &["1.234", "5,5"], &[&ambiguous, "5.5"]),
-        (";", None, &["1.234", "5.5"], &["1.234", "5.5"]),
-        (";", None, &["1.234", "1.000.000", "1'234,5"], &["1234", "1000000", "1234.5"]),
+        (";", None, &["1.234", "5.5"], &[&ambiguous, "5.5"]),
+        (";", None, &["1.234", "1.000.000", "1'234,5"], &[&ambiguous, "1000000", "1234.5"]),
+        (";", None, &["1 234", "1 234,567"], &["1234", "1234.567"]),
         ("\t", None, &["1.234", "１２"], &[&ambiguous, "12"]),
         (",", None, &["2.54012E+04", "5e-3", "2.54E+04"], &["25401.2", "0.005", &rounded]),
         (",", None, &["-5", "12 34", "NaN"], &[&malformed, &malformed, &malformed]),
@@ -180,7 +195,7 @@ fn read_number_only_if_its_column_makes_it_unambiguous() {
 }
 
 #[test]
-fn read_date_only_if_its_column_makes_it_unambiguous() {
+fn read_date_only_if_it_has_one_reading() {
     let [ambiguous, serial, malformed] = [
         ValueError::AmbiguousDate,
         ValueError::SerialDate,
@@ -188,15 +203,16 @@ fn read_date_only_if_its_column_makes_it_unambiguous() {
     ]
     .map(|error| error.to_string());
     #[rustfmt::skip]
-    let cases: [(Option<&str>, Cells, Cells); 9] = [
+    let cases: [(Option<&str>, Cells, Cells); 10] = [
         (None, &["2026/10/2", "20261002", "2 Oct 2026", "October 2, 2026", "02-Oct-26", "2026-10-02T08:00:00"], &["2026-10-02"; 6]),
         (None, &["02/10/2026", "2026-10-14", "14 Oct 2026"], &[&ambiguous, "2026-10-14", "2026-10-14"]),
-        (None, &["02/10/2026", "14/10/2026"], &["2026-10-02", "2026-10-14"]),
-        (None, &["2/10/26", "10/14/26"], &["2026-02-10", "2026-10-14"]),
+        (None, &["02/10/2026", "14/10/2026"], &[&ambiguous, "2026-10-14"]),
+        (None, &["2/10/26", "10/14/26"], &[&ambiguous, "2026-10-14"]),
         (None, &["2/10/2026", "14/10/2026", "10/14/2026"], &[&ambiguous, "2026-10-14", "2026-10-14"]),
         (None, &["2.10.2026", "14.10.2026", "10.14.2026"], &[&ambiguous, "2026-10-14", "2026-10-14"]),
         (None, &["14/10/26", "46309", "2026-02-30"], &[&ambiguous, &serial, &malformed]),
-        (None, &["02.10.2026", "5/5/2026"], &["2026-10-02", "2026-05-05"]),
+        (None, &["02.10.2026", "5/5/2026"], &[&ambiguous, "2026-05-05"]),
+        (Some("dmy"), &["02.10.2026", "2/10/26"], &["2026-10-02"; 2]),
         (Some("mdy"), &["02/10/2026", "14/10/2026", "2026-10-14"], &["2026-02-10", &malformed, "2026-10-14"]),
     ];
     for (stated, cells, expected) in cases {
@@ -219,7 +235,7 @@ fn name_line_and_column_of_every_bad_value() {
     let book = parse(&format!(
         "Title\n\n{HEADER}\n\n0017,1,corn,2,1,kg,2026-10-14\n17,1,corn,2,1,kg,2026-10-14\n\n\
          B,ACC-24-69,gravel,\"two\nlines\",,ton,2026-10-14,x\n1.2E+11,1,sunflower,#REF!,1,bu,2026-10-14\n\
-         C,1,corn,2,1,234,kg,2026-10-14,7\nD,1,corn,2,0.0001,kg,2026-10-14\nTotal,,,,5\n"
+         C-1,1,corn,2,1,234,kg,2026-10-14,7\nD-1,1,corn,2,0.0001,kg,2026-10-14\nTotal,,,,5\n"
     ));
     let actual = Vec::from_iter(
         book.errors
@@ -268,7 +284,7 @@ fn refuse_file_that_would_lose_rows_or_pledges() {
     }
     let header = HEADER.replace("pledgee", "status");
     let book = parse(&format!(
-        "{header}A,1,corn,2,1,kg,2026-10-14,Cancelled\nB,1,corn,2,1,kg,2026-10-14,pledged"
+        "{header}A-1,1,corn,2,1,kg,2026-10-14,Cancelled\nB-1,1,corn,2,1,kg,2026-10-14,pledged"
     ));
     assert_eq!((book.rows.len(), book.errors.len()), (0, 2));
 }
@@ -276,7 +292,7 @@ fn refuse_file_that_would_lose_rows_or_pledges() {
 #[test]
 fn publish_only_included_columns() {
     let text = HEADER.replace("pledgee", "Moisture %,Farmer,Client")
-        + "A,1,corn,2,1,kg,2026-10-14,14.5,Ann,9";
+        + "A-1,1,corn,2,1,kg,2026-10-14,14.5,Ann,9";
     let book = parse_book(
         text.as_bytes(),
         &ignore_columns(&["farmer", "Client"]),
@@ -302,6 +318,11 @@ fn export_entries<'a>(entries: impl IntoIterator<Item = (u64, &'a Entry)>) -> St
 }
 
 fn write_entry(writer: &mut ExportWriter<&mut Vec<u8>>, id: u64, entry: &Entry) {
+    let (receipt, terms) = build_record(id, entry);
+    writer.write_receipt(&receipt, &terms).unwrap();
+}
+
+fn build_record(id: u64, entry: &Entry) -> (Receipt, Terms) {
     let Issuance {
         site,
         serial,
@@ -325,17 +346,13 @@ fn write_entry(writer: &mut ExportWriter<&mut Vec<u8>>, id: u64, entry: &Entry) 
         unit,
         status,
     };
-    writer
-        .write_receipt(
-            &receipt,
-            &Terms {
-                index: 0,
-                site,
-                serial,
-                text: terms,
-            },
-        )
-        .unwrap();
+    let terms = Terms {
+        index: 0,
+        site,
+        serial,
+        text: terms,
+    };
+    (receipt, terms)
 }
 
 #[test]
@@ -352,7 +369,7 @@ fn export_text_as_text_and_import_it_unchanged() {
         "'quoted",
         "123456789012",
     ];
-    let template = get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1);
+    let template = build_exported_entry();
     let entries = Vec::from_iter(texts.iter().chain(&["A-1", "18"]).map(|text| Entry {
         receipt_number: text.to_string(),
         grade: text.to_string(),
@@ -388,8 +405,51 @@ fn export_text_as_text_and_import_it_unchanged() {
 }
 
 #[test]
+fn import_export_without_options_whatever_its_quantities_and_numbers() {
+    let numbers = ["W", "Total", "1.001", "1001", "#N/A", "Err:502"];
+    let entries = numbers.map(|number| Entry {
+        receipt_number: number.to_owned(),
+        grade: "2,5".to_owned(),
+        mass: Mass::from_quantity(37_421, Unit::Gram),
+        unit: TradeUnit::Kilogram,
+        ..build_exported_entry()
+    });
+    let export = export_entries((0..).zip(&entries));
+    assert_eq!(export.matches(",37.421,kg,").count(), numbers.len());
+    assert_eq!(get_entries(parse(&export)), entries);
+
+    // A spreadsheet with thousands points saves 37,421 kg like this.
+    let entry = Entry {
+        mass: Mass::from_quantity(37_421_000, Unit::Gram),
+        ..entries[0].clone()
+    };
+    let saved = export_entries([(0, &entry)]).replace(",37421,", ",37.421,");
+    assert_eq!(get_entries(parse(&saved)), [entry]);
+}
+
+#[test]
+fn export_quantity_of_a_part_with_one_reading() {
+    let original = Entry {
+        mass: Mass::from_tonnes(50),
+        unit: TradeUnit::Kilogram,
+        ..build_exported_entry()
+    };
+    let (mut receipt, terms) = build_record(7, &original);
+    receipt.quantity = 37_421;
+    let mut bytes = Vec::new();
+    let mut writer = ExportWriter::new(&mut bytes).unwrap();
+    writer.write_receipt(&receipt, &terms).unwrap();
+    writer.finish().unwrap();
+    let export = String::from_utf8(bytes).unwrap();
+    let expected = Mass::from_quantity(37_421, Unit::Gram);
+    assert_eq!(get_entries(parse(&export))[0].mass, expected);
+    let errors = parse(&export.replace("37.4210", "37.421")).errors;
+    assert_eq!(errors[0].message, ValueError::AmbiguousNumber.to_string());
+}
+
+#[test]
 fn escape_formula_after_any_separator() {
-    let template = get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1);
+    let template = build_exported_entry();
     let build_entry = |text: &str| Entry {
         grade: text.to_owned(),
         further_fields: [("note".into(), text.to_owned())].into(),
@@ -413,7 +473,7 @@ fn import_exported_parts_and_pledge_to_account_zero() {
     let entry = Entry {
         receipt_number: "0017".to_owned(),
         pledgee: Some(AccountId(0)),
-        ..get_entries(parse(&format!("{HEADER}{ROWS}"))).remove(1)
+        ..build_exported_entry()
     };
     let expected = [("0017", "4"), ("17/2", "5"), ("17/3", "8")].map(|(number, id)| Entry {
         further_fields: [("exported_receipt_id".to_owned(), id.to_owned())].into(),
@@ -443,7 +503,7 @@ fn never_read_footnote_mark_as_digit() {
     let text = "receipt_id,to\n7,42¹\n7₂,42\n７,４２";
     let file = parse_transfers(text.as_bytes(), &FileFormat::default(), None).unwrap();
     assert_eq!(Vec::from_iter(file.rows.iter().map(|row| row.line)), [4]);
-    let book = parse(&format!("{HEADER}A,7,corn,2,5,t,2026-10-1²"));
+    let book = parse(&format!("{HEADER}A-1,7,corn,2,5,t,2026-10-1²"));
     assert_eq!(book.errors[0].column, "issue_date");
     assert_ne!(build_number_key("A-1²"), build_number_key("A-12"));
 }
@@ -512,8 +572,8 @@ fn read_every_spelling_of_a_receipt_number_as_one() {
 
 #[test]
 fn read_index_column_and_further_commodities_and_units() {
-    let rows = "0,A,7,Peas,2,38,metric tonne,20261113\n1,B,7,Amber Durum,2,540,cwt,20261113\n\
-                5,C,7,commodity 11,2,10,bu (30 lb),20261113\n";
+    let rows = "0,A-1,7,Peas,2,38,metric tonne,20261113\n1,B-1,7,Amber Durum,2,540,cwt,20261113\n\
+                5,C-1,7,commodity 11,2,10,bu (30 lb),20261113\n";
     let actual = get_entries(parse(&format!(",{HEADER}{rows}")))
         .into_iter()
         .map(|entry| {
@@ -528,7 +588,7 @@ fn read_index_column_and_further_commodities_and_units() {
         Vec::from_iter(actual),
         ["peas 38000 kg", "durum 54000 lb", "commodity 11 300 lb"]
     );
-    let book = parse(&format!(",{HEADER}void,A,7,corn,2,1,t,20261113"));
+    let book = parse(&format!(",{HEADER}void,A-1,7,corn,2,1,t,20261113"));
     assert_eq!(
         (book.rows.len(), &book.errors[0].column[..]),
         (0, "column 1")
@@ -547,9 +607,9 @@ fn name_row_of_subtotals_in_one_error() {
 #[test]
 fn refuse_row_with_more_cells_than_header() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
-    for (other_rows, expected_count) in [("", 0), ("B,2024-10-14,43,corn,2,kg,980,", 1)] {
+    for (other_rows, expected_count) in [("", 0), ("B-1,2024-10-14,43,corn,2,kg,980,", 1)] {
         let book = parse(&format!(
-            "{header}\nA,2024-10-14,42,corn,2,kg,25,401,\n{other_rows}"
+            "{header}\nA-1,2024-10-14,42,corn,2,kg,25,401,\n{other_rows}"
         ));
         assert_eq!((book.rows.len(), book.errors.len()), (expected_count, 1));
         assert_eq!(book.errors[0].line, 2);
@@ -569,7 +629,7 @@ fn refuse_shifted_row_that_omits_its_trailing_empty_cells() {
         ("25401,2", "\"980\",7"),
     ] {
         let rows = format!(
-            "A,2024-10-14,42,corn,\"2\",kg,{value}\n\nB,2024-10-14,43,corn,2,kg,{other_end}"
+            "A-1,2024-10-14,42,corn,\"2\",kg,{value}\n\nB-1,2024-10-14,43,corn,2,kg,{other_end}"
         );
         let book = parse(&format!("{header}\n{rows}"));
         let errors = Vec::from_iter(book.errors.iter().map(|error| (error.line, &*error.value)));
@@ -580,7 +640,7 @@ fn refuse_shifted_row_that_omits_its_trailing_empty_cells() {
 #[test]
 fn refuse_shifted_text_and_ids_beside_short_rows() {
     let text = "receipt_number;issue_date;holder;commodity;unit;quantity;grade;pledgee\n\
-                A;2024-10-14;42;corn;t;5;2;14\nB;2024-10-14;42;corn;t;5;2";
+                A-1;2024-10-14;42;corn;t;5;2;14\nB-1;2024-10-14;42;corn;t;5;2";
     assert_eq!(parse(text).errors[0].value, "2;14");
     let text = b"receipt_id,to,note\n1,207,43\n8,43";
     let file = parse_transfers(text, &ignore_columns(&["note"]), None).unwrap();
@@ -603,7 +663,7 @@ fn refuse_row_that_an_ignored_column_shifts() {
 fn read_adjacent_cells_that_have_one_reading() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
     for end in ["\"25\",401", "25, \"401\"", "25.0,401", "25000,401"] {
-        let rows = format!("A,2024-10-14,42,corn,2,kg,{end}\nB,2024-10-14,43,corn,2,kg,980,");
+        let rows = format!("A-1,2024-10-14,42,corn,2,kg,{end}\nB-1,2024-10-14,43,corn,2,kg,980,");
         let entries = get_entries(parse(&format!("{header}\n{rows}")));
         assert_eq!(entries[0].pledgee, Some(AccountId(401)));
     }
@@ -709,7 +769,7 @@ fn distinguish_equal_parts_in_separate_files() {
 
 #[test]
 fn read_no_pledgee_as_part_of_a_time_of_day() {
-    let rows = "A,7,corn,2,5,t,2026-10-14 00:00:00,9\nB,7,corn,2,5,t,2026-10-14 00:00:00";
+    let rows = "A-1,7,corn,2,5,t,2026-10-14 00:00:00,9\nB-1,7,corn,2,5,t,2026-10-14 00:00:00";
     for delimiter in [";", "\t"] {
         let text = format!("{HEADER}{rows}").replace(',', delimiter);
         assert_eq!(get_entries(parse(&text))[0].pledgee, Some(AccountId(9)));

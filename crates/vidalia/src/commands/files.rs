@@ -20,7 +20,7 @@ pub struct FormatArguments {
     /// Encoding of a file without a byte-order mark [default: utf-8]
     #[arg(long, value_name = "NAME")]
     encoding: Option<TextEncoding>,
-    /// point or comma [default: what the quantities show]
+    /// point or comma; needed for a quantity with two readings, such as 37.420 kg
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
 }

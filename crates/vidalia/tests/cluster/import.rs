@@ -96,8 +96,8 @@ async fn name_every_bad_row_and_issue_nothing() {
     let error = &workspace.check_write(1, issue, 1)["error"];
     assert_eq!(error, "account 1 is not the warehouse of a site");
 
-    let rows = "A-0017,42,corn,2,11,t,2026-10-14\nB,50,corn,2,1,t,2026-10-14\nC,1,corn,2,1,ton,2026-10-14\n\
-                T-00000003,1,corn,2,1,t,2026-10-14\nD,1,rye,2,1,t,2026-10-14\n";
+    let rows = "A-0017,42,corn,2,11,t,2026-10-14\nB-1,50,corn,2,1,t,2026-10-14\nC-1,1,corn,2,1,ton,2026-10-14\n\
+                T-00000003,1,corn,2,1,t,2026-10-14\nD-1,1,rye,2,1,t,2026-10-14\n";
     let report = import_text(
         workspace,
         &format!("{HEADER}{rows}"),

@@ -28,8 +28,8 @@ use crate::{
     spreadsheets::{check_text, import_rows, transfer_rows},
 };
 
-const ISSUE: &str = "issue --receipt-number W --holder 0 --commodity corn --grade 2";
-const CACHE_VERSION: u32 = 3;
+const ISSUE: &str = "issue --receipt-number W-1 --holder 0 --commodity corn --grade 2";
+const CACHE_VERSION: u32 = 4;
 
 #[tokio::test]
 async fn refuse_transfer_of_retired_receipt_to_its_last_holder() {
@@ -87,7 +87,7 @@ async fn report_number_as_cancelled_after_its_last_part() {
         workspace.check_write(0, &command, 0);
         workspace.check_write(0, &issue, expected_status);
     }
-    let report = import_rows(workspace, "\nW,0,corn,2,5,t,2024-10-14", "", 0);
+    let report = import_rows(workspace, "\nW-1,0,corn,2,5,t,2024-10-14", "", 0);
     assert_eq!(report["cancelled_lines"], json!([2]));
 }
 
@@ -268,21 +268,21 @@ fn import_cached_rows(workspace: &Workspace, first_number: &str) -> (Value, Cach
 #[tokio::test]
 async fn ignore_cache_of_abandoned_chain() {
     // A second registry stands in for the blocks that a restart has declared lost.
-    let (_, mut lost_cache) = import_cached_rows(&TestCluster::start().await.workspace, "LOST");
+    let (_, mut lost_cache) = import_cached_rows(&TestCluster::start().await.workspace, "LOST-1");
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
     let directory = DiskFileSystem::open(workspace.get_path(".")).unwrap();
-    let (_, cache) = import_cached_rows(workspace, "NEW");
+    let (_, cache) = import_cached_rows(workspace, "NEW-1");
     lost_cache.0[..32].copy_from_slice(&cache.0[..32]);
     // The cache of this chain is used, so a repetition has no reason to extend it.
-    let row = "\nLATER,7,corn,2,5,kg,2024-10-14";
+    let row = "\nLATER-1,7,corn,2,5,kg,2024-10-14";
     import_rows(workspace, row, "", 0);
-    assert!(import_cached_rows(workspace, "NEW").1.0 == cache.0);
+    assert!(import_cached_rows(workspace, "NEW-1").1.0 == cache.0);
     // One of version 2, which claims the same serials and no number, is rebuilt.
     let earlier_cache = CacheBytes([&cache.0[..48], &[0; 4]].concat());
     write_atomic_file(&directory, "key.issued", 2, &earlier_cache).unwrap();
-    assert_eq!(import_cached_rows(workspace, "NEW").0["issued_count"], 0);
-    for (number, expected_count) in [("NEW", 0), ("LOST", 1)] {
+    assert_eq!(import_cached_rows(workspace, "NEW-1").0["issued_count"], 0);
+    for (number, expected_count) in [("NEW-1", 0), ("LOST-1", 1)] {
         write_atomic_file(&directory, "key.issued", CACHE_VERSION, &lost_cache).unwrap();
         let (report, _) = import_cached_rows(workspace, number);
         assert_eq!(report["issued_count"], expected_count, "{number}");

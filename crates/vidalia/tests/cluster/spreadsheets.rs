@@ -59,7 +59,7 @@ async fn refuse_unknown_column_until_it_is_ignored() {
 #[tokio::test]
 async fn refuse_future_issue_date() {
     let cluster = TestCluster::start().await;
-    let report = import_rows(&cluster.workspace, "\nW,7,corn,2,50,t,10/14/2099", "", 1);
+    let report = import_rows(&cluster.workspace, "\nW-1,7,corn,2,50,t,10/14/2099", "", 1);
     assert_eq!(report["errors"][0]["column"], "issue_date");
     assert_eq!(report["issued_count"], 0);
 }
@@ -68,12 +68,37 @@ async fn refuse_future_issue_date() {
 async fn report_that_reissued_number_is_cancelled() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
-    let issue = "issue --receipt-number W --holder 0 --commodity corn --grade 2 --quantity 5t --issue-date 2026-10-14";
+    let issue = "issue --receipt-number W-1 --holder 0 --commodity corn --grade 2 --quantity 5t --issue-date 2026-10-14";
     workspace.check_write(0, issue, 0);
     workspace.check_write(0, &format!("cancel --receipt {RECEIPT_COUNT}"), 0);
     check_text(workspace.check_write(0, issue, 1), "cancelled");
-    let report = import_rows(workspace, "\nW,0,corn,2,5,t,2026-10-14", "", 0);
+    let report = import_rows(workspace, "\nW-1,0,corn,2,5,t,2026-10-14", "", 0);
     assert_eq!(report["cancelled_lines"], json!([2]));
+}
+
+#[tokio::test]
+async fn refuse_number_that_was_issued_with_other_separators() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let build_row = |number| format!("\n\"{number}\",7,corn,2,5,t,2026-10-14");
+    import_rows(
+        workspace,
+        &(build_row("'1,001") + &build_row("A-2002")),
+        "",
+        0,
+    );
+    for (number, id) in [("1001", RECEIPT_COUNT), ("A-2.002", RECEIPT_COUNT + 1)] {
+        let report = import_rows(workspace, &build_row(number), "", 1);
+        assert_eq!(report["issued_count"], 0);
+        check_text(report, &format!("receipt {id} was issued with this number"));
+    }
+    let issue = "issue --holder 7 --commodity corn --grade 2 --quantity 5t --issue-date 2026-10-14";
+    let report = workspace.check_write(0, &format!("{issue} --receipt-number 1001"), 1);
+    check_text(report, "apostrophe");
+    let report = workspace.check_write(0, &format!("{issue} --receipt-number '1001"), 0);
+    assert_eq!(report["issued_count"], 1);
+    let report = import_rows(workspace, &build_row("1001"), "", 0);
+    assert_eq!(report["existing_count"], 1);
 }
 
 #[tokio::test]
@@ -124,7 +149,7 @@ async fn distinguish_warehouse_numbers_from_ids_in_transfers() {
 async fn compare_stated_quantity_and_commodity_with_proof() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
-    import_rows(workspace, "\nW,14,corn,2,23,t,2026-10-14", "", 0);
+    import_rows(workspace, "\nW-1,14,corn,2,23,t,2026-10-14", "", 0);
     for (cells, expected_status) in [("5,t,corn", 1), ("23,t,rye", 1), ("23000,kg,maize", 0)] {
         let sales = format!("receipt_id,to,quantity,unit,commodity\n200,42,{cells}");
         let report = transfer_rows(workspace, &sales, "", expected_status);

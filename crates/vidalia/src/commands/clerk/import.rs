@@ -7,7 +7,7 @@ use jiff::{civil::Date, tz::Offset};
 use serde_json::json;
 use vidalia_book::{
     Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Row, Totals, ValueError,
-    parse_book, parse_issue_date, parse_pledgee, parse_receipt_number, parse_text,
+    has_text_marker, parse_book, parse_issue_date, parse_pledgee, parse_receipt_number, parse_text,
 };
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, RejectedError, UsageError},
@@ -43,7 +43,7 @@ pub struct ImportArguments {
     bushel_weight: Vec<BushelWeight>,
     #[command(flatten)]
     format: FormatArguments,
-    /// dmy, mdy or ymd [default: what the dates show]
+    /// dmy, mdy or ymd; needed for a date with two readings, such as 02/10/2026
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
 }
@@ -53,8 +53,8 @@ pub struct IssueArguments {
     #[command(flatten)]
     signer: SignerArguments,
     /// The warehouse's own number; a site issues each number once
-    #[arg(long, value_name = "TEXT", value_parser = parse_receipt_number)]
-    receipt_number: String,
+    #[arg(long, value_name = "TEXT", value_parser = parse_marked_number)]
+    receipt_number: (String, bool),
     /// The first holder
     #[arg(long, value_name = "ACCOUNT")]
     holder: AccountId,
@@ -76,6 +76,11 @@ pub struct IssueArguments {
     /// A further field of the terms, such as moisture_percent=14.5; repeatable
     #[arg(long, value_name = "NAME=TEXT", value_parser = parse_field)]
     field: Vec<(String, String)>,
+}
+
+/// Returns the receipt number in `text`, and whether an apostrophe confirms it.
+fn parse_marked_number(text: &str) -> Result<(String, bool), ValueError> {
+    Ok((parse_receipt_number(text)?, has_text_marker(text)))
 }
 
 fn parse_field(text: &str) -> Result<(String, String), ValueError> {
@@ -157,7 +162,8 @@ impl IssueArguments {
     /// Without `issue_date`, the entry has a placeholder of the same length.
     fn build_entry(&self) -> Result<Entry, ValueError> {
         let entry = Entry {
-            receipt_number: self.receipt_number.clone(),
+            receipt_number: self.receipt_number.0.clone(),
+            is_number_confirmed: self.receipt_number.1,
             holder: self.holder,
             pledgee: self.pledgee,
             commodity: self.commodity,
@@ -195,7 +201,7 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
         issuer.find_cancelled_lines(&plan).await?.is_empty(),
         RejectedError(format!(
             "the receipt with the number {:?} is cancelled, and a number is issued once; use a new one",
-            arguments.receipt_number
+            arguments.receipt_number.0
         ))
     );
     let problems = issuer.issue_rows(&rows, plan).await?;
@@ -207,7 +213,7 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
         RejectedError(Vec::from_iter(row_messages.chain(problems.file)).join("; "))
     );
     let id = issuer
-        .find_receipt(&arguments.receipt_number)
+        .find_receipt(&arguments.receipt_number.0)
         .expect("a plan without problems is issued");
     let issued_count = issuer.issued_count;
     drop(issuer);

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use vidalia_book::{build_number_key, parse_terms};
+use vidalia_book::{build_number_key, build_ungrouped_key, parse_terms};
 use vidalia_cli::output::{Progress, print_diagnostic};
 use vidalia_client::{Client, DownloadWindow, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
@@ -22,7 +22,7 @@ use vidalia_types::{
     queries::SerialRange,
 };
 
-const CACHE_VERSION: u32 = 3;
+const CACHE_VERSION: u32 = 4;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.
 const MIN_UNCACHED_SERIALS: u64 = 2_000;
 const MAX_CONCURRENT_PAGES: usize = 8;
@@ -80,6 +80,8 @@ pub struct IssuedNumbers {
     receipts: BTreeMap<Digest, IssuedReceipt>,
     /// The numbers that other software has issued again.
     repeated_numbers: BTreeSet<Digest>,
+    /// By `build_ungrouped_key`, the first receipt whose number has thousands separators.
+    grouped_numbers: BTreeMap<Digest, ReceiptId>,
     #[borsh(skip)]
     last_receipt: Option<IssuedReceipt>,
     #[borsh(skip)]
@@ -135,6 +137,7 @@ impl IssuedNumbers {
             prefix_hash: None,
             receipts: BTreeMap::new(),
             repeated_numbers: BTreeSet::new(),
+            grouped_numbers: BTreeMap::new(),
             last_receipt: None,
             cached_serial: generated_count,
         })
@@ -240,6 +243,10 @@ impl IssuedNumbers {
             } else {
                 self.receipts.insert(key, receipt);
             }
+            let ungrouped_key = compute_digest(build_ungrouped_key(number).as_bytes());
+            if ungrouped_key != key {
+                self.grouped_numbers.entry(ungrouped_key).or_insert(id);
+            }
         }
     }
 
@@ -247,6 +254,13 @@ impl IssuedNumbers {
     pub fn is_repeated(&self, receipt_number: &str) -> bool {
         let key = compute_digest(build_number_key(receipt_number).as_bytes());
         self.repeated_numbers.contains(&key)
+    }
+
+    /// Returns a receipt whose number is `receipt_number` if thousands separators are ignored.
+    pub fn find_similar_receipt(&self, receipt_number: &str) -> Option<ReceiptId> {
+        let key = build_ungrouped_key(receipt_number);
+        let grouped_id = self.grouped_numbers.get(&compute_digest(key.as_bytes()));
+        (grouped_id.copied()).or_else(|| Some(self.find_receipt(&key)?.id))
     }
 
     /// Returns the first receipt with `receipt_number`.
@@ -271,7 +285,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_cache_of_version_3() {
+    fn decode_cache_of_version_4() {
         let entry = (compute_digest(b"number"), 4u64, compute_digest(b"terms"));
         let bytes = vidalia_types::encode(&(
             [1u8; 32],
@@ -280,6 +294,7 @@ mod tests {
             Some([5u8; 32]),
             vec![entry],
             vec![entry.0],
+            vec![(compute_digest(b"1001"), 6u64)],
         ));
         let cache: IssuedNumbers = vidalia_types::decode(&bytes).unwrap();
         assert_eq!(
@@ -288,6 +303,7 @@ mod tests {
         );
         assert_eq!(cache.prefix_hash, Some(Hash([5; 32])));
         assert!(cache.is_repeated("number"));
+        assert_eq!(cache.find_similar_receipt("1.001"), Some(ReceiptId(6)));
         let receipt = cache.receipts[&entry.0];
         assert!(receipt.id == ReceiptId(4) && receipt.has_terms(b"terms"));
     }

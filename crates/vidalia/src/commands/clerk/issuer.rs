@@ -104,7 +104,10 @@ impl Issuer {
                     plan.existing_rows.push((row.line, issued.id))
                 }
                 Some(issued) => conflicts.push((row, issued.id)),
-                None => plan.new_rows.push(row),
+                None => {
+                    plan.problems.rows.extend(self.check_separators(row));
+                    plan.new_rows.push(row);
+                }
             }
             for (column, account) in [("holder", Some(entry.holder)), ("pledgee", entry.pledgee)] {
                 let unknown =
@@ -121,6 +124,17 @@ impl Issuer {
         let available_count = self.count_issuable_rows(plan.new_rows.len() as u64).await?;
         plan.problems.file = self.check_limits(&plan.new_rows, available_count);
         Ok(plan)
+    }
+
+    /// Refuses the new `row` if its unconfirmed number is an issued one except for separators.
+    fn check_separators(&self, row: &Row<Entry>) -> Option<RowError> {
+        let number = &row.value.receipt_number;
+        let id = (self.numbers.find_similar_receipt(number))
+            .filter(|_| !row.value.is_number_confirmed)?;
+        let message = format!(
+            "receipt {id} was issued with this number and other thousands separators; write it as it was issued, or put an apostrophe before it if it is a receipt of its own"
+        );
+        Some(RowError::new(row.line, "receipt_number", number, message))
     }
 
     /// Returns the date at `offset` by the proved checkpoint, because the device's clock may be wrong.

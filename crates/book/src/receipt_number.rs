@@ -1,0 +1,55 @@
+//! The numbers that a warehouse gives its receipts, and when two of them are the same.
+
+use crate::{
+    ValueError,
+    number::split_exponent,
+    text::{is_digits, normalize_id, normalize_keyword, parse_text, unwrap_text_formula},
+};
+
+const THOUSANDS_SEPARATORS: [char; 4] = [',', '.', '\'', '\u{2019}'];
+
+/// Refuses a number that a spreadsheet has rounded, such as `1.2E+11`.
+pub fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
+    if cell.contains('+') && split_exponent(&normalize_keyword(cell)).is_some() {
+        return Err(ValueError::RoundedNumber);
+    }
+    parse_text(cell)
+}
+
+/// Returns the form in which a receipt number is unique. It ignores what a spreadsheet or a typist
+/// may change: letter case, white space, invisible characters, the kind of dash, a text formula,
+/// and an integer's leading zeros and zero fraction.
+pub fn build_number_key(receipt_number: &str) -> String {
+    let text = normalize_keyword(unwrap_text_formula(receipt_number));
+    let key = String::from_iter(text.chars().filter_map(|character| match character {
+        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' => None,
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
+        _ => Some(character).filter(|character| !character.is_whitespace()),
+    }));
+    let integer = normalize_id(&key);
+    if is_digits(&integer) {
+        integer.trim_start_matches('0').to_owned()
+    } else {
+        key
+    }
+}
+
+/// Returns the key of `receipt_number` without thousands separators. Two numbers that share it, such
+/// as `1,001` and `1001`, may be two receipts or one that a spreadsheet has reformatted.
+pub fn build_ungrouped_key(receipt_number: &str) -> String {
+    let key = build_number_key(receipt_number);
+    let is_thousands_separator = |index: usize, character: char| {
+        let following = key[index + character.len_utf8()..].bytes();
+        THOUSANDS_SEPARATORS.contains(&character)
+            && key[..index].ends_with(|previous: char| previous.is_ascii_digit())
+            && following.take_while(u8::is_ascii_digit).count() == 3
+    };
+    let ungrouped = String::from_iter(key.char_indices().filter_map(|(index, character)| {
+        (!is_thousands_separator(index, character)).then_some(character)
+    }));
+    if ungrouped == key {
+        key
+    } else {
+        build_number_key(&ungrouped)
+    }
+}

@@ -1,0 +1,87 @@
+//! Rows of totals that have a valid value in every column.
+//!
+//! A sum alone identifies none, because loads of 25, 25 and 50 t are valid. The receipt number must
+//! also be unlike the others.
+
+use std::collections::BTreeMap;
+
+use vidalia_types::{CommodityId, Mass};
+
+use crate::{Entry, Row, text::normalize_keyword};
+
+/// A number of rows, and the sum of their quantities.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    row_count: usize,
+    mass: Mass,
+}
+
+impl Sum {
+    fn add_mass(&mut self, mass: Mass) {
+        self.row_count += 1;
+        self.mass += mass;
+    }
+
+    fn is_total(self, mass: Mass) -> bool {
+        self.row_count > 1 && self.mass == mass
+    }
+
+    /// Like `is_total`, for a sum that includes the row with `mass`.
+    fn is_total_of_others(self, mass: Mass) -> bool {
+        self.row_count > 2 && self.mass == [mass, mass].into_iter().sum()
+    }
+}
+
+/// Returns whether `receipt_number` has no digit, or a word such as `Total`.
+pub(crate) fn is_label(receipt_number: &str) -> bool {
+    let text = normalize_keyword(receipt_number);
+    let mut words = text.split([' ', ':']);
+    !text.contains(char::is_numeric)
+        || words.any(|word| matches!(word, "total" | "totals" | "subtotal" | "sum"))
+}
+
+/// Returns the text before the first digit of the number of `entry`.
+fn get_prefix(entry: &Entry) -> String {
+    let prefix = entry.receipt_number.split(char::is_numeric).next();
+    normalize_keyword(prefix.unwrap_or_default())
+}
+
+/// Returns the mass that the quantity of `entry` would have as corn. A spreadsheet adds bushels
+/// whatever their commodity.
+fn compute_nominal_mass(entry: &Entry) -> Mass {
+    let (amount, unit) = entry.mass.format_amount(&[entry.unit], entry.commodity);
+    Mass::parse(&amount, unit, CommodityId::default()).unwrap_or(entry.mass)
+}
+
+/// Returns the lines of the `rows` whose number has a unique prefix and whose quantity is a sum: of
+/// all other rows, of those of its commodity, or of the rows without a unique prefix, be it all of
+/// them or the adjacent ones above or below.
+pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+    let mut prefix_counts = BTreeMap::<String, usize>::new();
+    for row in rows {
+        *prefix_counts.entry(get_prefix(&row.value)).or_default() += 1;
+    }
+    let (mut file_sum, mut ordinary_sum) = (Sum::default(), Sum::default());
+    let mut commodity_sums = BTreeMap::<CommodityId, Sum>::new();
+    // The candidate at `index` is between the sections at `index` and `index + 1`.
+    let (mut candidates, mut section_sums) = (Vec::new(), vec![Sum::default()]);
+    for row in rows {
+        let mass = compute_nominal_mass(&row.value);
+        file_sum.add_mass(mass);
+        (commodity_sums.entry(row.value.commodity).or_default()).add_mass(mass);
+        if prefix_counts[&get_prefix(&row.value)] == 1 {
+            candidates.push((row, mass));
+            section_sums.push(Sum::default());
+        } else {
+            ordinary_sum.add_mass(mass);
+            section_sums[candidates.len()].add_mass(mass);
+        }
+    }
+    let sums =
+        (candidates.into_iter().zip(section_sums.windows(2))).filter(|((row, mass), sections)| {
+            (sections.iter().chain([&ordinary_sum])).any(|sum| sum.is_total(*mass))
+                || file_sum.is_total_of_others(*mass)
+                || commodity_sums[&row.value.commodity].is_total_of_others(*mass)
+        });
+    sums.map(|((row, _), _)| row.line).collect()
+}
