@@ -51,6 +51,27 @@ function replayScenario(vectors: Vectors): void {
   }
 }
 
+/** Operator 0 refuses transiently, and the other three fail, for the default timeout. */
+function countCallsToFirstOperator(seed: number): number {
+  const plan = { traffic: "write", needsAgreement: false, readyAtMs: 0 } as const;
+  const attempts = new Attempts(new Pool(4, 512, seed, 0), plan);
+  let callCount = 0;
+  for (let nowMs = 0; nowMs < 20_000;) {
+    const [operators, wakeAtMs] = attempts.pollCalls(nowMs);
+    for (const operator of operators)
+      attempts.finishCall(nowMs, operator, operator ? "failed" : 1_000);
+    callCount += Number(operators.includes(0));
+    nowMs = operators.length > 0 ? nowMs + 1 : wakeAtMs;
+  }
+  return callCount;
+}
+
+test("retry the only answering operator before the timeout", () => {
+  // A backoff takes at most 1.5 s, so 20 s have at least three rotations through four operators.
+  for (let seed = 0; seed < 2_000; seed++)
+    assert.ok(countCallsToFirstOperator(seed) >= 4, `seed ${seed}`);
+});
+
 test("make the same failover decisions as the shared vectors", () => {
   const text = readFileSync(new URL("../../vectors/failover.json", import.meta.url), "utf8");
   (JSON.parse(text) as Vectors[]).forEach(replayScenario);

@@ -1,5 +1,3 @@
-import pytest
-
 from vidalia.failover.policy import Attempts, Plan
 from vidalia.failover.pool import Pool
 
@@ -17,9 +15,6 @@ def count_calls_to_first_operator(seed: int) -> int:
     return call_count
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: random retries")
 def test_retry_only_answering_operator_before_the_timeout() -> None:
-    min_call_count = min(map(count_calls_to_first_operator, range(2_000)))
-    assert min_call_count >= 1
-    if min_call_count == 1:
-        pytest.fail("known issue: no retry reaches operator 0")
+    # A backoff takes at most 1.5 s, so 20 s have at least three rotations through four operators.
+    assert min(map(count_calls_to_first_operator, range(2_000))) >= 4

@@ -1,6 +1,6 @@
 //! When one exchange calls which operator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -90,7 +90,9 @@ struct OpenCall {
 pub struct Attempts {
     plan: Plan,
     calls: Vec<OpenCall>,
-    tried: BTreeSet<usize>,
+    /// For each operator, the `call_count` at its last call.
+    tried: BTreeMap<usize, u64>,
+    call_count: u64,
     unconfirmed: BTreeSet<usize>,
     failure_count: usize,
     /// Polls that found no operator to call.
@@ -105,7 +107,8 @@ impl Attempts {
         Self {
             plan,
             calls: Vec::new(),
-            tried: BTreeSet::new(),
+            tried: BTreeMap::new(),
+            call_count: 0,
             unconfirmed: BTreeSet::new(),
             failure_count: 0,
             wait_count: 0,
@@ -219,7 +222,7 @@ impl Attempts {
         let is_candidate = |index: &usize| {
             self.plan.prefers_mirrors
                 && self.tried.len() < MAX_MIRROR_CALLS
-                && !self.tried.contains(index)
+                && !self.tried.contains_key(index)
                 && pool.operators[*index].is_trusted(now_ms)
                 && self.is_available(pool, now_ms, *index)
         };
@@ -247,6 +250,17 @@ impl Attempts {
         Vec::from_iter((0..pool.operator_count).filter(is_candidate))
     }
 
+    /// Returns the least recently called of `candidates`, or a random one if all are untried.
+    fn select_retry_operator(&self, pool: &mut Pool, candidates: &[usize]) -> usize {
+        let called = candidates
+            .iter()
+            .filter_map(|index| Some((self.tried.get(index)?, *index)));
+        match called.min() {
+            Some((_, index)) => index,
+            None => candidates[pool.draw_number(candidates.len() as u64) as usize],
+        }
+    }
+
     fn try_start_call(
         &mut self,
         pool: &mut Pool,
@@ -260,16 +274,17 @@ impl Attempts {
         if candidates.is_empty() || self.should_yield(pool, &candidates) {
             return None;
         }
-        retain_if_any(&mut candidates, |index| !self.tried.contains(index));
+        retain_if_any(&mut candidates, |index| !self.tried.contains_key(index));
         let preferred = self.plan.first_operator.filter(|_| self.tried.is_empty());
         let operator = if self.ignores_health() && !is_hedge {
-            candidates[pool.draw_number(candidates.len() as u64) as usize]
+            self.select_retry_operator(pool, &candidates)
         } else {
             pool.select_operator(now_ms, candidates, preferred, is_hedge)
         };
         let started_at_ms = now_ms.max(self.plan.ready_at_ms);
         let timeout_ms = pool.get_timeout_ms((self.plan.traffic, Phase::Head));
-        self.tried.insert(operator);
+        self.call_count += 1;
+        self.tried.insert(operator, self.call_count);
         pool.write_queue.remove_sequence(self.queue_sequence);
         self.calls.push(OpenCall {
             operator,

@@ -46,6 +46,7 @@ interface OpenCall {
 /** The calls of one exchange. Times are monotonic, in whole milliseconds. */
 export class Attempts {
   #calls: OpenCall[] = [];
+  /** In the order of their last calls. */
   readonly #tried = new Set<Operator>();
   readonly #unconfirmed = new Set<Operator>();
   #failureCount = 0;
@@ -232,6 +233,12 @@ export class Attempts {
     );
   }
 
+  /** Returns the least recently called of `candidates`, or a random one if all are untried. */
+  #selectRetryOperator(candidates: Operator[]): Operator | undefined {
+    const called = [...this.#tried].find((operator) => candidates.includes(operator));
+    return called ?? candidates[this.pool.drawNumber(candidates.length)];
+  }
+
   #tryStartCall(nowMs: number, isHedge: boolean): OpenCall | undefined {
     const { pool, plan } = this;
     const mirrors = this.#listMirrors(nowMs);
@@ -241,13 +248,14 @@ export class Attempts {
     const preferred = this.#tried.size === 0 ? plan.firstOperator : undefined;
     const operator =
       this.#ignoresHealth() && !isHedge
-        ? candidates[pool.drawNumber(candidates.length)]
+        ? this.#selectRetryOperator(candidates)
         : pool.selectOperator(nowMs, candidates, preferred, isHedge);
     if (!operator) return undefined;
     const startedAtMs = Math.max(nowMs, plan.readyAtMs);
     const timeoutMs = pool.getTimeoutMs(plan.traffic, "head");
     const times = { startedAtMs, timeoutMs, lateAtMs: startedAtMs + timeoutMs, graceEndMs: 0 };
     this.#calls.push({ operator, isBudgeted: false, phase: "head", isReplaced: false, ...times });
+    this.#tried.delete(operator);
     this.#tried.add(operator);
     this.pool.writeQueue.removeSequence(this.#queueSequence);
     operator.openCount++;

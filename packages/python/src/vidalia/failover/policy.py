@@ -56,7 +56,8 @@ class Attempts:
     def __init__(self, pool: Pool, plan: Plan) -> None:
         self._pool, self._plan = pool, plan
         self._calls: dict[int, _OpenCall] = {}
-        self._tried: set[Operator] = set()
+        self._tried: dict[Operator, None] = {}
+        """In the order of their last calls."""
         self._unconfirmed: set[Operator] = set()
         self._failure_count = self._wait_count = self._retry_at_ms = 0
         self._queue_sequence = 0
@@ -213,6 +214,11 @@ class Attempts:
             and self._is_available(now_ms, operator)
         ]
 
+    def _select_retry_operator(self, candidates: list[Operator]) -> Operator:
+        """Returns the least recently called of `candidates`, or a random one if all are untried."""
+        called = next((operator for operator in self._tried if operator in candidates), None)
+        return called or candidates[self._pool.draw_number(len(candidates))]
+
     def _try_start_call(self, now_ms: int, *, is_hedge: bool) -> _OpenCall | None:
         pool, plan = self._pool, self._plan
         available = self._list_mirrors(now_ms) or self._list_operators(now_ms)
@@ -221,7 +227,7 @@ class Attempts:
         candidates = filter_if_any(available, lambda operator: operator not in self._tried)
         preferred = None if self._tried else plan.first_operator
         if self._ignores_health() and not is_hedge:
-            operator = candidates[pool.draw_number(len(candidates))]
+            operator = self._select_retry_operator(candidates)
         else:
             operator = pool.select_operator(now_ms, candidates, preferred, is_hedge)
         started_at_ms = max(now_ms, plan.ready_at_ms)
@@ -229,7 +235,7 @@ class Attempts:
         self._calls[operator.index] = _OpenCall(
             operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms
         )
-        self._tried.add(operator)
+        self._tried[operator] = self._tried.pop(operator, None)
         self._pool.write_queue.remove_sequence(self._queue_sequence)
         operator.open_count += 1
         operator.admissions[plan.traffic].open_count += 1
