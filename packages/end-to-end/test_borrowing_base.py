@@ -92,6 +92,7 @@ def write_package_report(
     assert report["totals"] == EXPECTED_TOTALS
     assert [[change["kind"], change["receipt"]] for change in feed["changes"]] == EXPECTED_CHANGES
     assert feed["mismatches"] == []
+    assert feed["site_changes"] == [{"site": 1, "is_active": False, "receipts": [SUSPENDED]}]
     assert proxies.forgery_counts.keys() == {"/portfolio", "/proofs/batch", "/title", "/changes"}
     # Reconciliation shows an omission even if every operator makes it.
     with start_proxies(devnet.read_registry(), registry_file, OPERATOR_COUNT, ("/changes",)):

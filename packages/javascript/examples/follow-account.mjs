@@ -13,7 +13,12 @@ const portfolio = client.verifier.verifyPortfolioProof(
   { period: BigInt(period) },
 );
 const tracker = AccountTracker.fromPortfolio(portfolio);
-// A service repeats this call, and stores the changes with `cursor` and `cursorPeriod`.
-const polled = await client.pollAccountChanges(tracker);
-const { changes, mismatches } = await client.reconcileAccount(tracker);
-console.log(formatJson({ changes: [...polled, ...changes], mismatches }));
+// A service repeats this call, and stores the result with the tracker's fields.
+const update = await client.pollAccount(tracker);
+const { changes, site_changes, mismatches } = await client.reconcileAccount(tracker);
+const report = {
+  changes: [...update.changes, ...changes],
+  site_changes: [...update.site_changes, ...site_changes],
+  mismatches,
+};
+console.log(formatJson(report));

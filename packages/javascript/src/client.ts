@@ -68,7 +68,7 @@ import {
 import { Roster } from "./roster.js";
 import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
-import type { AccountTracker, ChangePage, Reconciliation } from "./tracker.js";
+import type { AccountTracker, AccountUpdate, ChangePage, Reconciliation } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
 
@@ -210,15 +210,24 @@ export class Client {
   }
 
   /**
-   * Waits up to 5 s for a change, then advances `tracker` to a current checkpoint and returns the
-   * changes of its account. After an error, `tracker` is unchanged.
+   * Waits up to 5 s for a change, then advances `tracker` to a current checkpoint. Returns the changes
+   * of its account, and of the standing of its receipts' sites. After an error, `tracker` is unchanged.
    */
-  async pollAccountChanges(tracker: AccountTracker): Promise<Change[]> {
-    await waitForChange(this.#pool, tracker);
-    const proof = await this.fetchAccountProof(tracker.account);
-    return getTrackerLock(tracker).runTask(() =>
-      advanceTracker(this.#pool, this.#roster, tracker, proof),
-    );
+  pollAccount(tracker: AccountTracker): Promise<AccountUpdate> {
+    return this.#pollFeed(tracker, async (advanced, changes) => {
+      const idsBySite = new Map(
+        Array.from(advanced.receipts.values(), ({ site, id }) => [site, id]),
+      );
+      // A long feed outlasts the time for which operators keep the period at which it ends.
+      const { period } = await this.fetchCheckpoint();
+      const sites = await this.fetchBatchProof([...idsBySite.values()], { period });
+      return { changes, site_changes: advanced.applySites(sites) };
+    });
+  }
+
+  /** Like `pollAccount`, but leaves the sites to a later call or reconciliation. */
+  pollAccountChanges(tracker: AccountTracker): Promise<Change[]> {
+    return this.#pollFeed(tracker, (_, changes) => Promise.resolve(changes));
   }
 
   /**
@@ -243,8 +252,14 @@ export class Client {
         proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
       }
       const portfolio = await this.#documents.fetchPortfolio(proof);
-      const changes = await advanceTracker(this.#pool, this.#roster, tracker, proof);
-      return { portfolio, changes, mismatches: tracker.reconcilePortfolio(portfolio) };
+      const [advanced, changes] = await advanceTracker(this.#pool, this.#roster, tracker, proof);
+      const mismatches = Object.assign(tracker, advanced).reconcilePortfolio(portfolio);
+      return {
+        portfolio,
+        changes,
+        mismatches,
+        site_changes: tracker.applySites(portfolio.receipts),
+      };
     });
   }
 
@@ -446,6 +461,21 @@ export class Client {
 
   releaseReceipt(key: AccountSigner, id: Integer): Promise<Acknowledgment> {
     return this.writeReceipt(key, id, (receipt) => ({ release: { receipt } }));
+  }
+
+  /** Moves `tracker` to its advanced copy once `buildResult` has succeeded. */
+  async #pollFeed<T>(
+    tracker: AccountTracker,
+    buildResult: (advanced: AccountTracker, changes: Change[]) => Promise<T>,
+  ): Promise<T> {
+    await waitForChange(this.#pool, tracker);
+    const proof = await this.fetchAccountProof(tracker.account);
+    return getTrackerLock(tracker).runTask(async () => {
+      const [advanced, changes] = await advanceTracker(this.#pool, this.#roster, tracker, proof);
+      const result = await buildResult(advanced, changes);
+      Object.assign(tracker, advanced);
+      return result;
+    });
   }
 
   async #exchangeForProof<T extends SignedState>(

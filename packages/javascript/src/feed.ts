@@ -132,19 +132,20 @@ export function getTrackerLock(tracker: AccountTracker): Semaphore {
   return lock;
 }
 
-/** Applies the changes up to the proof and returns them. After an error, `tracker` is unchanged. */
+/** Returns a copy of `tracker` with the changes up to the proof, and those changes. */
 export async function advanceTracker(
   pool: OperatorPool,
   roster: Roster,
   tracker: AccountTracker,
   { state: { height: lastHeight }, checkpoint }: AccountProof,
-): Promise<Change[]> {
+): Promise<[advanced: AccountTracker, changes: Change[]]> {
   // The operators refuse such a cursor if it is of lost blocks.
   if (tracker.cursor >= getFirstCursor(lastHeight + 2n))
     await fetchChangePage(pool, roster, buildQuery(tracker), lastHeight);
-  const advanced = new AccountTracker(tracker.account, tracker.cursor, [], tracker.cursorPeriod);
-  advanced.receipts = new Map(tracker.receipts);
-  advanced.gaps = new Set(tracker.gaps);
+  const advanced = Object.assign(new AccountTracker(tracker.account, 0, []), tracker, {
+    receipts: new Map(tracker.receipts),
+    gaps: new Set(tracker.gaps),
+  });
   const pages: Change[][] = [];
   let pledgees = advanced.listPledgees();
   while (advanced.cursor < getFirstCursor(lastHeight + 1n)) {
@@ -154,6 +155,5 @@ export async function advanceTracker(
     pledgees = [...new Set([...pledgees, ...advanced.listPledgees()])];
     if (pledgees.length > MAX_PLEDGEES) pledgees = advanced.listPledgees();
   }
-  Object.assign(tracker, advanced);
-  return pages.flat();
+  return [advanced, pages.flat()];
 }

@@ -59,6 +59,13 @@ export {
   type VersionedReceipt,
 } from "./requests.js";
 export { type Title, findReceiptAt } from "./title.js";
-export { AccountTracker, type ChangePage, type Reconciliation, getFeedCursor } from "./tracker.js";
+export {
+  AccountTracker,
+  type AccountUpdate,
+  type ChangePage,
+  type Reconciliation,
+  type SiteChange,
+  getFeedCursor,
+} from "./tracker.js";
 export { fetchJson } from "./transport.js";
 export { Verifier, type VerifierOptions } from "./verifier.js";

@@ -86,13 +86,16 @@ export function getExpiryMs({ encoding }: SignedRequest): bigint {
   return bytesToNumberLE(hexToBytes(encoding.slice(2 * EXPIRY_OFFSET, 2 * (EXPIRY_OFFSET + 8))));
 }
 
+/** WebCrypto returns an `ArrayBuffer`. */
+type Signature = Uint8Array | ArrayBuffer;
+
 /** An account and whatever signs for it, such as a key service. */
 export interface AccountSigner {
   readonly account: number;
   /** The Ed25519 public key in hex. */
   readonly publicKey: string;
   /** Returns the plain Ed25519 signature of `message`. */
-  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  signMessage(message: Uint8Array<ArrayBuffer>): Signature | Promise<Signature>;
 }
 
 /** Returns the bytes to sign, and the function that completes the request with their signature. */
@@ -107,11 +110,12 @@ export function prepareRequest(signer: AccountSigner, registryId: string, conten
   const registry = hexToBytes(HASH.parseValue(registryId, "registryId"));
   const id = hashParts(REQUEST_NAMESPACE, registry, hexToBytes(publicKey), body);
   const namespaceLength = Uint8Array.of(REQUEST_NAMESPACE.length);
-  const attachSignature = (signature: Uint8Array): SignedRequest => ({
-    id,
-    encoding:
-      publicKey + SIGNATURE.parseValue(bytesToHex(signature), "signature") + bytesToHex(body),
-  });
+  const attachSignature = (signature: Signature): SignedRequest => {
+    const hex = bytesToHex(
+      signature instanceof ArrayBuffer ? new Uint8Array(signature) : signature,
+    );
+    return { id, encoding: publicKey + SIGNATURE.parseValue(hex, "signature") + bytesToHex(body) };
+  };
   return {
     message: concatBytes(namespaceLength, REQUEST_NAMESPACE, hexToBytes(id)),
     attachSignature,

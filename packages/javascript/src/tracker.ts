@@ -4,7 +4,7 @@ import { type Change, getFirstCursor, listChangedReceipts } from "./changes.js";
 import { U32, U64, throwMalformed } from "./codec.js";
 import type { Integer } from "./expectation.js";
 import { RECEIPT, type Receipt } from "./formats.js";
-import type { PortfolioProof } from "./history-formats.js";
+import type { BatchProof, PortfolioProof } from "./history-formats.js";
 import { isInPortfolio, listReceipts, sortIds } from "./portfolio.js";
 
 export interface ChangePage {
@@ -16,10 +16,22 @@ export interface ChangePage {
   readonly cursor_period?: bigint;
 }
 
-export interface Reconciliation {
-  readonly portfolio: PortfolioProof;
-  /** The changes from the tracker's previous cursor up to `portfolio`. */
+/** A proved suspension of `site`, which ends the collateral there, or its end. */
+export interface SiteChange {
+  readonly site: number;
+  readonly is_active: boolean;
+  /** The ids of the account's receipts at `site`. */
+  readonly receipts: readonly bigint[];
+}
+
+export interface AccountUpdate {
+  /** The changes from the tracker's previous cursor up to its new one. */
   readonly changes: readonly Change[];
+  readonly site_changes: readonly SiteChange[];
+}
+
+export interface Reconciliation extends AccountUpdate {
+  readonly portfolio: PortfolioProof;
   /** The receipts for which the feed omitted or misstated a change since the last portfolio. */
   readonly mismatches: readonly bigint[];
 }
@@ -27,6 +39,12 @@ export interface Reconciliation {
 /** Returns the cursor of the first change after `portfolio`. */
 export function getFeedCursor(portfolio: PortfolioProof): bigint {
   return getFirstCursor(portfolio.receipts.state.height + 1n);
+}
+
+function listSuspendedSites({ pages }: BatchProof): number[] {
+  return pages.flatMap(({ sites }) =>
+    sites.flatMap(({ id, limits }) => (limits.is_active ? [] : id)),
+  );
 }
 
 /** Returns a record with the immutable fields that `change` states. */
@@ -52,6 +70,8 @@ export class AccountTracker {
   receipts: Map<bigint, Receipt>;
   /** The receipts with a change that did not follow their tracked version. */
   gaps = new Set<bigint>();
+  /** The sites of `receipts` whose suspension has been reported. */
+  suspendedSites: ReadonlySet<number>;
 
   /** Resumes from stored values, whose integers may be numbers, as `JSON.parse` returns them. */
   constructor(
@@ -59,10 +79,12 @@ export class AccountTracker {
     cursor: Integer,
     receipts: Iterable<Receipt>,
     cursorPeriod: Integer | null = null,
+    suspendedSites: Iterable<number> = [],
   ) {
     this.account = U32.parseValue(account, "account");
     this.cursor = U64.parseValue(cursor, "cursor");
     this.cursorPeriod = cursorPeriod === null ? null : U64.parseValue(cursorPeriod, "cursorPeriod");
+    this.suspendedSites = new Set([...suspendedSites].map((site) => U32.parseValue(site, "site")));
     // `Array.from` takes any other object for an empty list.
     if (typeof receipts !== "object" || !(Symbol.iterator in (Object(receipts) as object)))
       throwMalformed("receipts", "an array or another iterable");
@@ -77,6 +99,7 @@ export class AccountTracker {
       getFeedCursor(portfolio),
       listReceipts(portfolio.receipts),
       portfolio.receipts.checkpoint.period,
+      listSuspendedSites(portfolio.receipts),
     );
   }
 
@@ -110,13 +133,31 @@ export class AccountTracker {
     return applied;
   }
 
+  /** Returns the changes of standing up to `proof`, which has every site of `receipts`. */
+  applySites(proof: BatchProof): SiteChange[] {
+    const suspendedSites = new Set(listSuspendedSites(proof));
+    const idsBySite = new Map<number, bigint[]>();
+    for (const { id, site } of this.receipts.values()) {
+      if (suspendedSites.has(site) === this.suspendedSites.has(site)) continue;
+      if (!idsBySite.get(site)?.push(id)) idsBySite.set(site, [id]);
+    }
+    this.suspendedSites = suspendedSites;
+    return [...idsBySite]
+      .sort(([left], [right]) => left - right)
+      .map(([site, ids]) => ({
+        site,
+        is_active: !suspendedSites.has(site),
+        receipts: sortIds(ids),
+      }));
+  }
+
   /**
    * Returns the receipts with an omitted or false change, and starts again at the verified
    * `portfolio`. The tracker must have reached the cursor of `portfolio`.
    */
   reconcilePortfolio(portfolio: PortfolioProof): bigint[] {
-    const { receipts, gaps } = this;
-    Object.assign(this, AccountTracker.fromPortfolio(portfolio));
+    const { receipts, gaps, suspendedSites } = this;
+    Object.assign(this, AccountTracker.fromPortfolio(portfolio), { suspendedSites });
     const encodeRecord = (receipt?: Receipt) => receipt && RECEIPT.encodeValue(receipt).join();
     const isDifferent = (id: bigint) =>
       encodeRecord(receipts.get(id)) !== encodeRecord(this.receipts.get(id));

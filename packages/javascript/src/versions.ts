@@ -1,11 +1,11 @@
 /** The versions of receipts, as one operator states them or as they were before a call. */
 
 import { MEASUREMENT_TIMEOUT_MS } from "./clock.js";
-import { U32, throwMalformed } from "./codec.js";
-import { ignoreFailedRead } from "./errors.js";
-import { getPeriod } from "./expectation.js";
+import { U32, U64, throwMalformed } from "./codec.js";
+import { checkEqual, ignoreFailedRead } from "./errors.js";
+import { type Integer, getPeriod } from "./expectation.js";
 import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
-import { CHECKPOINT, RECEIPT, type Receipt } from "./formats.js";
+import { CHECKPOINT, type Receipt } from "./formats.js";
 import { MAX_CLOCK_LEAD_MS, MAX_LIVE_READ_MS } from "./freshness.js";
 import type { BatchProof } from "./history-formats.js";
 import { getField, isObject, parseBulkJson } from "./json.js";
@@ -80,8 +80,7 @@ export async function fetchMaxVersions(
     timeoutMs: Math.min(pool.timeoutMs, MEASUREMENT_TIMEOUT_MS, deadlineMs - getMonotonicMs()),
     parseBody: parseBulkJson,
     acceptResponse(response, apiUrl) {
-      let isConfirmed =
-        answers.set(apiUrl, parseVersions(response, ids.length)).size >= pool.quorum;
+      let isConfirmed = answers.set(apiUrl, parseVersions(response, ids)).size >= pool.quorum;
       if (isConfirmed)
         for (const [index, id] of ids.entries()) {
           const versions = Uint32Array.from(
@@ -98,12 +97,17 @@ export async function fetchMaxVersions(
   return maxVersions;
 }
 
-function parseVersions(response: unknown, count: number): (number | undefined)[] {
+function parseVersion(record: unknown, id: Integer): number {
+  checkEqual("wrong_receipt", "receipt", BigInt(id), U64.parseValue(getField(record, "id"), "id"));
+  return U32.parseValue(getField(record, "version"), "version");
+}
+
+function parseVersions(response: unknown, ids: readonly Integer[]): (number | undefined)[] {
   const records = getField(response, "receipts");
-  if (!Array.isArray(records) || records.length !== count)
-    throwMalformed("receipts", `${count} records`);
-  return records.map((record) =>
-    record === null ? undefined : U32.parseValue(getField(record, "version"), "version"),
+  if (!Array.isArray(records) || records.length !== ids.length)
+    throwMalformed("receipts", `${ids.length} records`);
+  return ids.map((id, index) =>
+    records[index] === null ? undefined : parseVersion(records[index], id),
   );
 }
 
@@ -118,7 +122,7 @@ export function fetchVersionPage(
     buildBody: () => ({ receipts: ids }),
     deadlineMs,
     parseBody: parseBulkJson,
-    acceptResponse: (response) => parseVersions(response, ids.length),
+    acceptResponse: (response) => parseVersions(response, ids),
   });
 }
 
@@ -129,7 +133,7 @@ export function createVersionReader(pool: OperatorPool): (id: bigint) => Promise
     pool.runExchange({
       path: `/v1/receipts/${id}`,
       deadlineMs,
-      acceptResponse: (response) => RECEIPT.parseValue(response, "receipt").version,
+      acceptResponse: (response) => parseVersion(response, id),
     });
   const batcher = new Batcher<number, number | undefined>(
     (ids) => ids.slice(0, MAX_PAGE_RECEIPTS),

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { type TestContext, test } from "node:test";
 
-import { AccountKey, Client } from "vidalia-client";
+import { AccountKey, type AccountSigner, Client } from "vidalia-client";
 
 import {
   NOW_MS,
@@ -185,6 +185,15 @@ test("sign the same bytes through an external signer as with a key", async (cont
   const nonce = Buffer.from(request.encoding, "hex").readUInt32LE(110);
   const content = { expires_at_ms: BigInt(NOW_MS + 20_000), nonce, operations: [] };
   assert.deepEqual(request, key.signRequest(REQUEST.registry_id, content));
+  const der = privateKey.export({ format: "der", type: "pkcs8" });
+  const webKey = await crypto.subtle.importKey("pkcs8", der, "Ed25519", false, ["sign"]);
+  const webSigner: AccountSigner = {
+    ...signer,
+    signMessage: (message) => crypto.subtle.sign("Ed25519", webKey, message),
+  };
+  const webRequest = await client.signOperations(webSigner, []);
+  content.nonce = Buffer.from(webRequest.encoding, "hex").readUInt32LE(110);
+  assert.deepEqual(webRequest, key.signRequest(REQUEST.registry_id, content));
   const faultySigner = { ...signer, signMessage: () => new Uint8Array(70) };
   await assert.rejects(client.signOperations(faultySigner, []), /signature: expected 64 bytes/);
 });
@@ -330,4 +339,11 @@ test("refuse a registry of another format version", () => {
     new Client(JSON.stringify({ ...registry, format_version }));
   assert.equal(createWith(1).registry.operators.length, 1);
   assert.throws(() => createWith(2), /format_version/);
+});
+
+test("take no version from the record of another receipt", async (context) => {
+  const reportVersion = (id: number) =>
+    respondWith(JSON.stringify({ receipts: [{ id, version: 10 * id }] }));
+  const client = await createClient(context, [reportVersion(6), failOnce(reportVersion(5))]);
+  assert.deepEqual(await client.fetchVersions([5]), [{ id: 5n, version: 50 }]);
 });

@@ -60,7 +60,7 @@ test("ignore the version that one operator overstates", async () => {
       for (const [index, version] of versions.entries()) {
         try {
           return Promise.resolve(
-            exchange.acceptResponse({ receipts: [{ version }] }, String(index)),
+            exchange.acceptResponse({ receipts: [{ id: 5, version }] }, String(index)),
           );
         } catch (error) {
           assert.ok(error instanceof UnconfirmedError);

@@ -63,7 +63,10 @@ test("apply an enforcement to records that JSON.parse has restored", () => {
 });
 
 /** The feed has no change. `refuseQuery` returns the error code for a query, if any. */
-function buildFeedOperator(refuseQuery: (query: URLSearchParams) => string | undefined): Behavior {
+function buildFeedOperator(
+  refuseQuery: (query: URLSearchParams) => string | undefined,
+  routes: Record<string, Behavior> = {},
+): Behavior {
   const listChanges: Behavior = (url) => {
     const query = new URLSearchParams(url.split("?")[1]);
     const code = refuseQuery(query);
@@ -75,7 +78,12 @@ function buildFeedOperator(refuseQuery: (query: URLSearchParams) => string | und
     const digest = JSON.stringify({ digest: createHash("sha256").update(page).digest("hex") });
     return [200, query.has("digest") ? digest : page];
   };
-  return routeByPath({ ...PROOF_ROUTE, ...reportTime(NOW_MS), "/v1/changes": listChanges });
+  return routeByPath({
+    ...PROOF_ROUTE,
+    ...reportTime(NOW_MS),
+    ...routes,
+    "/v1/changes": listChanges,
+  });
 }
 
 test("follow receipts of more pledgees than a query names", async (context) => {
@@ -187,4 +195,27 @@ test("count history holders of both releases", async (context) => {
     await createClient(context, [earlier, current, pruned, pruned])
   ).pollAccountChanges(tracker);
   assert.equal(tracker.cursor, END_CURSOR);
+});
+
+test("report a suspension and its end once", async (context) => {
+  let proof = getDocument("suspended_collateral").text;
+  const listRecords = () =>
+    (JSON.parse(proof) as { pages: [{ receipts: Receipt[] }] }).pages[0].receipts;
+  const routes = {
+    "/v1/checkpoints/latest": respondWith(getDocument("checkpoint").text),
+    "/v1/proofs/batch": (url: string) =>
+      (proof ? respondWith(proof) : refuseWith("not_found"))(url),
+  };
+  const client = await createClient(context, [buildFeedOperator(() => undefined, routes)]);
+  const pollSites = async () => (await client.pollAccount(tracker)).site_changes;
+  let tracker = new AccountTracker(1, 0n, listRecords());
+  assert.deepEqual(await client.pollAccountChanges(tracker), []);
+  assert.deepEqual(await pollSites(), [{ site: 1, is_active: false, receipts: [3n] }]);
+  assert.deepEqual([await pollSites(), tracker.suspendedSites], [[], new Set([1])]);
+  proof = getDocument("pledged_part").text;
+  tracker = new AccountTracker(1, 0n, listRecords(), null, [0, 1]);
+  assert.deepEqual(await pollSites(), [{ site: 0, is_active: true, receipts: [4n] }]);
+  [tracker, proof] = [new AccountTracker(1, 0n, listRecords()), ""];
+  await assert.rejects(pollSites(), { code: "not_found" });
+  assert.equal(tracker.cursor, 0n);
 });

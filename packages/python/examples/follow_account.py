@@ -14,11 +14,12 @@ with Client(Path(registry_file).read_bytes()) as client:
         Path(portfolio_file).read_bytes(), parse_account_id(account), period=int(period)
     )
     tracker = AccountTracker.from_portfolio(portfolio)
-    # A service repeats this call, and stores the changes with `cursor` and `cursor_period`.
-    changes = client.poll_account_changes(tracker)
+    # A service repeats this call, and stores the result with the tracker's fields.
+    update = client.poll_account(tracker)
     reconciliation = client.reconcile_account(tracker)
-print(
-    format_json(
-        {"changes": changes + reconciliation.changes, "mismatches": reconciliation.mismatches}
-    )
-)
+report = {
+    "changes": update.changes + reconciliation.changes,
+    "site_changes": update.site_changes + reconciliation.site_changes,
+    "mismatches": reconciliation.mismatches,
+}
+print(format_json(report))

@@ -322,3 +322,12 @@ def test_refuse_registry_that_lists_one_operator_under_two_urls() -> None:
 def test_refuse_registry_of_another_format_version() -> None:
     with pytest.raises(VerifyError, match="format_version"):
         Client({**build_registry(["http://127.0.0.1:1"]), "format_version": 2})
+
+
+def test_take_no_version_from_record_of_another_receipt(create_client: ClientFactory) -> None:
+    other, expected = (
+        (200, json.dumps({"receipts": [{"id": receipt, "version": 10 * receipt}]}))
+        for receipt in [6, 5]
+    )
+    client = create_client([other], [NOT_READY, expected])
+    assert client.fetch_versions([5]) == [VersionedReceipt(5, 50)]

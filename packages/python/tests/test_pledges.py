@@ -20,7 +20,9 @@ def test_ignore_version_that_one_operator_overstates(versions: list[int], expect
     def run_exchange(exchange: Exchange[object]) -> object:
         for index, version in enumerate(versions if exchange.path == "/v1/receipts" else []):
             with suppress(UnconfirmedError):
-                return exchange.accept_response({"receipts": [{"version": version}]}, str(index))
+                return exchange.accept_response(
+                    {"receipts": [{"id": 5, "version": version}]}, str(index)
+                )
         raise UnavailableError("no operator answered")
 
     pool = Mock(timeout_s=20, quorum=3, agreement_count=2, run_exchange=run_exchange)

@@ -23,8 +23,8 @@ from mock_operators import (
     select_script,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import FEED_CASES, TEXTS
-from vidalia import AccountTracker, Receipt, RefusedError, UnavailableError
+from vectors import FEED_CASES, HISTORY_VECTORS, TEXTS
+from vidalia import AccountTracker, Receipt, RefusedError, SiteChange, UnavailableError
 from vidalia.codec import parse_struct
 
 ACCOUNT_PROOF = json.loads(TEXTS["account"])
@@ -189,3 +189,32 @@ def test_count_history_holders_of_both_releases(create_client: ClientFactory) ->
     members: Routes = report_members(client.registry.api_urls)
     client.poll_account_changes(tracker)
     assert tracker.cursor == END_CURSOR
+
+
+def test_report_suspension_and_its_end_once(create_client: ClientFactory) -> None:
+    feed_operator, documents = build_feed_operator(lambda _: None), HISTORY_VECTORS["documents"]
+    proofs = {3: documents["suspended_collateral"]["text"], 4: documents["pledged_part"]["text"]}
+    suspended, active = (
+        parse_struct(Receipt, json.loads(text)["pages"][0]["receipts"][0], "receipt")
+        for text in proofs.values()
+    )
+
+    def answer_call(url: str, body: bytes) -> Reply:
+        if url.startswith("/v1/proofs/batch"):
+            text = proofs.get(json.loads(body)["receipts"][0])
+            return (200, text) if text else build_refusal("not_found")
+        return (200, TEXTS["checkpoint"]) if "/checkpoints" in url else feed_operator(url, body)
+
+    client, tracker = create_client(answer_call), AccountTracker(1, 0, [suspended])
+    assert client.poll_account_changes(tracker) == []
+    assert client.poll_account(tracker).site_changes == [SiteChange(1, False, (3,))]
+    assert (client.poll_account(tracker).site_changes, tracker.suspended_sites) == (
+        [],
+        frozenset([1]),
+    )
+    tracker = AccountTracker(1, 0, [active], suspended_sites=[0, 1])
+    assert client.poll_account(tracker).site_changes == [SiteChange(0, True, (4,))]
+    tracker = AccountTracker(1, 0, [replace(active, id=9)])
+    with pytest.raises(RefusedError):
+        client.poll_account(tracker)
+    assert tracker.cursor == 0

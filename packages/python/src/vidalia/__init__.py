@@ -56,7 +56,14 @@ from vidalia.signing import (
     UnknownOutcomeError,
 )
 from vidalia.title import Title
-from vidalia.tracker import AccountTracker, ChangePage, Reconciliation, get_feed_cursor
+from vidalia.tracker import (
+    AccountTracker,
+    AccountUpdate,
+    ChangePage,
+    Reconciliation,
+    SiteChange,
+    get_feed_cursor,
+)
 from vidalia.verifier import Verifier
 
 __all__ = [
@@ -65,6 +72,7 @@ __all__ = [
     "AccountProof",
     "AccountSigner",
     "AccountTracker",
+    "AccountUpdate",
     "Acknowledgment",
     "BatchProof",
     "Cancel",
@@ -91,6 +99,7 @@ __all__ = [
     "RequestProof",
     "RotateKey",
     "SignedRequest",
+    "SiteChange",
     "SiteProof",
     "Split",
     "SubmitResult",

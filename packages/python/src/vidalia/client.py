@@ -1,5 +1,6 @@
 """Verified reads and writes through any operator."""
 
+import copy
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -30,6 +31,7 @@ from vidalia.feed import (
     get_tracker_lock,
     wait_for_change,
 )
+from vidalia.fork import reset_after_fork
 from vidalia.formats import (
     AccountProof,
     Acknowledgment,
@@ -57,7 +59,7 @@ from vidalia.signing import (
 )
 from vidalia.submission import OutageDetector, PageResult, Submission
 from vidalia.title import Title
-from vidalia.tracker import AccountTracker, ChangePage, Reconciliation
+from vidalia.tracker import AccountTracker, AccountUpdate, ChangePage, Reconciliation
 from vidalia.verifier import Verifier
 from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
@@ -87,10 +89,22 @@ class Client:
         """
         self.registry = parse_registry(registry)
         self.verifier = Verifier(self.registry.group_public_key, get_time_ms=get_time_ms)
+        self._registry_id = self.registry.registry_id
+        self._record_request = record_request
+        self._create_readers(timeout_s)
+        reset_after_fork(self, Client._replace_readers)
+
+    def _replace_readers(self) -> None:
+        """A child process needs its own connections, and has none of the parent's threads."""
+        known_period = self._reader.known_period
+        self._create_readers(self._pool.timeout_s)
+        self._reader.record_period(known_period)
+
+    def _create_readers(self, timeout_s: float) -> None:
         self._pool = OperatorPool(
             self.registry.api_urls, self.registry.mirror_urls, timeout_s, self._record_date
         )
-        self._clock = DeviceClock(self._pool, get_time_ms)
+        self._clock = DeviceClock(self._pool, self.verifier.get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
         self._versions = VersionReader(self._pool)
         self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MIN_PAGE_BYTES)
@@ -107,8 +121,6 @@ class Client:
             self._pool, self.verifier, self._clock, self._documents, self._roster
         )
         self._finder = RequestFinder(self._pool, self._roster, self.verifier)
-        self._registry_id = self.registry.registry_id
-        self._record_request = record_request
 
     def __enter__(self) -> Self:
         return self
@@ -192,11 +204,27 @@ class Client:
         proof = self.fetch_account_proof(0, period=period)
         return fetch_page_since(self._pool, self._roster, path, (cursor, cursor_period), proof)
 
-    def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
+    def poll_account(self, tracker: AccountTracker) -> AccountUpdate:
         """Waits up to 5 s for a change, and then advances `tracker` to a current checkpoint.
 
-        Returns the changes of its account. After an error, `tracker` is unchanged.
+        Returns the changes of its account, and of the standing of its receipts' sites. After an
+        error, `tracker` is unchanged.
         """
+        wait_for_change(self._pool, tracker)
+        proof = self.fetch_account_proof(tracker.account)
+        with get_tracker_lock(tracker):
+            advanced = copy.copy(tracker)
+            changes = advance_tracker(self._pool, self._roster, advanced, proof)
+            ids_by_site = {receipt.site: receipt.id for receipt in advanced.receipts.values()}
+            # A long feed outlasts the time for which operators keep the period of `proof`.
+            period = self.fetch_checkpoint().period
+            sites = self.fetch_batch_proof(list(ids_by_site.values()), period=period)
+            update = AccountUpdate(changes, advanced.apply_sites(sites))
+            vars(tracker).update(vars(advanced))
+            return update
+
+    def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
+        """Like `poll_account`, but leaves the sites to a later call or reconciliation."""
         wait_for_change(self._pool, tracker)
         proof = self.fetch_account_proof(tracker.account)
         with get_tracker_lock(tracker):
@@ -228,7 +256,9 @@ class Client:
                 proof = self._reader.read_proof(route, verify_proof, None)
             portfolio = self._documents.fetch_portfolio(proof)
             changes = advance_tracker(self._pool, self._roster, tracker, proof)
-            return Reconciliation(portfolio, changes, tracker.reconcile_portfolio(portfolio))
+            mismatches = tracker.reconcile_portfolio(portfolio)
+            site_changes = tracker.apply_sites(portfolio.receipts)
+            return Reconciliation(portfolio, changes, mismatches, site_changes)
 
     def fetch_site_proof(
         self,

@@ -4,13 +4,13 @@ import copy
 from collections.abc import Iterable
 from dataclasses import replace
 from hashlib import sha256
-from threading import Lock
 from weakref import WeakKeyDictionary
 
 from vidalia.changes import Change, get_cursor_height, get_first_cursor, parse_change
 from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
 from vidalia.errors import RefusedError
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
+from vidalia.fork import ProcessLock
 from vidalia.formats import AccountProof
 from vidalia.json_text import get_field, parse_response_json
 from vidalia.roster import Roster
@@ -21,7 +21,7 @@ DEFAULT_PAGE_LENGTH = 1_000
 _MAX_PLEDGEES = 256
 _MAX_SCANNED_HEIGHTS = 8_192
 """The range of a page after operators have refused a longer one."""
-_TRACKER_LOCKS: WeakKeyDictionary[AccountTracker, Lock] = WeakKeyDictionary()
+_TRACKER_LOCKS: WeakKeyDictionary[AccountTracker, ProcessLock] = WeakKeyDictionary()
 """Kept outside the trackers, so that those can be copied and pickled."""
 
 
@@ -114,9 +114,9 @@ def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     pool.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
 
 
-def get_tracker_lock(tracker: AccountTracker) -> Lock:
+def get_tracker_lock(tracker: AccountTracker) -> ProcessLock:
     """Returns the lock to hold from reading the cursor of `tracker` until writing it."""
-    return _TRACKER_LOCKS.setdefault(tracker, Lock())
+    return _TRACKER_LOCKS.setdefault(tracker, ProcessLock())
 
 
 def advance_tracker(

@@ -70,12 +70,12 @@ class FreshReader:
     def __init__(self, pool: OperatorPool, clock: DeviceClock) -> None:
         self._pool, self._clock = pool, clock
         self._floor = TimeFloor(pool, clock.get_time_ms)
-        self._known_period = 0
+        self.known_period = 0
         self._known_period_lock = Lock()
 
     def record_period(self, period: int) -> None:
         with self._known_period_lock:
-            self._known_period = max(self._known_period, period)
+            self.known_period = max(self.known_period, period)
 
     def read_checkpoint(self, verify_document: Callable[..., T], period: int | None) -> T:
         if period is not None:
@@ -144,12 +144,12 @@ class FreshReader:
 
         def is_future(offset_ms: int) -> bool:
             now_ms = self._clock.get_time_ms() + max(offset_ms, 0)
-            return -get_age_ms(self._known_period, now_ms) > MAX_CHECKPOINT_AGE_MS
+            return -get_age_ms(self.known_period, now_ms) > MAX_CHECKPOINT_AGE_MS
 
         if is_future(0) and is_future(self._clock.check_offset()) and self._clock.is_measured:
             with self._known_period_lock:
-                self._known_period = 0
-        return self._known_period
+                self.known_period = 0
+        return self.known_period
 
     def _get_later_time_ms(self) -> int:
         """Returns the device's time, or the operators' if it is known to be later."""

@@ -1,11 +1,11 @@
 """The group key and its BLS12-381 signatures."""
 
-from threading import Lock
 from typing import TypeVar
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from vidalia.errors import VerifyError
+from vidalia.fork import ProcessLock
 
 Point = TypeVar("Point", G1Point, G2Point)
 
@@ -36,7 +36,7 @@ class GroupKey:
             )
         self._point = point
         self._verified: set[tuple[bytes, bytes, bytes]] = set()
-        self._lock = Lock()
+        self._lock = ProcessLock()
 
     def check_signature(self, dst: bytes, message: bytes, signature: bytes) -> None:
         """Raises unless `signature` is the group's on `message` under the tag `dst`."""

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Sequence
-from threading import Lock
 from typing import cast
 
 from vidalia.codec import raise_malformed
@@ -17,6 +16,7 @@ from vidalia.failover.driver import (
     get_monotonic_ms,
 )
 from vidalia.failover.policy import WRITE_WAIT_MS
+from vidalia.fork import ProcessLock
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.page_sizer import PageSizer
@@ -26,7 +26,7 @@ from vidalia.verifier import Verifier, verify_in_same_block
 
 _MAX_REQUEST_BYTES = 196_608
 _REFUSAL_CODES = ("malformed_request", "invalid_signature", "invalid_expiry", "too_large")
-_VERIFICATION_LOCK = Lock()
+_VERIFICATION_LOCK = ProcessLock()
 """Interleaved pages would finish later, and their objects would reach full garbage collections."""
 
 PageResult = Acknowledgment | RefusedError | UnavailableError

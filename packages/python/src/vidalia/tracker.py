@@ -7,7 +7,7 @@ from typing import Self
 from vidalia.changes import Change, get_first_cursor, list_changed_receipts
 from vidalia.codec import parse_struct
 from vidalia.formats import Receipt
-from vidalia.history_formats import PortfolioProof
+from vidalia.history_formats import BatchProof, PortfolioProof
 from vidalia.portfolio import is_in_portfolio, list_receipts
 
 
@@ -22,17 +22,39 @@ class ChangePage:
 
 
 @dataclass(frozen=True)
+class SiteChange:
+    """A proved suspension of `site`, which ends the collateral there, or its end."""
+
+    site: int
+    is_active: bool
+    receipts: tuple[int, ...]
+    """The ids of the account's receipts at `site`."""
+
+
+@dataclass(frozen=True)
+class AccountUpdate:
+    changes: list[Change]
+    site_changes: list[SiteChange]
+
+
+@dataclass(frozen=True)
 class Reconciliation:
     portfolio: PortfolioProof
     changes: list[Change]
     """The changes from the tracker's previous cursor up to `portfolio`."""
     mismatches: list[int]
     """The receipts for which the feed omitted or misstated a change since the last portfolio."""
+    site_changes: list[SiteChange]
 
 
 def get_feed_cursor(portfolio: PortfolioProof) -> int:
     """Returns the cursor of the first change after `portfolio`."""
     return get_first_cursor(portfolio.receipts.state.height + 1)
+
+
+def _list_suspended_sites(proof: BatchProof) -> frozenset[int]:
+    sites = (site for page in proof.pages for site in page.sites)
+    return frozenset(site.id for site in sites if not site.limits.is_active)
 
 
 def _build_template(change: Change) -> Receipt:
@@ -48,6 +70,8 @@ class AccountTracker:
 
     cursor_period: int | None = None
     """The period at which `cursor` was read, by which operators recognize one of lost blocks."""
+    suspended_sites: frozenset[int] = frozenset()
+    """The sites of `receipts` whose suspension has been reported."""
 
     def __init__(
         self,
@@ -55,10 +79,12 @@ class AccountTracker:
         cursor: int,
         receipts: Iterable[Receipt],
         cursor_period: int | None = None,
+        suspended_sites: Iterable[int] = (),
     ) -> None:
         """Resumes from stored values."""
         self.account, self.cursor, self.cursor_period = account, cursor, cursor_period
         self.receipts = {receipt.id: receipt for receipt in receipts}
+        self.suspended_sites = frozenset(suspended_sites)
         self.gaps: set[int] = set()
         """The receipts with a change that did not follow their tracked version."""
 
@@ -66,7 +92,8 @@ class AccountTracker:
     def from_portfolio(cls, portfolio: PortfolioProof) -> Self:
         """Starts at the verified `portfolio`."""
         receipts, period = list_receipts(portfolio.receipts), portfolio.receipts.checkpoint.period
-        return cls(portfolio.account, get_feed_cursor(portfolio), receipts, period)
+        sites = _list_suspended_sites(portfolio.receipts)
+        return cls(portfolio.account, get_feed_cursor(portfolio), receipts, period, sites)
 
     def list_pledgees(self) -> list[int]:
         """Returns the other accounts whose releases, which name no holder, the feed must have."""
@@ -88,6 +115,20 @@ class AccountTracker:
                 break
         return applied
 
+    def apply_sites(self, proof: BatchProof) -> list[SiteChange]:
+        """Returns the changes of standing up to `proof`, which has every site of `receipts`."""
+        suspended_sites = _list_suspended_sites(proof)
+        ids_by_site = {site: list[int]() for site in suspended_sites ^ self.suspended_sites}
+        for receipt in self.receipts.values():
+            if receipt.site in ids_by_site:
+                ids_by_site[receipt.site].append(receipt.id)
+        self.suspended_sites = suspended_sites
+        return [
+            SiteChange(site, site not in suspended_sites, tuple(sorted(ids)))
+            for site, ids in sorted(ids_by_site.items())
+            if ids
+        ]
+
     def reconcile_portfolio(self, portfolio: PortfolioProof) -> list[int]:
         """Returns the receipts with an omitted or false change, and starts again at `portfolio`.
 
@@ -96,7 +137,7 @@ class AccountTracker:
         proved = self.from_portfolio(portfolio)
         differences = self.receipts.items() ^ proved.receipts.items()
         mismatches = sorted(self.gaps | {receipt_id for receipt_id, _ in differences})
-        vars(self).update(vars(proved))
+        vars(self).update(vars(proved), suspended_sites=self.suspended_sites)
         return mismatches
 
     def _apply_change(self, change: Change) -> bool:

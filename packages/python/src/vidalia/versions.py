@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from vidalia.batcher import Batcher
 from vidalia.codec import U32_CODEC, parse_struct, raise_malformed, require_object
-from vidalia.errors import RefusedError, UnavailableError
+from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import get_period
 from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
 from vidalia.formats import Checkpoint, Receipt
@@ -73,7 +73,7 @@ def fetch_max_versions(pool: OperatorPool, ids: Sequence[int], timeout_s: float)
     max_versions, answers = dict[int, int](), dict[str, list[int | None]]()
 
     def accept_response(response: object, api_url: str) -> None:
-        answers[api_url] = _parse_versions(response, len(ids))
+        answers[api_url] = _parse_versions(response, ids)
         if is_confirmed := len(answers) >= pool.quorum:
             for index, receipt in enumerate(ids):
                 versions = sorted(answer[index] or 0 for answer in answers.values())
@@ -95,13 +95,18 @@ def fetch_max_versions(pool: OperatorPool, ids: Sequence[int], timeout_s: float)
     return max_versions
 
 
-def _parse_versions(response: object, count: int) -> list[int | None]:
+def _parse_version(record: object, receipt: int) -> int:
+    check_equal("wrong_receipt", "receipt", receipt, get_field(record, "id"))
+    return U32_CODEC.parse_value(get_field(record, "version"), "version")
+
+
+def _parse_versions(response: object, ids: Sequence[int]) -> list[int | None]:
     records = get_field(response, "receipts")
-    if not isinstance(records, list) or len(records) != count:
-        raise_malformed("receipts", f"{count} records")
+    if not isinstance(records, list) or len(records) != len(ids):
+        raise_malformed("receipts", f"{len(ids)} records")
     return [
-        None if record is None else U32_CODEC.parse_value(get_field(record, "version"), "version")
-        for record in records
+        None if record is None else _parse_version(record, receipt)
+        for record, receipt in zip(records, ids, strict=True)
     ]
 
 
@@ -113,7 +118,7 @@ class VersionReader:
             lambda ids, deadline_ms: (
                 self.fetch_page(ids, deadline_ms)
                 if len(ids) > 1
-                else [self._fetch_receipt(ids[0], deadline_ms).version]
+                else [self._fetch_single_version(ids[0], deadline_ms)]
             ),
             pool.timeout_s,
         )
@@ -121,26 +126,26 @@ class VersionReader:
     def fetch_version(self, receipt: int) -> int:
         """Concurrent calls share pages. Raises `RefusedError` for an unknown receipt."""
         version = self._batcher.run_item(receipt)
-        return self._fetch_receipt(receipt).version if version is None else version
+        return self._fetch_single_version(receipt) if version is None else version
 
     def fetch_page(self, ids: Sequence[int], deadline_ms: int | None = None) -> list[int | None]:
         """Returns None for an unknown receipt."""
         return self._pool.run_exchange(
             Exchange(
                 "/v1/receipts",
-                lambda response, _: _parse_versions(response, len(ids)),
+                lambda response, _: _parse_versions(response, ids),
                 lambda _: {"receipts": ids},
                 parse_body=parse_bulk_json,
                 deadline_ms=deadline_ms,
             )
         )
 
-    def _fetch_receipt(self, receipt: int, deadline_ms: int | None = None) -> Receipt:
+    def _fetch_single_version(self, receipt: int, deadline_ms: int | None = None) -> int:
         path = f"/v1/receipts/{receipt}"
         return self._pool.run_exchange(
             Exchange(
                 path,
-                lambda response, _: parse_struct(Receipt, response, "receipt"),
+                lambda response, _: _parse_version(response, receipt),
                 deadline_ms=deadline_ms,
             )
         )
