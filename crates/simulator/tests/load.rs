@@ -201,13 +201,8 @@ fn commit_every_write_after_a_partition_in_every_seed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: writes expire after a partition")]
 fn commit_every_write_after_a_partition_in_seed_3() {
-    let unknown_count = run_long_partition(3).count_unknown_outcomes();
-    assert_eq!(
-        unknown_count, 0,
-        "known issue: writes expire after a partition"
-    );
+    assert_eq!(run_long_partition(3).count_unknown_outcomes(), 0);
 }
 
 #[test]
