@@ -5,8 +5,9 @@ use std::{io, process::ExitCode};
 use serde_json::json;
 use vidalia_ceremony::CeremonyError;
 use vidalia_client::{ConfigurationError, ReadError, SubmitError};
-use vidalia_node::{NodeError, files::FileError};
+use vidalia_node::NodeError;
 use vidalia_storage::StorageError;
+use vidalia_system::files::FileError;
 use vidalia_types::api::ErrorCode;
 
 use crate::output::{Output, has_output_failed, print_diagnostic};

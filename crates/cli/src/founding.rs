@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_governance::{IdentityDocument, validate_genesis};
 use vidalia_ledger::{LedgerContext, compute_genesis_summary};
-use vidalia_node::{config::Config, directories::Directories, files::write_json};
+use vidalia_node::{config::Config, directories::Directories};
 use vidalia_storage::DiskFileSystem;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     Genesis, OperatorIdentity, Parameters, ProtocolVersion, SiteDefinition, TestState,
 };

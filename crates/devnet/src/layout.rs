@@ -22,10 +22,8 @@ use vidalia_cli::{
     },
     output::Progress,
 };
-use vidalia_node::{
-    config::Config,
-    files::{read_json, write_json},
-};
+use vidalia_node::config::Config;
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{Genesis, OperatorId, OperatorIdentity, TestState};
 
 use crate::{

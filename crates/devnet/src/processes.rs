@@ -17,7 +17,8 @@ use vidalia_cli::{
     probe::Probe,
 };
 use vidalia_governance::GovernanceSummary;
-use vidalia_node::{directory_lock::DirectoryLock, files::write_json};
+use vidalia_node::directory_lock::DirectoryLock;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     Checkpoint, FileVersion, OperatorId, Period,
     api::{RegistryFile, RegistryOperator, StatusResponse},

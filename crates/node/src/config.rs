@@ -8,9 +8,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use vidalia_governance::IdentityDocument;
+use vidalia_system::files::{FileError, read_json, read_text, write_text};
 use vidalia_types::{BlsPublicKey, FileVersion, OperatorId, OperatorIdentity};
-
-use crate::files::{FileError, read_json, read_text, write_text};
 
 pub const DEFAULT_API_PORT: u16 = 7000;
 pub const DEFAULT_PEER_PORT: u16 = 7001;

@@ -3,10 +3,9 @@
 use std::io;
 
 use vidalia_replica::FatalError;
+use vidalia_system::files::FileError;
 
-use crate::{
-    directories::DirectoryError, files::FileError, listener::ListenError, preflight::PreflightError,
-};
+use crate::{directories::DirectoryError, listener::ListenError, preflight::PreflightError};
 
 /// Why an operator did not start, or stopped without a signal.
 #[derive(Debug, thiserror::Error)]

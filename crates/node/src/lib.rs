@@ -27,7 +27,6 @@ pub mod disk_usage;
 mod driver;
 mod error;
 mod feed_backfill;
-pub mod files;
 mod history_service;
 pub mod http;
 pub mod initial_log;
@@ -40,9 +39,7 @@ mod metered_scheme;
 mod metrics;
 pub mod mirror_metrics;
 mod node;
-pub mod output_file;
 pub mod preflight;
-pub mod shutdown;
 pub mod transport;
 
 pub use error::NodeError;

@@ -17,6 +17,10 @@ use vidalia_ceremony::{CeremonyError, OperatorSecrets};
 use vidalia_ledger::LedgerContext;
 use vidalia_replica::{Core, Environment, FatalError, Input, Settings};
 use vidalia_storage::FileSystem;
+use vidalia_system::{
+    files::{FileError, read_json},
+    shutdown::listen_for_shutdown,
+};
 use vidalia_types::{Genesis, Now};
 
 use crate::{
@@ -32,7 +36,6 @@ use crate::{
     disk_usage::DiskMonitor,
     driver::{CoreHandle, Driver},
     error::NodeError,
-    files::{FileError, read_json},
     history_service::HistoryService,
     http::serve_http,
     initial_log::move_initial_log,
@@ -40,7 +43,6 @@ use crate::{
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
     preflight::{PreflightError, check_stored_data, open_archive},
-    shutdown::listen_for_shutdown,
     transport::{Transport, TransportSettings, TransportStatistics},
 };
 

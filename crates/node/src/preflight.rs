@@ -7,6 +7,7 @@ use vidalia_replica::read_known_peers;
 use vidalia_storage::{
     FileSystem, LogInspection, MANIFEST_PREFIX, StorageError, inspect_log, sample_registry_ids,
 };
+use vidalia_system::files::FileError;
 use vidalia_types::RegistryId;
 
 use crate::{
@@ -16,7 +17,6 @@ use crate::{
         read_registry_marker,
     },
     config::Config,
-    files::FileError,
 };
 
 /// Why an operator must not start on its files.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use vidalia_cli::{failure::UsageError, output::Output};
-use vidalia_node::files::{read_json, write_json};
+use vidalia_system::files::{read_json, write_json};
 
 #[derive(clap::Args)]
 pub struct CombineArguments {

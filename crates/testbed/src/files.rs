@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use vidalia_node::files::{FileError, read_text};
 use vidalia_simulator::FaultPlan;
+use vidalia_system::files::{FileError, read_text};
 
 use crate::recording::History;
 

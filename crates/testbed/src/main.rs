@@ -29,7 +29,7 @@ use vidalia_cli::{
     failure::{ExitStatus, report_failure},
     output::Output,
 };
-use vidalia_node::{files::read_json, shutdown::listen_for_shutdown};
+use vidalia_system::{files::read_json, shutdown::listen_for_shutdown};
 
 use crate::{
     arguments::{Arguments, Command, LoadArguments, RunArguments},

@@ -4,7 +4,7 @@ use std::{io, path::Path};
 
 use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, derive_test_account_key};
-use vidalia_node::{
+use vidalia_system::{
     files::{FileError, read_text, write_file},
     output_file::PRIVATE_MODE,
 };

@@ -14,8 +14,9 @@ use serde::Serialize;
 use tokio::{sync::oneshot, task::JoinHandle};
 use vidalia_cli::{failure::UsageError, output::Progress, probe::Probe};
 use vidalia_devnet::{ClusterLayout, ClusterPlan, CommandBuilder, LocalCluster};
-use vidalia_node::{config::Config, files::write_json};
+use vidalia_node::config::Config;
 use vidalia_simulator::{Fault, FaultKind, FaultPlan};
+use vidalia_system::files::write_json;
 use vidalia_types::{OperatorId, api::RegistryFile};
 
 use super::{

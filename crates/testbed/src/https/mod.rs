@@ -28,7 +28,8 @@ use vidalia_cli::{
 use vidalia_client::Client;
 use vidalia_crypto::derive_test_account_key;
 use vidalia_devnet::{ClusterPlan, LocalCluster, build_node_command};
-use vidalia_node::{config::ApiConfig, files::write_json};
+use vidalia_node::config::ApiConfig;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     AccountId, ByteString, ReceiptId,
     api::{MAX_READ_RECEIPTS, RegistryFile, RegistryOperator},

@@ -8,7 +8,7 @@ use std::{io::BufRead, path::PathBuf, process::Command, sync::Arc};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place};
-use vidalia_node::files::read_json;
+use vidalia_system::files::read_json;
 use vidalia_types::{AccountId, ByteString, ReceiptId};
 
 use crate::{

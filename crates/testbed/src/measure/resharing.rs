@@ -12,7 +12,7 @@ use vidalia_cli::{
 use vidalia_client::{Client, get_unix_ms};
 use vidalia_devnet::{ClusterPlan, LocalCluster};
 use vidalia_governance::{CeremonyPhase, Change, GovernanceSummary};
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     OperatorId, Period,
     api::{RegistryFile, StatusResponse},

@@ -23,9 +23,10 @@ use axum::{
 use tower::ServiceExt;
 use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
-use vidalia_node::{config::Config, files::read_json, run_node};
+use vidalia_node::{config::Config, run_node};
 use vidalia_replica::{Core, Environment, Replica};
 use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultReport};
+use vidalia_system::files::read_json;
 use vidalia_types::{Genesis, OperatorId, RegistryId};
 
 use self::{

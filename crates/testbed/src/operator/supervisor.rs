@@ -10,7 +10,8 @@ use anyhow::{Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use vidalia_cli::probe::Probe;
 use vidalia_client::get_unix_ms;
-use vidalia_node::{config::Config, shutdown::listen_for_shutdown};
+use vidalia_node::config::Config;
+use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::OperatorId;
 
 use super::{

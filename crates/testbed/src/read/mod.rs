@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::{task::JoinSet, time::sleep_until};
 use vidalia_cli::{failure::UsageError, output::Output};
 use vidalia_client::get_unix_ms;
-use vidalia_node::files::{FileError, read_json};
+use vidalia_system::files::{FileError, read_json};
 use vidalia_types::{ReceiptId, api::MAX_PROOF_RECEIPTS};
 
 use self::{

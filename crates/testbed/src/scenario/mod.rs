@@ -8,7 +8,7 @@ use std::{fs::File, io::BufWriter, path::PathBuf};
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use vidalia_cli::{failure::UsageError, output::Output};
-use vidalia_node::files::{FileError, write_json};
+use vidalia_system::files::{FileError, write_json};
 use vidalia_types::limits::MAX_OPERATORS;
 
 use crate::workload::generator::{GeneratorOptions, Partition, RegistrySize};

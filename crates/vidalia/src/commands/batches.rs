@@ -11,7 +11,7 @@ use futures_util::{
     future::{LocalBoxFuture, Shared},
 };
 use vidalia_client::{Client, SignedRequest, SubmitResult};
-use vidalia_node::shutdown::listen_for_shutdown;
+use vidalia_system::shutdown::listen_for_shutdown;
 
 use super::interruption::build_interruption_error;
 

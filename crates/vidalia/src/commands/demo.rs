@@ -10,7 +10,7 @@ use vidalia_cli::{
 };
 use vidalia_client::{Client, ProofTarget, get_unix_ms};
 use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
-use vidalia_node::shutdown::listen_for_shutdown;
+use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 use vidalia_verify::{Expectation, Freshness, GroupKey, verify_receipt_proof};
 

@@ -9,7 +9,7 @@ use vidalia_cli::{
     output::{Output, Progress},
 };
 use vidalia_devnet::{ClusterLayout, ClusterPlan, LocalCluster, build_node_command};
-use vidalia_node::shutdown::listen_for_shutdown;
+use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::AccountId;
 
 use super::runtime::block_on;

@@ -34,7 +34,6 @@ use vidalia_node::{
     admin::Diagnostics,
     config::Config,
     disk_usage::{DiskUsage, MIN_FREE_BYTES},
-    files::read_json,
     initial_log::is_initial_log_missing,
     load_secrets,
     preflight::{check_stored_data, open_archive},
@@ -43,6 +42,7 @@ use vidalia_replica::{
     Capability, KnownPeers, SignedBlockFile, read_known_peers, read_restart_record,
 };
 use vidalia_storage::{DiskFileSystem, FileSystem};
+use vidalia_system::files::read_json;
 use vidalia_types::{
     Genesis, OperatorIdentity, RegistryId, api::StatusResponse, limits::MAX_CLOCK_OFFSET_MS,
 };

@@ -5,7 +5,7 @@ use std::{fs::File, io::Read, path::Path};
 use serde_json::{Value, json};
 use vidalia_book::{DecimalSeparator, FileFormat, RowError, TableError, TextEncoding};
 use vidalia_cli::{failure::ExitStatus, output::print_diagnostic};
-use vidalia_node::files::FileError;
+use vidalia_system::files::FileError;
 
 /// Number of rows whose proofs, or requests, are in flight together.
 pub const CHUNK_ROWS: usize = 16_384;

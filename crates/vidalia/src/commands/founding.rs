@@ -12,13 +12,10 @@ use vidalia_devnet::generate_genesis_state;
 use vidalia_governance::{IdentityDocument, compute_fingerprint};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
-    NodeError,
-    config::Config,
-    core_dumps::disable_core_dumps,
-    directories::Directories,
-    files::{read_json, write_checked_json},
+    NodeError, config::Config, core_dumps::disable_core_dumps, directories::Directories,
     preflight::check_stored_data,
 };
+use vidalia_system::files::{read_json, write_checked_json};
 use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestState};
 
 use super::{

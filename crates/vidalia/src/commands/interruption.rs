@@ -5,7 +5,7 @@ use std::cell::Cell;
 use anyhow::Result;
 use vidalia_cli::failure::UnavailableError;
 use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
-use vidalia_node::shutdown::listen_for_shutdown;
+use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::Acknowledgment;
 
 use super::request_proof_file::RequestProofFile;

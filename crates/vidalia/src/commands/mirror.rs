@@ -18,9 +18,9 @@ use vidalia_node::{
     },
     listener::bind_listener,
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
-    shutdown::listen_for_shutdown,
 };
 use vidalia_replica::{Restriction, ServingState};
+use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, ProofsResponse},

@@ -7,8 +7,9 @@ use vidalia_cli::{
     logging::initialize_logging,
     output::Output,
 };
-use vidalia_node::{NodeError, config::Config, files::FileError, run_node};
+use vidalia_node::{NodeError, config::Config, run_node};
 use vidalia_replica::{FatalError, Replica};
+use vidalia_system::files::FileError;
 
 #[derive(Debug, clap::Args)]
 pub struct ConfigArguments {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use vidalia_cli::failure::RejectedError;
 use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest, SubmitResult};
 use vidalia_crypto::SigningKey;
-use vidalia_node::files::read_json;
+use vidalia_system::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
 use super::{

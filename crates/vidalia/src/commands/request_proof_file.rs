@@ -18,7 +18,7 @@ use vidalia_cli::{
     output::{get_variant_name, print_diagnostic},
 };
 use vidalia_client::SignedRequest;
-use vidalia_node::{
+use vidalia_system::{
     files::{FileError, write_checked_json},
     output_file::{OutputFile, PUBLIC_MODE},
 };

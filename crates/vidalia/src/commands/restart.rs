@@ -15,16 +15,12 @@ use vidalia_cli::{
 use vidalia_client::get_unix_ms;
 use vidalia_crypto::Bls;
 use vidalia_ledger::LedgerContext;
-use vidalia_node::{
-    config::Config,
-    directories::Directories,
-    files::{FileError, read_json, read_limited_text},
-    load_secrets, prepare_storage,
-};
+use vidalia_node::{config::Config, directories::Directories, load_secrets, prepare_storage};
 use vidalia_replica::{
     OperatorReport, RestartError, RestartFile, SignedBlockFile, StoppedOperator, UNKNOWN_HEIGHT,
     draft_restart,
 };
+use vidalia_system::files::{FileError, read_json, read_limited_text};
 use vidalia_types::{Genesis, Height, Period, RestartDocument, limits::PERIOD_MS};
 
 use super::{

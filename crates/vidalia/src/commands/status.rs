@@ -17,9 +17,9 @@ use vidalia_governance::GovernanceSummary;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
-    files::read_json,
 };
 use vidalia_replica::{ProtocolStatus, Status};
+use vidalia_system::files::read_json;
 use vidalia_types::{Genesis, ProtocolVersion, get_fault_limit};
 
 use super::governance::text::format_waits;

@@ -8,7 +8,7 @@ use vidalia_cli::{
     output::{Output, get_variant_name, print_diagnostic},
 };
 use vidalia_client::{Client, ProofTarget};
-use vidalia_node::{
+use vidalia_system::{
     files::write_checked_json,
     output_file::{OutputFile, PUBLIC_MODE},
     shutdown::listen_for_shutdown,

@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_devnet::ClusterPlan;
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{AccountId, OperatorId, ReceiptId, api::RegistryFile};
 
 use crate::harness::{TestCluster, Workspace, send_request, wait_for_success, wait_until};

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::runtime::Handle;
-use vidalia_node::files::{read_json, write_json};
+use vidalia_system::files::{read_json, write_json};
 
 use crate::{
     faulty_operator::{SUBMISSION_PATH, replace_operator, start_proxy},

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use vidalia_client::{Client, ClientOptions, ProofTarget, ReadError, get_unix_ms};
 use vidalia_crypto::{BlsSecretKey, Scalar, derive_test_account_key};
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
-use vidalia_node::files::read_json;
+use vidalia_system::files::read_json;
 use vidalia_types::api::{RegistryFile, RegistryOperator};
 
 use crate::harness::{Workspace, wait_until};

@@ -17,7 +17,7 @@ use axum::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     AccountId, OperatorId, Outcome, ReceiptId, SiteId,
     api::{BINARY_CONTENT_TYPE, BatchResponse, RegistryFile, RequestStatus},

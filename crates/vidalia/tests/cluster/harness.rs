@@ -15,8 +15,9 @@ use tempfile::TempDir;
 use vidalia_cli::output::Progress;
 use vidalia_client::Client;
 use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
-use vidalia_node::{config::Config, files::read_json};
+use vidalia_node::config::Config;
 use vidalia_storage::{DiskFileSystem, FileSystem};
+use vidalia_system::files::read_json;
 use vidalia_types::{OperatorId, api::RegistryFile};
 
 use crate::isolation::share_machine;

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::symlink};
 
 use serde_json::Value;
-use vidalia_node::files::read_json;
+use vidalia_system::files::read_json;
 
 use crate::harness::TestCluster;
 

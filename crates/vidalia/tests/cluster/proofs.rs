@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::derive_test_account_key;
-use vidalia_node::files::{read_json, write_json};
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
     AccountId, Operation, OperatorId, Outcome, ReceiptId, Signer, VersionedReceipt,
     queries::ChangeKind,

@@ -16,8 +16,8 @@ use serde_json::{Value, json};
 use vidalia_client::ProofTarget;
 use vidalia_crypto::derive_test_account_key;
 use vidalia_devnet::ClusterPlan;
-use vidalia_node::files::write_json;
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
+use vidalia_system::files::write_json;
 use vidalia_types::{
     AccountId, ByteString, CommodityId, Issuance, Operation, OperatorId, Signer, SiteId, Unit,
 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::Value;
 use vidalia_client::{Client, ClientOptions, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{AccountId, Operation, OperatorId, Outcome, ReceiptId};
 
 use crate::{

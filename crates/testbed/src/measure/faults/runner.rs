@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use vidalia_cli::output::Progress;
 use vidalia_client::get_unix_ms;
 use vidalia_devnet::{ClusterLayout, ClusterPlan, LocalCluster, REGISTRY_FILE, build_node_command};
-use vidalia_node::files::{read_json, write_json};
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
     api::{RegistryFile, RegistryOperator},
     get_fault_limit,

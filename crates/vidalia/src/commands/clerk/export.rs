@@ -13,7 +13,7 @@ use vidalia_cli::{
     output::{Output, Progress},
 };
 use vidalia_client::{ProofTarget, ReadError};
-use vidalia_node::{
+use vidalia_system::{
     files::FileError,
     output_file::{OutputFile, PUBLIC_MODE},
 };

@@ -9,7 +9,7 @@ use vidalia_cli::{
     output::Output,
 };
 use vidalia_client::ProofTarget;
-use vidalia_node::files::write_checked_json;
+use vidalia_system::files::write_checked_json;
 use vidalia_types::SiteId;
 
 use crate::commands::{

@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use vidalia_node::{
+use vidalia_system::{
     files::{FileError, check_replaceable, write_checked_json, write_file},
     output_file::{PUBLIC_MODE, ReplacementCheck},
 };

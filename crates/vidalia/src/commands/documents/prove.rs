@@ -7,7 +7,7 @@ use vidalia_cli::{
     output::Output,
 };
 use vidalia_client::ProofTarget;
-use vidalia_node::files::write_checked_json;
+use vidalia_system::files::write_checked_json;
 use vidalia_types::{AccountId, Period, ReceiptId};
 
 use super::{

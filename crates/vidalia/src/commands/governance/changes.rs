@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use vidalia_governance::Change;
-use vidalia_node::files::read_json;
+use vidalia_system::files::read_json;
 use vidalia_types::{
     OperatorId, ParameterOverride, ProtocolVersion, Signature, SiteId, SiteLimits,
 };

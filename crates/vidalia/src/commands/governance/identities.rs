@@ -12,12 +12,9 @@ use vidalia_cli::{
 use vidalia_governance::{
     GovernanceSummary, IdentityDocument, compute_fingerprint, validate_identity,
 };
-use vidalia_node::{
-    config::Config,
-    core_dumps::disable_core_dumps,
-    files::{FileError, read_json},
-};
+use vidalia_node::{config::Config, core_dumps::disable_core_dumps};
 use vidalia_storage::DiskFileSystem;
+use vidalia_system::files::{FileError, read_json};
 use vidalia_types::{Genesis, OperatorIdentity, Signature};
 
 use super::{addresses::check_public_addresses, text::format_identity};

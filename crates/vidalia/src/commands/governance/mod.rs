@@ -17,7 +17,7 @@ use vidalia_cli::{
     output::Output,
 };
 use vidalia_devnet::REGISTRY_FILE;
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::Hash;
 
 use self::source::SourceArguments;

@@ -10,7 +10,8 @@ use vidalia_cli::{
 };
 use vidalia_client::Client;
 use vidalia_governance::{GovernanceSummary, ProposalSummary};
-use vidalia_node::{config::Config, files::read_json, shutdown::listen_for_shutdown};
+use vidalia_node::config::Config;
+use vidalia_system::{files::read_json, shutdown::listen_for_shutdown};
 use vidalia_types::{
     FileVersion, Genesis, Hash, Height,
     api::{RegistryFile, RegistryOperator, StatusResponse},

@@ -5,10 +5,8 @@ use vidalia_governance::{
     IdentityDocument, sign_identity,
     testing::{derive_decryption_key, derive_identity, derive_identity_key},
 };
-use vidalia_node::{
-    config::Config,
-    files::{read_json, write_json},
-};
+use vidalia_node::config::Config;
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{OperatorId, OperatorIdentity, ProtocolVersion};
 
 use super::operators::Consortium;

@@ -13,8 +13,8 @@ use serde_json::json;
 use vidalia_ceremony::{KEY_FILES, OperatorSecrets};
 use vidalia_client::{Client, ProofTarget, get_unix_ms};
 use vidalia_governance::{Change, GovernanceOperation, Proposal};
-use vidalia_node::files::write_json;
 use vidalia_storage::DiskFileSystem;
+use vidalia_system::files::write_json;
 use vidalia_types::{
     AccountId, Acknowledgment, ByteString, CommodityId, Issuance, Operation, OperatorId, Outcome,
     Period, ReceiptId, Signer, SiteId, Unit,

@@ -7,10 +7,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use vidalia_client::Client;
 use vidalia_crypto::SigningKey;
-use vidalia_node::{
-    config::Config,
-    files::{read_json, write_json},
-};
+use vidalia_node::config::Config;
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
     BlsPublicKey, Genesis, ProtocolVersion,
     api::{RegistryFile, StatusResponse},

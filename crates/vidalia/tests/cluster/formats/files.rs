@@ -7,15 +7,13 @@ use serde_json::Value;
 use vidalia_cli::founding::open_ledger_context;
 use vidalia_history::{HistoryIndex, IndexSettings};
 use vidalia_ledger::{Ledger, LedgerContext, read_manifests};
-use vidalia_node::{
-    config::Config,
-    files::{read_json, write_json},
-};
+use vidalia_node::config::Config;
 use vidalia_storage::{
     BlockLog, DiskFileSystem, FileSystem, MANIFEST_PREFIX, MemoryArchive, Record, SEGMENT_TERMS,
     TermsStore,
 };
 use vidalia_sync::{Item, Message, SyncServer};
+use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
     AccountId, Acknowledgment, ByteString, Genesis, Height, OperatorIdentity, ReceiptId,
     ReceiptProof, ResultDetail, ResultDetails, SiteId, Terms, api::RegistryFile, encode,

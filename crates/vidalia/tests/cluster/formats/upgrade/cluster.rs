@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::sync::{Mutex, MutexGuard};
 use vidalia_cli::output::Progress;
 use vidalia_devnet::{ClusterPlan, LocalCluster, build_node_command};
-use vidalia_node::files::write_json;
+use vidalia_system::files::write_json;
 use vidalia_types::{FileVersion, OperatorId, api::RegistryFile};
 
 use super::release::ReleasedRegistry;

@@ -9,8 +9,8 @@ use std::{
 
 use serde::Deserialize;
 use serde_json::Value;
-use vidalia_node::files::read_json;
 use vidalia_storage::append_checksum;
+use vidalia_system::files::read_json;
 use vidalia_types::{
     AccountId, BlockHash, BlsPublicKey, Checkpoint, Height, OperatorId, ReceiptId, StateRoot,
     VoteData, decode,

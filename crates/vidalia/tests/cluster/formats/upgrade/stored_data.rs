@@ -6,8 +6,8 @@ use vidalia_cli::{founding::open_ledger_context, output::Progress};
 use vidalia_devnet::generate_genesis_state;
 use vidalia_history::read_results;
 use vidalia_ledger::Ledger;
-use vidalia_node::files::read_json;
 use vidalia_storage::{BlockLog, DiskFileSystem, MemoryFileSystem, replace_file};
+use vidalia_system::files::read_json;
 use vidalia_types::{
     Genesis, Height, OperatorId, ParsedBatch, ProtocolVersion, ResultDetail, ResultDetails,
 };
