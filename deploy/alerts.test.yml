@@ -112,6 +112,16 @@ tests:
             exp_annotations: {summary: "A key ceremony does not finish; vidalia status names the missing operators"}
   - interval: 1m
     input_series:
+      - {series: 'vidalia_escrow_failing{instance="bad"}', values: "1x5"}
+      - {series: 'vidalia_escrow_failing{instance="good"}', values: "1 0x4"}
+    alert_rule_test:
+      - alertname: VidaliaEscrowFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad cannot escrow its secrets; check escrow_directory"}
+  - interval: 1m
+    input_series:
       - {series: 'vidalia_secrets_unwritable{instance="bad"}', values: "1"}
       - {series: 'vidalia_secrets_unwritable{instance="good"}', values: "0"}
     alert_rule_test:

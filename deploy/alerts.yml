@@ -51,6 +51,11 @@ groups:
         expr: vidalia_secrets_unwritable == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot repair its secrets; keep it running and run vidalia status"}
+      - alert: VidaliaEscrowFailing
+        expr: vidalia_escrow_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot escrow its secrets; check escrow_directory"}
       - alert: VidaliaSecretsRepaired
         expr: delta(vidalia_secret_copies_repaired[1h]) > 0
         labels: {severity: warning}

@@ -11,6 +11,7 @@ use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, Queue, Re
 use crate::{
     CeremonyError, Completion, OperatorSecrets,
     attempt::Attempt,
+    escrow_writer::{EscrowSettings, EscrowWriter},
     identity_file::IdentityFile,
     jobs::JobResult,
     key_ring::access_secrets,
@@ -130,6 +131,11 @@ impl Ceremony {
         })
     }
 
+    /// Makes each key and share wait for its encrypted copy before the ledger learns of it.
+    pub fn set_escrow(&mut self, settings: EscrowSettings) {
+        self.shares.store.escrow = Some(EscrowWriter::new(settings, self.entropy.split_source()));
+    }
+
     /// Sets the executed and durable state, which erases the secrets of earlier epochs. The
     /// operator starts no other work and submits nothing unless `is_caught_up`.
     pub fn set_governance(&mut self, _now: Now, governance: Arc<Governance>, is_caught_up: bool) {
@@ -192,6 +198,10 @@ impl Ceremony {
                 access_secrets(|| self.shares.store.finish_job(result));
                 self.update_keys();
             }
+            (JobResult::Escrowed(result), _) => {
+                let escrow = self.shares.store.escrow.as_mut();
+                escrow.expect("it started the job").finish_job(result)
+            }
             (JobResult::ForeignEntry, _) => return Err(CeremonyError::ForeignEntry(self.operator)),
             (JobResult::InvalidRecipients(error), _) => return Err(error.into()),
             (JobResult::Decrypted(id, result), _) => {
@@ -232,6 +242,9 @@ impl Ceremony {
                 .store
                 .try_start_job(now.monotonic_ms)
                 .map(|job| job.map(JobResult::Stored)),
+            (self.shares.store)
+                .try_start_escrow_job(now.monotonic_ms)
+                .map(|job| job.map(JobResult::Escrowed)),
             // Only a completion can end the process.
             std::mem::take(&mut self.has_foreign_entry)
                 .then(|| Job::new(Queue::Secrets, "refuse_entry", || JobResult::ForeignEntry)),
@@ -303,11 +316,8 @@ impl Ceremony {
     /// nor the key that decrypts it. A block after `governance` may hold its report.
     pub fn has_lost_next_share(&self, governance: &Governance) -> bool {
         let ring = self.shares.store.get_ring();
-        governance.get_running_ceremony().is_some_and(|ceremony| {
-            !ring.has_share(ceremony.id)
-                && (ceremony.find_encryption_key(self.operator))
-                    .is_some_and(|key| !ring.has_decryption_key(key))
-        })
+        (governance.get_running_ceremony())
+            .is_some_and(|ceremony| ring.lacks_share(ceremony, self.operator))
     }
 
     pub fn get_status(&self) -> CeremonyStatus {
@@ -326,7 +336,7 @@ impl Ceremony {
                 .governance
                 .as_ref()
                 .and_then(|governance| governance.find_recovery_due_ms()),
-            key_files: self.shares.store.get_status().clone(),
+            key_files: self.shares.store.get_status(),
         }
     }
 }

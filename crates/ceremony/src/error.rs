@@ -29,6 +29,12 @@ pub enum CeremonyError {
         "the registry gives the id {0} to keys that this operator did not create; compare the fingerprints of `vidalia governance list` and `sign-identity`, and if a proposer replaced a key, tell the other administrators"
     )]
     ForeignEntry(OperatorId),
+    #[error("{0} holds no intact file of operator {1} that this escrow key decrypts")]
+    MissingEscrow(String, OperatorId),
+    #[error(
+        "{0} holds files of several operators with the id {1}; restore identity.secret first, or move the others' files away"
+    )]
+    AmbiguousEscrow(String, OperatorId),
     #[error(transparent)]
     Identity(#[from] IdentityError),
     #[error("the ceremony on the ledger has invalid recipients: {0}")]

@@ -22,15 +22,19 @@ pub(crate) struct IdentityFile {
 }
 
 impl IdentityFile {
+    pub fn find_file(directory: &dyn FileSystem) -> StorageResult<Option<Self>> {
+        read_atomic_file(directory, IDENTITY_FILE, FORMAT_VERSION)
+    }
+
     pub fn read_from(directory: &dyn FileSystem) -> Result<Self, CeremonyError> {
-        read_atomic_file(directory, IDENTITY_FILE, FORMAT_VERSION)?
+        Self::find_file(directory)?
             .ok_or_else(|| CeremonyError::MissingSecrets(directory.get_location()))
     }
 
     /// Makes the file durably equal to `self`. It keeps another operator's file under a new name.
     pub fn store_file(&self, directory: &dyn FileSystem) -> StorageResult<()> {
         evict_cached_pages(directory, IDENTITY_FILE);
-        match read_atomic_file::<Self>(directory, IDENTITY_FILE, FORMAT_VERSION) {
+        match Self::find_file(directory) {
             Ok(Some(stored)) if stored == *self => return Ok(()),
             Ok(Some(stored)) if stored.identity != self.identity => {
                 rename_with_prefix(directory, IDENTITY_FILE, FOREIGN_PREFIX)?;

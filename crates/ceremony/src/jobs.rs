@@ -31,6 +31,7 @@ impl fmt::Debug for Completion {
 
 pub(crate) enum JobResult {
     Stored(StorageResult<DiskReport>),
+    Escrowed(StorageResult<()>),
     ForeignEntry,
     InvalidRecipients(Arc<DealingError>),
     Dealt(CeremonyId, Vec<u8>),

@@ -174,7 +174,10 @@ pub fn list_foreign_files(directory: &dyn FileSystem) -> StorageResult<Vec<Strin
     list_files_with_prefix(directory, FOREIGN_PREFIX)
 }
 
-fn list_files_with_prefix(directory: &dyn FileSystem, prefix: &str) -> StorageResult<Vec<String>> {
+pub(crate) fn list_files_with_prefix(
+    directory: &dyn FileSystem,
+    prefix: &str,
+) -> StorageResult<Vec<String>> {
     let mut names = directory.list_files()?;
     names.retain(|name| name.starts_with(prefix));
     Ok(names)

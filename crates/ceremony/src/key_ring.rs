@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_crypto::{BlsSecretKey, KEY_OPERATION_STACK_BYTES, run_and_zeroize_stack};
 use vidalia_dealing::{DecryptionKey, verify_encryption_key};
-use vidalia_governance::{CeremonyId, Governance};
+use vidalia_governance::{CeremonyId, CeremonyState, Governance};
 use vidalia_types::{EncryptionKey, Epoch, OperatorId};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -180,6 +180,22 @@ impl KeyRing {
                 .retain(|&id, _| Some(id) == current || id >= first_possible);
         }
         self.count_secrets() < count_before
+    }
+
+    /// Returns whether `operator` is a recipient of `ceremony`, and has neither its share nor the
+    /// key that decrypts it.
+    pub fn lacks_share(&self, ceremony: &CeremonyState, operator: OperatorId) -> bool {
+        !self.has_share(ceremony.id)
+            && (ceremony.find_encryption_key(operator))
+                .is_some_and(|key| !self.has_decryption_key(key))
+    }
+
+    /// Returns the public keys and the ceremonies, which determine the secrets.
+    pub fn list_public_names(&self) -> (Vec<&EncryptionKey>, Vec<&CeremonyId>) {
+        (
+            self.decryption_keys.keys().collect(),
+            self.shares.keys().collect(),
+        )
     }
 
     pub fn count_secrets(&self) -> usize {

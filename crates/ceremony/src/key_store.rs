@@ -10,6 +10,8 @@ use vidalia_storage::{FileSystem, StorageError, StorageResult};
 use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue};
 
 use crate::{
+    escrow_file::EscrowedSecrets,
+    escrow_writer::EscrowWriter,
     identity_file::IdentityFile,
     key_files::{KeyFile, erase_file, list_foreign_files, list_quarantined_files},
     key_ring::{KeyRing, access_secrets},
@@ -28,6 +30,8 @@ pub struct KeyFileStatus {
     pub repair_error: Option<String>,
     /// Files of other operators that were found in place of a copy.
     pub foreign_files: Vec<String>,
+    /// Why the last access to the escrow directory has failed.
+    pub escrow_error: Option<String>,
 }
 
 /// The progress of the quarantined files toward their erasure.
@@ -68,6 +72,7 @@ pub(crate) struct KeyStore {
     next_check_ms: Option<u64>,
     quarantine: Quarantine,
     status: KeyFileStatus,
+    pub escrow: Option<EscrowWriter>,
 }
 
 /// Stores `file` and `identity_file`, and takes the step that `quarantine` names.
@@ -139,6 +144,7 @@ impl KeyStore {
             next_check_ms: None,
             quarantine: Quarantine::Unsearched,
             status: KeyFileStatus::default(),
+            escrow: None,
         };
         store.finish_job(run_disk_job(
             &*store.directory,
@@ -167,18 +173,46 @@ impl KeyStore {
         &mut self.file.ring
     }
 
-    pub fn get_status(&self) -> &KeyFileStatus {
-        &self.status
+    pub fn get_status(&self) -> KeyFileStatus {
+        KeyFileStatus {
+            escrow_error: self.escrow.as_ref().and_then(|escrow| escrow.error.clone()),
+            ..self.status.clone()
+        }
     }
 
     pub fn erase_obsolete(&mut self, governance: &Governance, operator: OperatorId) {
         self.has_unwritten_changes |= self.file.ring.erase_obsolete(governance, operator);
         if governance.is_retired(operator) {
             self.has_unwritten_changes |= self.identity_file.erase_vote_key();
+            self.plan_escrow_erasure(governance, operator);
             if !matches!(self.quarantine, Quarantine::Empty) {
                 self.quarantine = Quarantine::ErasureDue;
             }
         }
+    }
+
+    /// Lets the escrowed ring replace all others if it has each share that `governance`, a current
+    /// state, addresses to `operator`.
+    pub fn plan_escrow_erasure(&mut self, governance: &Governance, operator: OperatorId) {
+        let ceremonies = [
+            governance.get_completed_ceremony(),
+            governance.get_running_ceremony(),
+        ];
+        let is_complete = !(ceremonies.into_iter().flatten())
+            .any(|ceremony| self.file.ring.lacks_share(ceremony, operator));
+        let generation = self.file.generation + u64::from(self.has_unwritten_changes);
+        if let Some(escrow) = &mut self.escrow {
+            escrow.complete_generation = is_complete.then_some(generation);
+        }
+    }
+
+    /// Returns the job for the escrow that is due. Its result goes to `EscrowWriter::finish_job`.
+    pub fn try_start_escrow_job(&mut self, now_ms: u64) -> Option<Job<StorageResult<()>>> {
+        let escrow = (self.escrow.as_mut()).filter(|_| !self.has_unwritten_changes)?;
+        escrow.try_start_job(now_ms, self.file.generation, || EscrowedSecrets {
+            identity_file: self.identity_file.clone(),
+            ring: self.file.ring.clone(),
+        })
     }
 
     /// Has the quarantined files searched for what `governance`, a current state, requires, and
@@ -207,11 +241,12 @@ impl KeyStore {
             )
     }
 
-    /// Returns whether both copies of everything in the ring survive a power loss.
+    /// Returns whether both copies of everything in the ring, and its escrow, survive a power loss.
     pub fn is_durable(&self) -> bool {
         !self.has_unwritten_changes
             && self.running_job != Some(JobKind::Write)
             && self.status.repair_error.is_none()
+            && (self.escrow.as_ref()).is_none_or(|escrow| escrow.has_stored(self.file.generation))
     }
 
     /// Returns the job that is due. Its result goes to `finish_job`.
@@ -284,6 +319,7 @@ impl KeyStore {
         self.status = KeyFileStatus {
             repaired_copy_count: self.status.repaired_copy_count + report.quarantined_count,
             repair_error: None,
+            escrow_error: None,
             foreign_files: report.foreign_files,
         };
     }

@@ -13,6 +13,8 @@
 mod attempt;
 mod ceremony;
 mod error;
+mod escrow_file;
+mod escrow_writer;
 mod identity_file;
 mod jobs;
 mod key_files;
@@ -32,6 +34,8 @@ mod tests;
 
 pub use ceremony::{Action, Ceremony, CeremonyStatus};
 pub use error::CeremonyError;
+pub use escrow_file::{EscrowKey, EscrowedSecrets, read_escrow_files, restore_from_escrow};
+pub use escrow_writer::EscrowSettings;
 pub use identity_file::IDENTITY_FILE;
 pub use jobs::{Completion, build_dealing_context};
 pub use key_files::{KEY_FILES, list_foreign_files, list_key_file_faults};

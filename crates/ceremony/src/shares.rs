@@ -120,6 +120,7 @@ impl Shares {
             return;
         }
         let has_fresh_key = self.rotation.plan_registration(pass, &mut self.store);
+        self.store.plan_escrow_erasure(governance, pass.operator);
         if let Some(ceremony) = governance.get_completed_ceremony()
             && ceremony.committee.find_index(pass.operator).is_some()
             && self.get_current_share().is_none()

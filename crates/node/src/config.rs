@@ -4,12 +4,15 @@ use std::{
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     num::NonZero,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
+use vidalia_ceremony::EscrowSettings;
 use vidalia_governance::IdentityDocument;
+use vidalia_storage::DiskFileSystem;
 use vidalia_system::files::{FileError, read_json, read_text, write_text};
-use vidalia_types::{BlsPublicKey, FileVersion, OperatorId, OperatorIdentity};
+use vidalia_types::{BlsPublicKey, EscrowPublicKey, FileVersion, OperatorId, OperatorIdentity};
 
 pub const DEFAULT_API_PORT: u16 = 7000;
 pub const DEFAULT_PEER_PORT: u16 = 7001;
@@ -33,6 +36,9 @@ pub struct Config {
     #[serde(skip)]
     pub initial_data_directory: Option<PathBuf>,
     pub secrets_directory: PathBuf,
+    /// Where the secrets are stored, encrypted to `escrow_public_key`; best on another machine.
+    pub escrow_directory: Option<PathBuf>,
+    pub escrow_public_key: Option<EscrowPublicKey>,
     /// Terms and old history; by default `data_directory`.
     pub bulk_directory: Option<PathBuf>,
     /// The `file://` or `s3://` URL to which old history moves.
@@ -177,6 +183,8 @@ impl Config {
             data_directory: DEFAULT_DATA_DIRECTORY.into(),
             initial_data_directory: None,
             secrets_directory: "secrets".into(),
+            escrow_directory: None,
+            escrow_public_key: None,
             bulk_directory: None,
             archive_url: None,
             group_public_key: None,
@@ -211,6 +219,14 @@ impl Config {
         self.bulk_directory.as_ref().unwrap_or(&self.data_directory)
     }
 
+    pub fn build_escrow_settings(&self) -> Option<EscrowSettings> {
+        let directory = self.escrow_directory.clone()?;
+        Some(EscrowSettings {
+            public_key: self.escrow_public_key?,
+            open_directory: Arc::new(move || Ok(Arc::new(DiskFileSystem::open(&directory)?))),
+        })
+    }
+
     /// Returns the API, peer and administrative address.
     pub fn get_listen_addresses(&self) -> [SocketAddr; 3] {
         [
@@ -238,6 +254,7 @@ impl Config {
         for path in paths
             .into_iter()
             .chain(&mut self.bulk_directory)
+            .chain(&mut self.escrow_directory)
             .chain(&mut self.peers.identity_files)
         {
             *path = base_directory.join(&*path);
@@ -254,6 +271,23 @@ impl Config {
                     directory.display()
                 ));
             }
+        }
+        if self.escrow_directory.is_some() != self.escrow_public_key.is_some() {
+            return Err("set both escrow_directory and escrow_public_key, or neither".to_owned());
+        }
+        let local_directories = [
+            &self.secrets_directory,
+            &self.data_directory,
+            self.get_bulk_directory(),
+        ];
+        if let Some(escrow) = &self.escrow_directory
+            && let Some(directory) =
+                (local_directories.iter()).find(|path| escrow.starts_with(path))
+        {
+            return Err(format!(
+                "escrow_directory must be outside {}",
+                directory.display()
+            ));
         }
         if self.prune_history && self.archive_url.is_some() {
             return Err("set either prune_history or archive_url, not both".to_owned());
@@ -305,6 +339,14 @@ mod tests {
             (
                 "prune_history = true\narchive_url = 'file:///a'",
                 "not both",
+            ),
+            ("escrow_directory = 'escrow'", "set both"),
+            (
+                &format!(
+                    "escrow_directory = 'data/e'\nescrow_public_key = '{:064}'",
+                    9
+                ),
+                "escrow_directory must be outside",
             ),
             ("cpu_count = 0", "line 5"),
             ("group_public_key = 'ab'", "expected 192 hex digits"),

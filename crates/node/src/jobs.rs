@@ -85,6 +85,7 @@ impl<T: 'static> JobPools<T> {
             (Queue::Log, "log", 1),
             (Queue::SignedBlock, "signed-block", 1),
             (Queue::Secrets, "secrets", 1),
+            (Queue::Escrow, "escrow", 1),
             (Queue::Execute, "execute", 1),
             (Queue::Transfer, "transfer", cpu_count.clamp(2, 24)),
             // With two threads, a snapshot does not hold up a resharing.
@@ -105,7 +106,7 @@ impl<T: 'static> JobPools<T> {
                             Queue::Background | Queue::Transfer | Queue::Archive => {
                                 lower_thread_priority()
                             }
-                            Queue::Verify | Queue::Execute | Queue::Secrets => {
+                            Queue::Verify | Queue::Execute | Queue::Secrets | Queue::Escrow => {
                                 add_niceness(WORKER_NICENESS)
                             }
                             Queue::Log | Queue::SignedBlock => {}

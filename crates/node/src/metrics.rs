@@ -114,6 +114,7 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
         ("has_share", "Whether the operator holds a key share", ceremony.has_share.into()),
         ("secret_copies_repaired", "Damaged copies of the epoch secrets since the start", ceremony.key_files.repaired_copy_count as u64),
         ("secrets_unwritable", "Whether a copy of the epoch secrets cannot be repaired", ceremony.key_files.repair_error.is_some().into()),
+        ("escrow_failing", "Whether the encrypted copy of the secrets cannot be stored", ceremony.key_files.escrow_error.is_some().into()),
         ("ceremony_running", "Whether a key ceremony runs", ceremony.running.is_some().into()),
     ];
     for (name, help, value) in gauges {

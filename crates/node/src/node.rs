@@ -267,6 +267,7 @@ fn build_environment(
     let settings = Settings {
         pinned_group_key: config.group_public_key,
         extra_peers: config.peers.read_identities()?,
+        escrow: config.build_escrow_settings(),
         should_prune_history: config.prune_history,
         archive: archive.map(|store| store as _),
         sync_bytes_per_second: config.peers.sync_bytes_per_second.map(u64::from),

@@ -40,6 +40,7 @@ pub struct Settings {
     /// Rate at which this operator serves state and old history, over all peers. The default
     /// depends on the number of founders.
     pub sync_bytes_per_second: Option<u64>,
+    pub escrow: Option<vidalia_ceremony::EscrowSettings>,
     pub limits: ProtocolLimits,
 }
 

@@ -72,6 +72,9 @@ impl Replica {
         if let Some(store) = &host.settings.archive {
             (host.frontend.get_log().get_maintenance()).set_archive_store(store.clone());
         }
+        if let Some(escrow) = host.settings.escrow.clone() {
+            host.ceremony.set_escrow(escrow);
+        }
         host.update_segment_length();
         host.server.sync.is_pruning = host.settings.should_prune_history;
         // Without the signed block, the operator cannot tell whether its log was rolled back.

@@ -102,6 +102,8 @@ define_byte_arrays! {
     BlsSignature[48];
     /// A G1 key (48 bytes) to which dealings are encrypted, and its proof of possession.
     EncryptionKey[128];
+    /// An X25519 public key to which an operator encrypts a copy of its secrets.
+    EscrowPublicKey[32];
 }
 
 /// A byte string of variable length.

@@ -68,6 +68,8 @@ pub enum Queue {
     Background,
     /// Reads for peers that may wait for the archive, at low priority; jobs may run in parallel.
     Archive,
+    /// Access to the escrow directory, which is remote; jobs run one at a time.
+    Escrow,
 }
 
 /// Blocking work that a core hands to its driver. The result returns to the core as an input.

@@ -1,6 +1,10 @@
 //! Several `Ceremony` instances over one `Governance`, with real dealings and simulated time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, Mutex},
+};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,14 +13,16 @@ use vidalia_governance::{
     Change, Governance, GovernanceOperation, Proposal,
     testing::{TestChain, build_genesis},
 };
-use vidalia_storage::{FileSystem, MemoryFileSystem};
+use vidalia_storage::{FileSystem, MemoryFileSystem, StorageError};
 use vidalia_types::{
     CHECKPOINT_DST, Checkpoint, Genesis, Job, Now, Operation, OperatorId, OperatorIdentity, Period,
     ProtocolVersion, RawRequest, RequestBody, StateRoot, build_checkpoint_message, decode,
 };
 use vidalia_verify::{GroupKey, verify_checkpoint};
 
-use crate::{Action, Ceremony, Completion, OperatorSecrets, key_files::KeyFile};
+use crate::{
+    Action, Ceremony, Completion, EscrowKey, EscrowSettings, OperatorSecrets, key_files::KeyFile,
+};
 
 pub const STEP_MS: u64 = 100;
 pub const REGISTRATION_STEPS: usize = (vidalia_governance::KEY_REGISTRATION_MS / STEP_MS) as usize;
@@ -44,6 +50,10 @@ pub struct Cluster {
     /// The signer, time and content of every submission, before `filter`.
     pub submissions: Vec<(u16, u64, GovernanceOperation)>,
     pub job_counts: BTreeMap<&'static str, usize>,
+    /// The escrow directory of all operators.
+    pub escrow: MemoryFileSystem,
+    has_escrow: bool,
+    failing_escrows: Arc<Mutex<BTreeSet<u16>>>,
 }
 
 pub fn create_secrets(id: u16, rng: &mut ChaCha8Rng) -> (MemoryFileSystem, OperatorIdentity) {
@@ -57,6 +67,10 @@ pub fn create_secrets(id: u16, rng: &mut ChaCha8Rng) -> (MemoryFileSystem, Opera
         "http://test.invalid",
     );
     (directory, identity.unwrap())
+}
+
+pub fn build_escrow_key(id: u16) -> EscrowKey {
+    EscrowKey::from_seed(&[id as u8; 32])
 }
 
 pub(crate) fn read_key_file(directory: &dyn FileSystem) -> KeyFile {
@@ -84,6 +98,9 @@ impl Cluster {
             filter: Box::new(|_, _, operation| Some(operation)),
             submissions: Vec::new(),
             job_counts: BTreeMap::new(),
+            escrow: MemoryFileSystem::new(),
+            has_escrow: false,
+            failing_escrows: Arc::default(),
         };
         for (id, directory) in (0..).zip(directories) {
             cluster.start_operator(id, directory);
@@ -94,6 +111,16 @@ impl Cluster {
     /// Returns a cluster in epoch 1 in which every operator has registered its next key.
     pub fn create_keyed(seed: u64, operator_count: u16) -> Self {
         Self::create_keyed_with_version(seed, operator_count, ProtocolVersion::NEWEST)
+    }
+
+    /// Like `create_keyed`, for four operators that escrow their secrets.
+    pub fn create_escrowed(seed: u64) -> Self {
+        let mut cluster = Self::new(seed, 4);
+        cluster.has_escrow = true;
+        (0..4).for_each(|id| cluster.restart_operator(id));
+        cluster.run_until_epoch(1);
+        cluster.run_steps(10);
+        cluster
     }
 
     pub fn create_keyed_with_version(
@@ -109,13 +136,28 @@ impl Cluster {
 
     pub fn start_operator(&mut self, id: u16, directory: MemoryFileSystem) {
         let secrets: Arc<dyn FileSystem> = Arc::new(directory.clone());
-        let ceremony = Ceremony::open(
+        let mut ceremony = Ceremony::open(
             self.genesis.clone(),
             OperatorId(id),
             secrets,
             EntropySource::Seeded(self.rng.random()),
         )
         .unwrap();
+        let (escrow, failing) = (self.escrow.clone(), self.failing_escrows.clone());
+        let settings = EscrowSettings {
+            public_key: build_escrow_key(id).public_key,
+            open_directory: Arc::new(move || match failing.lock().unwrap().contains(&id) {
+                true => Err(StorageError::from_io(
+                    "open",
+                    "escrow",
+                    io::ErrorKind::TimedOut.into(),
+                )),
+                false => Ok(Arc::new(escrow.clone())),
+            }),
+        };
+        if self.has_escrow {
+            ceremony.set_escrow(settings);
+        }
         self.operators.insert(
             id,
             Operator {
@@ -124,6 +166,14 @@ impl Cluster {
                 jobs: Vec::new(),
             },
         );
+    }
+
+    pub fn set_escrow_failing(&self, id: u16, is_failing: bool) {
+        let mut failing = self.failing_escrows.lock().unwrap();
+        match is_failing {
+            true => failing.insert(id),
+            false => failing.remove(&id),
+        };
     }
 
     /// Stops the operator by a power loss.

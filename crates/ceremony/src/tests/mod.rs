@@ -1,4 +1,5 @@
 mod cluster;
+mod escrow;
 mod faults;
 mod identity;
 mod key_files;

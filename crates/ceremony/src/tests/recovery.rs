@@ -405,15 +405,3 @@ fn revoke_copied_decryption_key_by_a_scheduled_refresh() {
         cluster.run_steps(10);
     }));
 }
-
-#[test]
-#[should_panic(expected = "known issue: the group key is lost with a third of the shares")]
-fn keep_group_key_after_over_a_third_lose_their_secrets_disks() {
-    let mut cluster = Cluster::create_keyed(0, 4);
-    (0..2).for_each(|id| delete_key_ring(&mut cluster, id));
-    cluster.run_steps(300);
-    assert!(
-        cluster.can_sign(&[1, 2, 3]),
-        "known issue: the group key is lost with a third of the shares"
-    );
-}

@@ -316,9 +316,12 @@ impl Cluster<'_> {
     fn schedule_job(&mut self, index: usize, job: Job<Completion>) {
         let mut max_duration_ms = match job.queue {
             Queue::Verify | Queue::Execute => 3,
-            Queue::Log | Queue::SignedBlock | Queue::Secrets | Queue::Transfer | Queue::Archive => {
-                6
-            }
+            Queue::Log
+            | Queue::SignedBlock
+            | Queue::Secrets
+            | Queue::Transfer
+            | Queue::Archive
+            | Queue::Escrow => 6,
             Queue::Background => 150,
         };
         for kind in self.list_disturbances(self.machines[index].operator) {

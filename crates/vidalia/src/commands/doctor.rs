@@ -49,6 +49,7 @@ use vidalia_types::{
 
 use super::{
     capacity::CpuCosts,
+    escrow::{ESCROW_KEY_FILE, list_escrow_warnings},
     node::ConfigArguments,
     status::{build_local_url, check_operator, describe_duplicate, join_items},
 };
@@ -114,8 +115,8 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     };
     let data_disk = check_directory(&config.data_directory, "data");
     let bulk_disk = check_directory(config.get_bulk_directory(), "bulk");
-    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
-    let repair_error = key_files.and_then(|files| files.repair_error.clone());
+    let repair_error =
+        diagnostics.and_then(|running| running.status.ceremony.key_files.repair_error.clone());
     let secrets = run_with_timeout(DISK_TIMEOUT, {
         let (config, genesis) = (config.clone(), genesis.clone());
         move || check_secrets(&config, &genesis, repair_error)
@@ -138,29 +139,51 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         true => check_later_peers(&config, &probe).await,
         false => None,
     };
-    let peer_finding = check_peers(&peers, diagnostics).await;
+    let peer_finding = later_finding.unwrap_or(check_peers(&peers, diagnostics).await);
+    let archive =
+        require_disks(has_timeout).and_then(|()| check_archive(&config, &genesis, diagnostics));
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", secrets),
+        ("escrow", check_escrow(&arguments, &config, diagnostics)),
         ("data disk", data_disk),
         ("bulk disk", bulk_disk),
         ("data", data),
-        (
-            "archive",
-            require_disks(has_timeout).and_then(|()| check_archive(&config, &genesis, diagnostics)),
-        ),
+        ("archive", archive),
         ("ports", check_ports(&config, diagnostics.is_some())),
         (
             "api",
             check_api(&config, own.first(), &probe, diagnostics.is_some()).await,
         ),
-        ("peers", later_finding.unwrap_or(peer_finding)),
+        ("peers", peer_finding),
         ("clock", check_clock(&peers, &probe, diagnostics).await),
         ("signing", check_signing(diagnostics)),
         ("tcp", check_congestion_control()),
         ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
     report_checks(results, output)
+}
+
+fn check_escrow(
+    arguments: &ConfigArguments,
+    config: &Config,
+    diagnostics: Option<&Diagnostics>,
+) -> Result<Finding> {
+    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
+    if let Some(error) = key_files.and_then(|files| files.escrow_error.as_ref()) {
+        anyhow::bail!("{error}");
+    }
+    let (config, key_file) = (
+        config.clone(),
+        arguments.config.with_file_name(ESCROW_KEY_FILE),
+    );
+    let warnings = run_with_timeout(DISK_TIMEOUT, move || {
+        list_escrow_warnings(&config, &key_file)
+    })?;
+    match warnings.is_empty() {
+        true => warn_if(false, "on another volume than the secrets".to_owned()),
+        false => warn_if(true, warnings.join("; ")),
+    }
 }
 
 fn require_disks(has_timeout: bool) -> Result<()> {

@@ -16,10 +16,13 @@ use vidalia_node::{
     preflight::check_stored_data,
 };
 use vidalia_system::files::{read_json, write_checked_json};
-use vidalia_types::{Genesis, OperatorId, ParameterOverride, Parameters, TestState};
+use vidalia_types::{
+    EscrowPublicKey, Genesis, OperatorId, ParameterOverride, Parameters, TestState,
+};
 
 use super::{
     documents::files::parse_replaced_file,
+    escrow::{ESCROW_KEY_FILE, EscrowKeyFile},
     governance::{
         addresses::{check_public_addresses, check_unique_url, derive_listen_address},
         identities::read_signed_identities,
@@ -46,6 +49,12 @@ pub struct InitArguments {
     /// Address of the metrics and diagnostics [default: 127.0.0.1:7002]
     #[arg(long, value_name = "IP:PORT")]
     admin_listen_address: Option<SocketAddr>,
+    /// Where the node stores its encrypted secrets, best a mount of another machine [default: DIR/escrow]
+    #[arg(long, value_name = "DIR")]
+    escrow_directory: Option<PathBuf>,
+    /// The result of `vidalia escrow keygen` [default: that of a new DIR/escrow.key]
+    #[arg(long, value_name = "HEX")]
+    escrow_public_key: Option<EscrowPublicKey>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -115,9 +124,24 @@ pub fn create_operator(arguments: InitArguments, output: Output) -> CommandResul
         .admin_listen_address
         .unwrap_or(config.admin.listen_address);
     disable_core_dumps()?;
+    let escrow_directory = arguments.escrow_directory.map(std::path::absolute);
+    config.escrow_directory = Some(escrow_directory.unwrap_or(Ok("escrow".into()))?);
+    let key_file = directory.join(ESCROW_KEY_FILE);
+    let generated_key = EscrowKeyFile::generate_key();
+    config.escrow_public_key = arguments
+        .escrow_public_key
+        .or(Some(generated_key.public_key));
     let identity = initialize_operator(&directory, &config, contact)?;
+    let mut escrow_step = String::new();
+    if arguments.escrow_public_key.is_none() {
+        generated_key.save_file(&key_file)?;
+        escrow_step = format!(
+            "move {}, which decrypts the escrowed secrets, to offline storage\n",
+            key_file.display()
+        );
+    }
     let text = format!(
-        "created operator {} with fingerprint {}\nsend {} to the other operators, put the genesis file at {}, and run\n  vidalia node --config {}",
+        "created operator {} with fingerprint {}\n{escrow_step}send {} to the other operators, put the genesis file at {}, and run\n  vidalia node --config {}",
         identity.id,
         compute_fingerprint(&identity),
         directory.join(IDENTITY_FILE).display(),

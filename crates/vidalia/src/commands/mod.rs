@@ -8,6 +8,7 @@ mod demo;
 mod devnet;
 mod doctor;
 mod documents;
+mod escrow;
 mod files;
 mod founding;
 mod governance;
@@ -116,6 +117,9 @@ enum Command {
     /// Restart a registry that has lost over a third of its disks, or has signed future periods
     #[command(subcommand)]
     Restart(restart::RestartCommand),
+    /// Create the offline key of an operator's escrow, or restore its secrets with that key
+    #[command(subcommand)]
+    Escrow(escrow::EscrowCommand),
     /// Run an operator
     Node(node::ConfigArguments),
     /// Show whether an operator signs, how far behind it is, and which peers fail
@@ -169,6 +173,7 @@ impl Arguments {
             Command::GenesisState(arguments) => founding::write_state(&arguments, output),
             Command::Governance(command) => block_on(governance::run_governance(command, output)),
             Command::Restart(command) => restart::run_restart(command, output),
+            Command::Escrow(command) => escrow::run_escrow(command, output),
             Command::Node(arguments) => node::run_operator(&arguments, output),
             Command::Status(arguments) => block_on(status::show_status(arguments, output)),
             Command::Doctor(arguments) => block_on(doctor::run_checks(arguments, output)),

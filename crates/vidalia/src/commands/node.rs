@@ -15,7 +15,7 @@ use vidalia_system::files::FileError;
 pub struct ConfigArguments {
     /// The operator's configuration file
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 impl ConfigArguments {

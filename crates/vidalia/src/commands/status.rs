@@ -104,6 +104,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
     let is_healthy = status.signing
         && status.is_history_complete
         && status.ceremony.key_files.repair_error.is_none()
+        && status.ceremony.key_files.escrow_error.is_none()
         && clock_step.or(duplicate).is_none();
     Ok(if is_healthy {
         ExitStatus::Success
@@ -323,6 +324,7 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
         ("secrets", repair_error),
         ("secrets", repairs),
         ("secrets", foreign_files),
+        ("escrow", key_files.escrow_error.clone()),
         ("state sync", sync),
         ("history", backfill),
         ("key ceremony", ceremony),

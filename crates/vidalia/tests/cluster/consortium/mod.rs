@@ -2,6 +2,7 @@
 
 mod addresses;
 mod diagnostics;
+mod escrow;
 mod identities;
 mod joining;
 mod operators;
