@@ -9,6 +9,7 @@ use vidalia_node::NodeError;
 use vidalia_storage::StorageError;
 use vidalia_system::files::FileError;
 use vidalia_types::api::ErrorCode;
+use vidalia_workflows::WorkflowError;
 
 use crate::output::{Output, has_output_failed, print_diagnostic};
 
@@ -89,15 +90,12 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
     if let Some(error) = error.downcast_ref() {
         return classify_file_error(error);
     }
+    if let Some(error) = error.downcast_ref() {
+        return classify_workflow_error(error);
+    }
     match (error.downcast_ref(), error.downcast_ref()) {
-        // The operators lack the data, which says nothing about the subject of the command.
-        (_, Some(ReadError::Refused(refusal))) if refusal.code == ErrorCode::PeriodExpired => {
-            ExitStatus::Unavailable
-        }
-        (Some(SubmitError::Refused(_)), _) | (_, Some(ReadError::Refused(_))) => {
-            ExitStatus::Rejected
-        }
-        (Some(_), _) | (_, Some(_)) => ExitStatus::Unavailable,
+        (Some(error), _) => classify_submit_error(error),
+        (_, Some(error)) => classify_read_error(error),
         _ if error.is::<RejectedError>() => ExitStatus::Rejected,
         _ if error.is::<UnavailableError>() => ExitStatus::Unavailable,
         _ if error.is::<UsageError>() || error.is::<ConfigurationError>() => ExitStatus::Usage,
@@ -108,6 +106,31 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
             }
             _ => ExitStatus::Failed,
         },
+    }
+}
+
+fn classify_submit_error(error: &SubmitError) -> ExitStatus {
+    match error {
+        SubmitError::Refused(_) => ExitStatus::Rejected,
+        _ => ExitStatus::Unavailable,
+    }
+}
+
+fn classify_read_error(error: &ReadError) -> ExitStatus {
+    match error {
+        // An expired period means that the operators lack the data, which says nothing about the
+        // subject of the command.
+        ReadError::Refused(refusal) if refusal.code != ErrorCode::PeriodExpired => {
+            ExitStatus::Rejected
+        }
+        _ => ExitStatus::Unavailable,
+    }
+}
+
+fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
+    match error {
+        WorkflowError::Read(error) => classify_read_error(error),
+        WorkflowError::InvalidParts(_) => ExitStatus::Usage,
     }
 }
 

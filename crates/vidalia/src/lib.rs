@@ -1,4 +1,3 @@
 //! The commands of the `vidalia` binary.
 
 pub mod commands;
-pub mod key_file;

@@ -13,9 +13,9 @@ use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
 use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 use vidalia_verify::{Expectation, Freshness, GroupKey, verify_receipt_proof};
+use vidalia_workflows::key_file::KeyFile;
 
 use super::documents::reports::build_receipt_report;
-use crate::key_file::KeyFile;
 
 const RECEIPT: ReceiptId = ReceiptId(7);
 const SELLER: AccountId = AccountId(7);

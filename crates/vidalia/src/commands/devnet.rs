@@ -11,9 +11,9 @@ use vidalia_cli::{
 use vidalia_devnet::{ClusterLayout, ClusterPlan, LocalCluster, build_node_command};
 use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::AccountId;
+use vidalia_workflows::key_file::KeyFile;
 
 use super::runtime::block_on;
-use crate::key_file::KeyFile;
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -12,13 +12,13 @@ use vidalia_client::ProofTarget;
 use vidalia_crypto::SigningKey;
 use vidalia_types::{AccountId, Operation, PublicKey};
 use vidalia_verify::check_account_keys;
+use vidalia_workflows::key_file::{load_key, save_key};
 
 use super::{
     registry::{RegistryArguments, Session, SignerArguments},
     request_proof_file::RequestProofFile,
     writes::report_acknowledgment,
 };
-use crate::key_file::{load_key, save_key};
 
 #[derive(Debug, clap::Args)]
 pub struct GenerateArguments {

@@ -8,12 +8,12 @@ use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest, SubmitRe
 use vidalia_crypto::SigningKey;
 use vidalia_system::files::read_json;
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
+use vidalia_workflows::key_file::KeyFile;
 
 use super::{
     batches::BatchSubmitter, interruption::run_interruptible_write,
     request_proof_file::RequestProofFile,
 };
-use crate::key_file::KeyFile;
 
 #[derive(Debug, clap::Args)]
 pub struct RegistryArguments {

@@ -1,0 +1,194 @@
+//! The operations of one request, built from proved records.
+
+use std::{collections::BTreeMap, fmt::Display, str::FromStr};
+
+use tokio::time::Instant;
+use vidalia_book::{Amount, get_issue_unit, parse_terms};
+use vidalia_client::{Client, ProofTarget};
+use vidalia_types::{
+    AccountId, AccountIdError, Operation, QuantityError, Receipt, ReceiptId, Terms, Unit,
+    VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS,
+};
+
+use crate::WorkflowError::{self, InvalidParts};
+
+/// An operation as a user states it, such as `transfer 7 42`.
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub receipt: ReceiptId,
+    pub action: Action,
+    /// The version of `receipt`, if the user names it.
+    pub version: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Transfer(AccountId),
+    Pledge(AccountId),
+    Release,
+    Enforce,
+    Cancel,
+    Split(Vec<Amount>),
+}
+
+/// Why a text is no [`Step`].
+#[derive(Debug, thiserror::Error)]
+pub enum StepError {
+    #[error("expected an operation, a receipt id and its parameter, such as \"transfer 7 42\"")]
+    Syntax,
+    #[error("expected an integer receipt id")]
+    Receipt,
+    #[error("expected an integer version")]
+    Version,
+    #[error(transparent)]
+    Account(#[from] AccountIdError),
+    #[error(transparent)]
+    Amount(#[from] QuantityError),
+}
+
+/// The content of a request.
+#[derive(Debug, Default)]
+pub struct Bundle {
+    pub operations: Vec<Operation>,
+    /// The quantity of each receipt that `operations` create, in the order of their ids.
+    pub parts: Vec<(u64, Unit)>,
+}
+
+impl FromStr for Step {
+    type Err = StepError;
+
+    fn from_str(text: &str) -> Result<Self, StepError> {
+        let words = Vec::from_iter(text.split([' ', ':']).filter(|word| !word.is_empty()));
+        let (words, version) = match words[..] {
+            ["release" | "enforce", _, version] => (
+                &words[..2],
+                Some(version.parse().map_err(|_| StepError::Version)?),
+            ),
+            _ => (&words[..], None),
+        };
+        let (receipt, action) = match *words {
+            ["transfer", receipt, to] => (receipt, Action::Transfer(to.parse()?)),
+            ["pledge", receipt, to] => (receipt, Action::Pledge(to.parse()?)),
+            ["release", receipt] => (receipt, Action::Release),
+            ["enforce", receipt] => (receipt, Action::Enforce),
+            ["cancel", receipt] => (receipt, Action::Cancel),
+            ["split", receipt, parts] => (
+                receipt,
+                Action::Split(parts.split(',').map(str::parse).collect::<Result<_, _>>()?),
+            ),
+            _ => return Err(StepError::Syntax),
+        };
+        Ok(Self {
+            receipt: receipt.parse().map_err(|_| StepError::Receipt)?,
+            action,
+            version,
+        })
+    }
+}
+
+impl Action {
+    fn build_operation(&self, record: &Receipt, terms: &Terms) -> Result<Operation, WorkflowError> {
+        let receipt = VersionedReceipt {
+            id: record.id,
+            version: record.version,
+        };
+        Ok(match *self {
+            Self::Transfer(to) => Operation::Transfer { receipt, to },
+            Self::Pledge(to) => Operation::Pledge { receipt, to },
+            Self::Release => Operation::Release { receipt },
+            Self::Enforce => Operation::Enforce { receipt },
+            Self::Cancel => Operation::Cancel { receipt },
+            Self::Split(ref amounts) => Operation::Split {
+                receipt,
+                quantities: compute_parts(record, terms, amounts)?,
+            },
+        })
+    }
+}
+
+/// Returns the quantities of `amounts` in the unit of `receipt`, and then any remainder. A bushel
+/// weighs what it does in `terms`.
+fn compute_parts(
+    receipt: &Receipt,
+    terms: &Terms,
+    amounts: &[Amount],
+) -> Result<Vec<u64>, WorkflowError> {
+    let whole = format!(
+        "receipt {} with {}",
+        receipt.id,
+        format_quantity(receipt.quantity, receipt.unit)
+    );
+    let (mut quantities, mut remainder) = (Vec::new(), receipt.quantity);
+    let issue_unit = get_issue_unit(receipt, &parse_terms(&terms.text.0).unwrap_or_default());
+    for amount in amounts {
+        let amount = amount.resolve_bushel(issue_unit, receipt.commodity);
+        let build_error =
+            |cause: &dyn Display| InvalidParts(format!("part {amount} of {whole}: {cause}"));
+        let mass = (amount.to_mass(receipt.commodity)).map_err(|error| build_error(&error))?;
+        let quantity = (mass.to_quantity(receipt.unit)).map_err(|error| match (error, receipt.unit) {
+            (QuantityError::Inexact, Unit::Gram) => {
+                build_error(&"expected a whole number of grams, the unit of the receipt; use kg or t")
+            }
+            (QuantityError::Inexact, Unit::Centipound) => build_error(
+                &"expected whole hundredths of a pound, the unit of the receipt; use lb, cwt or bu",
+            ),
+            (error, _) => build_error(&error),
+        })?;
+        remainder = (remainder.checked_sub(quantity))
+            .ok_or_else(|| InvalidParts(format!("the parts exceed {whole}")))?;
+        quantities.push(quantity);
+    }
+    quantities.extend(Some(remainder).filter(|remainder| *remainder > 0));
+    if !(2..=MAX_SPLIT_PARTS).contains(&quantities.len()) {
+        return Err(InvalidParts(format!(
+            "expected 2 to {MAX_SPLIT_PARTS} parts of {whole}, got {}",
+            quantities.len()
+        )));
+    }
+    Ok(quantities)
+}
+
+/// Returns the operations of `steps`. A step that ends a pledge and names no version ends only one
+/// that existed at `started_at`.
+pub async fn plan_bundle(
+    client: &Client,
+    steps: &[Step],
+    started_at: Instant,
+) -> Result<Bundle, WorkflowError> {
+    let ids = Vec::from_iter(steps.iter().map(|step| step.receipt));
+    let ends_pledge = |step: &Step| {
+        step.version.is_none() && matches!(step.action, Action::Release | Action::Enforce)
+    };
+    let pledge_steps = steps.iter().filter(|step| ends_pledge(step));
+    let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
+    let (proofs, max_versions) = tokio::join!(
+        client.fetch_proofs(&ids, ProofTarget::get_current()),
+        client.fetch_max_versions(&pledge_ids),
+    );
+    let proofs = proofs?;
+    let pledges = Vec::from_iter(
+        (steps.iter().zip(&proofs))
+            .filter(|(step, _)| ends_pledge(step))
+            .map(|(_, proof)| proof),
+    );
+    let versions = client.select_pledge_versions(&pledges, &max_versions, started_at);
+    let mut records = BTreeMap::new();
+    for (proof, version) in pledges.iter().zip(versions.await?) {
+        records.entry(proof.receipt.id).or_insert(Receipt {
+            version,
+            ..proof.receipt
+        });
+    }
+    let mut bundle = Bundle::default();
+    for (step, proof) in steps.iter().zip(proofs) {
+        let record = records.entry(step.receipt).or_insert(proof.receipt);
+        record.version = step.version.unwrap_or(record.version);
+        let operation = step.action.build_operation(record, &proof.terms)?;
+        if let Operation::Split { quantities, .. } = &operation {
+            (bundle.parts).extend(quantities.iter().map(|quantity| (*quantity, record.unit)));
+        }
+        bundle.operations.push(operation);
+        record.version = record.version.wrapping_add(1);
+    }
+    Ok(bundle)
+}
