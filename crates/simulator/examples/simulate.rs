@@ -10,7 +10,7 @@ use std::{
 
 use clap::Parser;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
-use vidalia_simulator::{Scenario, run_scenario, run_schedule};
+use vidalia_simulator::{FIRST_MEMBERSHIP_SEED, Scenario, run_scenario, run_schedule};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,6 +24,12 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Also runs this many seeds from 1000000000, whose schedules all propose a change of members.
+    #[arg(long, default_value_t = 0)]
+    membership_seed_count: u64,
+    /// Fails if the members have changed in fewer of the seeds that pass.
+    #[arg(long, default_value_t = 0)]
+    min_change_count: u64,
     #[arg(long, default_value_t = 1)]
     thread_count: usize,
     /// Overrides the seed's committee size of 4 to 10.
@@ -48,6 +54,7 @@ struct Totals {
     started_count: AtomicU64,
     passed_count: AtomicU64,
     failure_count: AtomicU64,
+    change_count: AtomicU64,
     simulated_ms: AtomicU64,
     acknowledgment_count: AtomicU64,
     max_lag_ms: AtomicU64,
@@ -59,6 +66,7 @@ fn run_seed(arguments: &Arguments, totals: &Totals, seed: u64) {
         return;
     }
     let is_schedule = arguments.only_schedules
+        || seed >= FIRST_MEMBERSHIP_SEED
         || (seed % SCHEDULE_INTERVAL == 1
             && arguments.operator_count.is_none()
             && !arguments.only_ceremonies);
@@ -74,6 +82,7 @@ fn run_seed(arguments: &Arguments, totals: &Totals, seed: u64) {
     }) {
         Ok(Ok(mut report)) => {
             totals.passed_count.fetch_add(1, Relaxed);
+            (totals.change_count).fetch_add(report.has_changed_members.into(), Relaxed);
             totals.simulated_ms.fetch_add(report.duration_ms, Relaxed);
             totals
                 .acknowledgment_count
@@ -102,23 +111,32 @@ fn main() -> ExitCode {
         .init();
     let run_seeds = || {
         while let index = totals.started_count.fetch_add(1, Relaxed)
-            && index < arguments.seed_count
+            && index < arguments.membership_seed_count + arguments.seed_count
             && totals.failure_count.load(Relaxed) < arguments.max_failure_count
         {
-            run_seed(&arguments, &totals, arguments.first_seed + index);
+            // The longer runs start first.
+            let seed = match index.checked_sub(arguments.membership_seed_count) {
+                Some(index) => arguments.first_seed + index,
+                None => FIRST_MEMBERSHIP_SEED + index,
+            };
+            run_seed(&arguments, &totals, seed);
         }
     };
     std::thread::scope(|scope| {
         (0..arguments.thread_count).for_each(|_| _ = scope.spawn(run_seeds))
     });
     let failure_count = totals.failure_count.into_inner();
+    let (change_count, min_count) = (totals.change_count.into_inner(), arguments.min_change_count);
+    if change_count < min_count {
+        println!("expected a change of members in {min_count} seeds, got {change_count}");
+    }
     println!(
-        "{} passed, {failure_count} failed in {:.1?}: {} s simulated, {} acknowledgments, longest lag {} ms",
+        "{} passed, {failure_count} failed in {:.1?}: {change_count} changed the members, {} s simulated, {} acknowledgments, longest lag {} ms",
         totals.passed_count.into_inner(),
         start.elapsed(),
         totals.simulated_ms.into_inner() / 1_000,
         totals.acknowledgment_count.into_inner(),
         totals.max_lag_ms.into_inner(),
     );
-    ExitCode::from(u8::from(failure_count > 0))
+    ExitCode::from(u8::from(failure_count > 0 || change_count < min_count))
 }

@@ -35,4 +35,4 @@ pub use hardware::Hardware;
 pub use load_report::*;
 pub use load_test::*;
 pub use scenario::*;
-pub use schedule::run_schedule;
+pub use schedule::{FIRST_MEMBERSHIP_SEED, run_schedule};

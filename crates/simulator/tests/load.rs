@@ -1,6 +1,8 @@
 //! Bounds on simulated time under open-loop load. `scripts/check-mutations` shows that each test
 //! fails without the mechanism that it covers.
 
+use std::ops::RangeInclusive;
+
 use vidalia_simulator::{Hardware, LoadFault, LoadReport, LoadTest, run_load_test};
 use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
 
@@ -186,18 +188,31 @@ fn commit_every_write_that_outlives_a_partition_while_lanes_equivocate() {
     assert_eq!(report.count_unknown_outcomes(), 0, "{report}");
 }
 
+fn check_long_partitions(seeds: RangeInclusive<u64>) {
+    for seed in seeds {
+        let unknown_count = run_long_partition(seed).count_unknown_outcomes();
+        assert_eq!(unknown_count, 0, "seed {seed}");
+    }
+}
+
 #[test]
-fn commit_every_write_after_a_partition_in_every_seed() {
-    std::thread::scope(|scope| {
-        for first_seed in (16..116).step_by(25) {
-            scope.spawn(move || {
-                for seed in first_seed..first_seed + 25 {
-                    let unknown_count = run_long_partition(seed).count_unknown_outcomes();
-                    assert_eq!(unknown_count, 0, "seed {seed}");
-                }
-            });
-        }
-    });
+fn commit_every_write_after_a_partition_in_seeds_16_to_40() {
+    check_long_partitions(16..=40);
+}
+
+#[test]
+fn commit_every_write_after_a_partition_in_seeds_41_to_65() {
+    check_long_partitions(41..=65);
+}
+
+#[test]
+fn commit_every_write_after_a_partition_in_seeds_66_to_90() {
+    check_long_partitions(66..=90);
+}
+
+#[test]
+fn commit_every_write_after_a_partition_in_seeds_91_to_115() {
+    check_long_partitions(91..=115);
 }
 
 #[test]

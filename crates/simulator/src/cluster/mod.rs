@@ -79,6 +79,8 @@ pub struct RunReport {
     pub max_lag_ms: u64,
     /// Whether a faulty operator led during a leader fault.
     pub has_faulty_leader: bool,
+    /// Whether a running operator ended in a committee with other members than the founders.
+    pub has_changed_members: bool,
     pub start_unix_ms: u64,
     /// The leader at the start of the load, then its successors.
     pub initial_leaders: Vec<OperatorId>,
@@ -337,8 +339,19 @@ impl<'a> Cluster<'a> {
         self.get_frontend(operator)?.get_governance()
     }
 
+    fn has_changed_members(&self) -> bool {
+        let founders = (0..self.scenario.setup.operator_count).map(OperatorId);
+        (0..self.machines.len() as u16)
+            .filter_map(|id| self.get_governance(OperatorId(id)))
+            .any(|governance| {
+                let members = governance.get_committee().members.iter();
+                members.map(|member| member.id).ne(founders.clone())
+            })
+    }
+
     pub(crate) fn into_report(self) -> RunReport {
         RunReport {
+            has_changed_members: self.has_changed_members(),
             trace_hash: self.trace.finish(),
             event_count: self.queue.event_count,
             duration_ms: self.get_elapsed_ms().unwrap_or_default(),

@@ -196,7 +196,7 @@ impl Schedule<'_> {
     }
 
     /// Proposes to add and remove up to three operators each, if a draw gives a valid committee.
-    fn propose_change(&mut self) {
+    pub(super) fn propose_change(&mut self) {
         let (members, first_id) = (list_members(&self.governance), self.operators.len() as u16);
         let Some((added, removed)) = (0..20).find_map(|_| {
             let [added_count, removed_count] =

@@ -22,6 +22,8 @@ use crate::{
     generator::{choose_item, draw_limits},
 };
 
+/// From this seed on, every schedule proposes a change of members.
+pub const FIRST_MEMBERSHIP_SEED: u64 = 1_000_000_000;
 /// Bounds the ids of a run: the founders and the newcomers of all its changes.
 const MAX_OPERATOR_ID: u16 = 24;
 /// Longest wait for the trigger of a policy.
@@ -57,7 +59,7 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         rng,
     };
     match schedule
-        .run_steps()
+        .run_steps(seed >= FIRST_MEMBERSHIP_SEED)
         .and_then(|()| schedule.check_recovery())
         .and_then(|()| match seed % 5 {
             3 => schedule.check_restarts(),
@@ -150,10 +152,19 @@ struct Schedule<'a> {
 }
 
 impl Schedule<'_> {
-    fn run_steps(&mut self) -> Result<(), Violation> {
+    fn run_steps(&mut self, must_change_members: bool) -> Result<(), Violation> {
         self.create_backups();
         let ends_in_broadcast = self.rng.random::<bool>();
-        for _ in 0..self.rng.random_range(1..=6) - u32::from(ends_in_broadcast) {
+        let mut step_count = self.rng.random_range(1..=6) - u32::from(ends_in_broadcast);
+        let change_index = must_change_members.then(|| {
+            step_count = step_count.max(1);
+            self.remaining_ceremony_count = self.remaining_ceremony_count.saturating_sub(1);
+            self.rng.random_range(0..step_count)
+        });
+        for index in 0..step_count {
+            if change_index == Some(index) && self.next_members.is_none() {
+                self.propose_change();
+            }
             let expects_switch = self.apply_event()? || self.next_members.is_some();
             let victim = self.choose_honest_member();
             let policy = Policy::draw(&mut self.rng, self.faulty.clone(), victim, expects_switch);
