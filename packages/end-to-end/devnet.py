@@ -17,7 +17,8 @@ ACCOUNT_COUNT = 100
 """At genesis, receipt `i` is held by account `i % ACCOUNT_COUNT`."""
 _MAX_OPERATOR_COUNT = 7
 _PORT_COUNT = 4 * _MAX_OPERATOR_COUNT + 1
-_CANDIDATE_PORTS = range(28_000, 28_480, 40)
+_CANDIDATE_PORTS = range(10_000, 20_000, 50)
+"""The ranges of `PortRange` in crates/devnet, which reserves them in the same way."""
 _START_TIMEOUT_S = 120
 
 

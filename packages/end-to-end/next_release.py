@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from programs import PACKAGES_DIRECTORY
+from programs import PACKAGES_DIRECTORY, run_json_command
 
 _REPOSITORY = PACKAGES_DIRECTORY.parent
 _EDITS = {
@@ -35,9 +35,15 @@ def _copy_source(destination: Path) -> None:
             path.write_bytes(content)
 
 
-def build_next_release(directory: Path) -> str:
-    """Builds in `directory`, and returns the path of the `vidalia` binary."""
+def build_next_release() -> str:
+    """Returns the path of the `vidalia` binary."""
+    metadata = run_json_command("cargo", "metadata", "--no-deps", "--format-version=1")
+    directory = Path(metadata["target_directory"], "next-release")
     _copy_source(directory)
     command = ["cargo", "build", "--locked", "--package=vidalia", "--target-dir=target"]
     subprocess.run(command, cwd=directory, check=True)
     return str(directory / "target/debug/vidalia")
+
+
+if __name__ == "__main__":
+    build_next_release()

@@ -1,5 +1,6 @@
 """Runs programs, and installs the packages from packed artifacts outside the checkout."""
 
+import fcntl
 import json
 import shutil
 import subprocess
@@ -58,9 +59,16 @@ class Application:
         return run_command(self.interpreter, path, directory=self.directory)
 
 
+def _pack_package(*command: object) -> None:
+    """Packing writes into the source directory, so the workers of pytest-xdist take turns."""
+    with (PACKAGES_DIRECTORY / "package.json").open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        run_command(*command)
+
+
 def install_javascript_package(directory: Path) -> Application:
     shutil.copytree(PACKAGES_DIRECTORY / "javascript/examples", directory, dirs_exist_ok=True)
-    run_command("npm", "pack", "--workspace", "javascript", "--pack-destination", directory)
+    _pack_package("npm", "pack", "--workspace", "javascript", "--pack-destination", directory)
     (directory / "package.json").write_text("{}")
     run_command("npm", "install", *directory.glob("*.tgz"), directory=directory)
     return Application(directory, "node", ".mjs")
@@ -68,7 +76,7 @@ def install_javascript_package(directory: Path) -> Application:
 
 def install_python_package(directory: Path) -> Application:
     shutil.copytree(PACKAGES_DIRECTORY / "python/examples", directory, dirs_exist_ok=True)
-    run_command(sys.executable, "-m", "pip", "wheel", "--no-deps", "-w", directory, "./python")
+    _pack_package(sys.executable, "-m", "pip", "wheel", "--no-deps", "-w", directory, "./python")
     run_command(sys.executable, "-m", "venv", directory / "environment")
     interpreter = str(directory / "environment/bin/python")
     run_command(interpreter, "-m", "pip", "install", *directory.glob("*.whl"))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from devnet import OPERATOR_COUNT, Devnet, start_devnet
 from next_release import build_next_release
-from programs import run_command, run_json_command
+from programs import run_command
 
 _LOAD_SECONDS = 75
 _TIMEOUT_S = 30
@@ -110,8 +110,7 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
 
 
 def test_roll_out_roll_back_and_activate_without_late_period(tmp_path: Path) -> None:
-    metadata = run_json_command("cargo", "metadata", "--no-deps", "--format-version=1")
-    next_binary = build_next_release(Path(metadata["target_directory"], "next-release"))
+    next_binary = build_next_release()
     with start_devnet(tmp_path) as devnet, ExitStack() as stack:
         testbed, report_file = f"{devnet.binary}-testbed", tmp_path / "report.json"
         history_file = tmp_path / "history.jsonl"
