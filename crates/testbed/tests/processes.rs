@@ -1,8 +1,8 @@
-//! The testbed binary against real operator processes.
+//! The testbed binary against real operator processes. Runs check wall-clock lags and count replaced
+//! leaders, so `.config/nextest.toml` lists these tests as latency tests.
 
 use std::{fs, path::PathBuf, process::Command};
 
-use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 use vidalia_cli::output::Progress;
 use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster, PortRange};
@@ -13,15 +13,11 @@ const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia-testbed");
 struct Fixture {
     directory: tempfile::TempDir,
     ports: PortRange,
-    /// Runs check wall-clock lags and count replaced leaders, so only one uses the processors at a time.
-    _machine: MutexGuard<'static, ()>,
 }
 
 impl Fixture {
     fn new() -> Self {
-        static MACHINE: Mutex<()> = Mutex::new(());
         Self {
-            _machine: MACHINE.lock(),
             directory: tempfile::tempdir().unwrap(),
             ports: PortRange::reserve_ports().unwrap(),
         }

@@ -14,13 +14,11 @@ use serde_json::Value;
 use tempfile::TempDir;
 use vidalia_cli::output::Progress;
 use vidalia_client::Client;
-use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
+use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster, PortRange, build_node_command};
 use vidalia_node::config::Config;
 use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_system::files::read_json;
 use vidalia_types::{OperatorId, api::RegistryFile};
-
-use crate::isolation::share_machine;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vidalia");
 pub const RECEIPT_COUNT: u64 = 200;
@@ -63,7 +61,6 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn create() -> Self {
-        share_machine();
         Self {
             directory: tempfile::tempdir().unwrap(),
             ports: PortRange::reserve_ports().unwrap(),
@@ -288,7 +285,17 @@ impl TestCluster {
 
     /// Like `start_with`, with the options that `plan` sets.
     pub async fn start_with_plan(plan: ClusterPlan, prepare: impl FnOnce(&LocalCluster)) -> Self {
-        let workspace = Workspace::create();
+        let command = build_node_command(EXECUTABLE.into());
+        Self::start_in_workspace(Workspace::create(), plan, command, prepare).await
+    }
+
+    /// Like `start_with_plan`; `command` starts each operator.
+    pub async fn start_in_workspace(
+        workspace: Workspace,
+        plan: ClusterPlan,
+        command: CommandBuilder,
+        prepare: impl FnOnce(&LocalCluster),
+    ) -> Self {
         let plan = ClusterPlan {
             directory: workspace.get_path("net"),
             receipts: plan.receipts.or(Some(RECEIPT_COUNT)),
@@ -296,7 +303,7 @@ impl TestCluster {
             base_port: Some(workspace.ports.base_port),
             ..plan
         };
-        let (command, progress) = (build_node_command(EXECUTABLE.into()), Progress::start());
+        let progress = Progress::start();
         let mut processes = LocalCluster::open(&plan, command, &progress).unwrap();
         prepare(&processes);
         let registry = tokio::time::timeout(TIMEOUT, processes.start_cluster(&progress)).await;

@@ -22,7 +22,6 @@ mod harness;
 mod health;
 mod http_api;
 mod import;
-mod isolation;
 mod keys;
 mod main_job;
 mod mirror_gap;

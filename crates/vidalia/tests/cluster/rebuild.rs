@@ -4,29 +4,54 @@ use std::{fs, path::PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use vidalia_devnet::ClusterPlan;
+use vidalia_devnet::{ClusterPlan, CommandBuilder, LocalCluster, build_node_command};
 use vidalia_node::config::Config;
 use vidalia_storage::SEGMENT_TERMS;
 use vidalia_types::OperatorId;
 
-use crate::harness::{TestCluster, send_request, wait_for_success, wait_until};
-use crate::isolation::ExclusiveMachine;
+use crate::harness::{
+    EXECUTABLE, TestCluster, Workspace, send_request, wait_for_success, wait_until,
+};
 
 const TARGET: OperatorId = OperatorId(3);
 const PEER: OperatorId = OperatorId(0);
 const SEALED_TERMS_FILE: &str = "terms-000000.sealed";
 const TAIL_TERMS_FILE: &str = "terms-000002.tail";
+/// While this file of the workspace exists, the target cannot request its last full terms segment.
+const BARRIER_FILE: &str = "barrier";
+
+fn edit_configs(processes: &LocalCluster, edit_config: impl Fn(&mut Config)) {
+    let layout = processes.get_layout();
+    for operator in layout.list_operators().unwrap() {
+        let mut config = layout.load_config(operator).unwrap();
+        edit_config(&mut config);
+        config.save_file(&layout.get_config_file(operator)).unwrap();
+    }
+}
 
 async fn start_with_config(plan: ClusterPlan, edit_config: impl Fn(&mut Config)) -> TestCluster {
-    TestCluster::start_with_plan(plan, |processes| {
-        let layout = processes.get_layout();
-        for operator in layout.list_operators().unwrap() {
-            let mut config = layout.load_config(operator).unwrap();
-            edit_config(&mut config);
-            config.save_file(&layout.get_config_file(operator)).unwrap();
+    TestCluster::start_with_plan(plan, |processes| edit_configs(processes, edit_config)).await
+}
+
+/// Returns a command whose target waits at `BARRIER_FILE` before it opens the file of `segment`.
+fn build_command_with_barrier(workspace: &Workspace, segment: usize) -> CommandBuilder {
+    let environment = [
+        ("LD_PRELOAD", workspace.compile_library("stall_open")),
+        ("STALL_FILE", workspace.get_path(BARRIER_FILE)),
+        ("STALL_PATTERN", format!("terms-{segment:06}").into()),
+    ];
+    let build_command = build_node_command(EXECUTABLE.into());
+    Box::new(move |operator, config_file| {
+        let mut command = build_command(operator, config_file);
+        if operator == TARGET {
+            command.envs(environment.clone());
         }
+        command
     })
-    .await
+}
+
+fn remove_barrier(cluster: &TestCluster) {
+    fs::remove_file(cluster.workspace.get_path(BARRIER_FILE)).unwrap();
 }
 
 /// Starts a cluster with two sealed terms segments and a snapshot in every period.
@@ -131,20 +156,26 @@ async fn check_target(cluster: &mut TestCluster, holder: u32) {
 }
 
 /// Wipes the target of a cluster with `segment_count` full terms segments, and returns when it
-/// follows the ledger and has passed its fence, but still lacks terms.
+/// follows the ledger and has passed its fence, but still lacks terms. It cannot get all of them
+/// before `remove_barrier`.
 async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPlan) -> TestCluster {
     let plan = ClusterPlan {
         receipts: Some(segment_count as u64 * SEGMENT_TERMS + 1_000),
         terms_bytes: Some(16),
         ..plan
     };
-    let mut cluster = start_with_config(plan, |config| {
-        config.peers.sync_bytes_per_second = 5_000_000.try_into().ok();
+    let workspace = Workspace::create();
+    let command = build_command_with_barrier(&workspace, segment_count - 1);
+    let mut cluster = TestCluster::start_in_workspace(workspace, plan, command, |processes| {
+        edit_configs(processes, |config| {
+            config.peers.sync_bytes_per_second = 5_000_000.try_into().ok();
+        })
     })
     .await;
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 2", 0);
+    fs::write(cluster.workspace.get_path(BARRIER_FILE), "").unwrap();
     wipe_target(&mut cluster);
     wait_for_status(&cluster, TARGET, |status| {
         status["consensus"]["is_vote_log_incomplete"] == false
@@ -165,6 +196,7 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
 #[tokio::test]
 async fn follow_ledger_without_voting_until_deferred_terms_arrive() {
     let mut cluster = start_rebuild_with_deferred_terms(64, ClusterPlan::default()).await;
+    remove_barrier(&cluster);
     wait_for_status(&cluster, TARGET, |status| status["signing"] == true).await;
     assert_eq!(count_sealed_terms_files(&cluster), 64);
     assert_eq!(read_log(&cluster).matches("loaded a snapshot").count(), 2);
@@ -176,6 +208,7 @@ async fn fetch_deferred_terms_after_kill_although_snapshot_is_stored() {
     let mut cluster = start_rebuild_with_deferred_terms(64, ClusterPlan::default()).await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     assert!(count_sealed_terms_files(&cluster) < 64);
+    remove_barrier(&cluster);
     cluster.processes.start_operator(TARGET).unwrap();
     wait_for_status(&cluster, TARGET, |status| status["signing"] == true).await;
     assert_eq!(count_sealed_terms_files(&cluster), 64);
@@ -184,7 +217,6 @@ async fn fetch_deferred_terms_after_kill_although_snapshot_is_stored() {
 
 #[tokio::test]
 async fn keep_new_terms_after_kill_with_deferred_terms_and_later_snapshots() {
-    let _machine = ExclusiveMachine::acquire();
     let plan = ClusterPlan {
         parameters: vec!["snapshot_interval_periods=1".parse().unwrap()],
         ..ClusterPlan::default()
@@ -201,6 +233,7 @@ async fn keep_new_terms_after_kill_with_deferred_terms_and_later_snapshots() {
     wait_until("a snapshot contains the receipt", has_later_snapshot).await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     assert!(count_sealed_terms_files(&cluster) < 128);
+    remove_barrier(&cluster);
 
     cluster.processes.start_operator(TARGET).unwrap();
     let url = cluster.get_url(TARGET, &format!("/v1/receipts/{receipt}/proof"));
@@ -211,7 +244,6 @@ async fn keep_new_terms_after_kill_with_deferred_terms_and_later_snapshots() {
 
 #[tokio::test]
 async fn fetch_deferred_terms_from_operators_that_joined_after_the_snapshot() {
-    let _machine = ExclusiveMachine::acquire();
     let plan = ClusterPlan {
         parameters: vec!["switch_deadline_ms=2000".parse().unwrap()],
         ..ClusterPlan::default()
@@ -234,6 +266,7 @@ async fn fetch_deferred_terms_from_operators_that_joined_after_the_snapshot() {
     wait_for_height(&cluster, TARGET, get_height(&cluster).await).await;
     (cluster.processes.signal_operator(TARGET, Signal::STOP)).unwrap();
     assert!(count_sealed_terms_files(&cluster) < 64);
+    remove_barrier(&cluster);
 
     // At the limited rate, the three added operators would need 60 s for their state.
     cluster.processes.kill_operators(&removed).unwrap();

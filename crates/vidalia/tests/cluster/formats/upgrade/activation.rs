@@ -33,7 +33,6 @@ use super::{
 };
 use crate::faulty_operator::start_server;
 use crate::harness::{TestCluster, Workspace, send_request, wait_until};
-use crate::isolation::ExclusiveMachine;
 
 /// Moves receipt `id` between accounts 1 and 2 until `should_stop`.
 async fn transfer_repeatedly(
@@ -103,7 +102,6 @@ fn approve_version_2(workspace: &Workspace) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn activate_version_2_under_load_with_one_member_offline() {
-    let _machine = ExclusiveMachine::acquire();
     let mut cluster = UpgradedCluster::start(ReleasedRegistry::copy_files(), &MEMBERS).await;
     let (online, offline) = (&MEMBERS[..3], MEMBERS[3]);
     for operator in MEMBERS {
