@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Least time between two operations of one operator whose checks are expensive.
-pub(crate) const EXPENSIVE_OPERATION_INTERVAL_MS: u64 = 1_000;
+pub const EXPENSIVE_OPERATION_INTERVAL_MS: u64 = 1_000;
 
 /// The sites of the ledger. Each method applies all or nothing.
 pub trait SiteTable {

@@ -39,7 +39,7 @@ pub use ceremony_state::{CeremonyState, DealingEntry};
 pub use epochs::{KEY_REGISTRATION_MS, compute_max_final_height};
 pub use error::GovernanceError;
 pub use genesis::{GenesisError, validate_genesis};
-pub use governance::{Governance, SiteTable};
+pub use governance::{EXPENSIVE_OPERATION_INTERVAL_MS, Governance, SiteTable};
 pub use identity::{
     IdentityDocument, IdentityError, compute_fingerprint, sign_identity, validate_identity,
 };

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{MmapMut, MmapOptions, RemapOptions};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -20,7 +20,7 @@ pub(crate) struct LargeArray<T> {
 }
 
 impl<T: FromBytes + IntoBytes + Immutable + Copy> LargeArray<T> {
-    /// Returns `length` zeroed items. Growth past `max_length` is allowed, but copies the array.
+    /// Returns `length` zeroed items. Growth past `max_length` moves page tables, not items.
     pub(crate) fn new(length: usize, max_length: usize) -> Self {
         let backing = if length * size_of::<T>() < HUGE_PAGE_BYTES {
             Backing::Heap(vec![T::new_zeroed(); length])
@@ -39,8 +39,13 @@ impl<T: FromBytes + IntoBytes + Immutable + Copy> LargeArray<T> {
         let byte_count = (index + 1) * size_of::<T>();
         match &mut self.backing {
             Backing::Heap(items) if byte_count < HUGE_PAGE_BYTES => return items.push(item),
-            Backing::Mapped { map, length } if byte_count <= map.len() => *length += 1,
-            _ => {
+            Backing::Mapped { map, length } => {
+                if byte_count > map.len() {
+                    double_mapping(map);
+                }
+                *length += 1;
+            }
+            Backing::Heap(_) => {
                 let mut grown = Self::new(index + 1, self.max_length.max(2 * index));
                 grown[..index].copy_from_slice(self);
                 *self = grown;
@@ -65,9 +70,17 @@ fn map_huge_pages(byte_count: usize) -> MmapMut {
         .map_anon()
         .unwrap_or_else(|error| panic!("cannot map {byte_count} bytes of memory: {error}"));
     // A kernel without transparent huge pages refuses the advice, which costs only speed.
-    #[cfg(target_os = "linux")]
     map.advise(memmap2::Advice::HugePage).ok();
     map
+}
+
+#[allow(unsafe_code)]
+fn double_mapping(map: &mut MmapMut) {
+    let byte_count = 2 * map.len();
+    // SAFETY: the mapping is anonymous, so it cannot extend past the end of a file, and the exclusive
+    // borrow rules out references to its old address.
+    unsafe { map.remap(byte_count, RemapOptions::new().may_move(true)) }
+        .unwrap_or_else(|error| panic!("cannot map {byte_count} bytes of memory: {error}"));
 }
 
 impl<T: FromBytes + Immutable> Deref for LargeArray<T> {
@@ -110,6 +123,25 @@ mod tests {
         array.truncate(5);
         array.push(9);
         assert_eq!(&*array, [0, 1, 2, 3, 4, 9]);
+    }
+
+    /// Returns the number of page faults of this thread that needed no disk.
+    fn count_page_faults() -> u64 {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let (_, fields) = status.rsplit_once(") ").unwrap();
+        fields.split(' ').nth(7).unwrap().parse().unwrap()
+    }
+
+    /// A copy would touch 512 huge pages.
+    #[test]
+    fn copy_no_item_when_growing_past_max_length() {
+        let length = 1 << 27;
+        let mut array = LargeArray::<u64>::new(length, length);
+        array[length - 1] = 7;
+        let initial_count = count_page_faults();
+        array.push(8);
+        assert!(count_page_faults() - initial_count < 100);
+        assert_eq!(array[length - 1..], [7, 8]);
     }
 
     #[test]

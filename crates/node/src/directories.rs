@@ -36,7 +36,10 @@ impl Directories {
             BTreeSet::from([&data, &bulk, &secrets].map(|directory| directory.get_location()));
         let locks = paths
             .iter()
-            .map(|path| DirectoryLock::lock_directory(path.as_ref()));
+            .map(|path| DirectoryLock::lock_directory(path.as_ref()))
+            .chain(std::iter::once_with(|| {
+                DirectoryLock::lock_across_hosts(&config.data_directory)
+            }));
         Ok(Self {
             data,
             bulk,

@@ -10,7 +10,11 @@ use vidalia_storage::{
     DiskFileSystem, FileSystem, LOG_PREFIX, SPAN_FILE_NAME, StorageResult, inspect_log,
 };
 
-use crate::{config::Config, directories::Directories, directory_lock::DirectoryLock};
+use crate::{
+    config::Config,
+    directories::Directories,
+    directory_lock::{DirectoryLock, LOCK_FILE},
+};
 
 /// Returns the directory beside the configuration file, if it is not `data` and has an unused log.
 fn find_initial_log(config: &Config, data: &dyn FileSystem) -> Option<DiskFileSystem> {
@@ -41,6 +45,7 @@ fn remove_log(directory: &dyn FileSystem) -> StorageResult<()> {
     (directory.list_files_with_prefix(LOG_PREFIX)?.iter())
         .try_for_each(|name| directory.remove_file(name))?;
     directory.remove_file(SPAN_FILE_NAME)?;
+    directory.remove_file(LOCK_FILE)?;
     directory.sync_directory()
 }
 

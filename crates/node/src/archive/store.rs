@@ -208,6 +208,10 @@ impl ObjectArchive {
                 .iter()
                 .try_for_each(|_| self.check_location()))
             .and_then(|()| self.put_object(MARKER_KEY, MARKER_CONTENT.to_vec()))
+            // S3 also reports a conflict with an unfinished write as an existing object.
+            .and_then(|()| {
+                self.run_operation(MARKER_KEY, 0, async |store, path| store.head(&path).await)
+            })
             .map_err(|reason| self.start_outage(reason))?;
             self.is_in_use.store(true, Ordering::Relaxed);
         }

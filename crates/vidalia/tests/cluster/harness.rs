@@ -1,10 +1,8 @@
 //! A cluster of real processes, and the command line that a user runs against it.
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     process::{Child, Command, Output, Stdio},
-    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -25,8 +23,6 @@ pub const RECEIPT_COUNT: u64 = 200;
 pub const ACCOUNT_COUNT: u32 = 50;
 /// Bounds a hang; no test asserts a latency.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
-/// The ledger refuses a proposal within this time after the previous one of its operator.
-const MIN_PROPOSAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Polls `get_value` until it returns a value.
 pub async fn wait_until<T>(description: &str, mut get_value: impl AsyncFnMut() -> Option<T>) -> T {
@@ -55,8 +51,6 @@ pub fn list_file_names(directory: &Path, prefix: &str) -> Vec<String> {
 pub struct Workspace {
     directory: TempDir,
     pub ports: PortRange,
-    /// When the last proposal with each `--config` file ended.
-    proposal_times: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Workspace {
@@ -64,7 +58,6 @@ impl Workspace {
         Self {
             directory: tempfile::tempdir().unwrap(),
             ports: PortRange::reserve_ports().unwrap(),
-            proposal_times: Mutex::default(),
         }
     }
 
@@ -85,17 +78,7 @@ impl Workspace {
 
     /// Runs `vidalia` with `arguments`, which are separated by spaces.
     pub fn run_command(&self, arguments: &str) -> Output {
-        let proposer = (arguments.strip_prefix("governance propose --config "))
-            .and_then(|suffix| suffix.split_whitespace().next());
-        let lock_times = || self.proposal_times.lock().unwrap();
-        if let Some(proposed_at) = proposer.and_then(|file| lock_times().get(file).copied()) {
-            std::thread::sleep(MIN_PROPOSAL_INTERVAL.saturating_sub(proposed_at.elapsed()));
-        }
-        let output = self.build_command(arguments).output().unwrap();
-        if let Some(file) = proposer.filter(|_| output.status.success()) {
-            lock_times().insert(file.to_owned(), Instant::now());
-        }
-        output
+        self.build_command(arguments).output().unwrap()
     }
 
     /// Runs `vidalia arguments --json`, checks its exit status, and returns the one JSON object.

@@ -12,7 +12,14 @@ const CLOCK_OFFSET_VARIABLE: &str = "FAKETIME_TIMESTAMP_FILE";
 
 /// Returns an archive in a mock bucket that answers with `status` for all objects but the marker.
 fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
-    let mut archive = ObjectArchive::open("file:///unused", true).unwrap();
+    let router = Router::new()
+        .route(&format!("/bucket/{MARKER_KEY}"), get(MARKER_CONTENT))
+        .fallback(status);
+    open_routed_bucket(router, true)
+}
+
+fn open_routed_bucket(router: Router, is_in_use: bool) -> ObjectArchive {
+    let mut archive = ObjectArchive::open("file:///unused", is_in_use).unwrap();
     let listener = (archive.runtime).block_on(tokio::net::TcpListener::bind("127.0.0.1:0"));
     let listener = listener.unwrap();
     let bucket = AmazonS3Builder::new()
@@ -25,9 +32,6 @@ fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
             max_retries: 0,
             ..RetryConfig::default()
         });
-    let router = Router::new()
-        .route(&format!("/bucket/{MARKER_KEY}"), get(MARKER_CONTENT))
-        .fallback(status);
     (archive.runtime).spawn(crate::http::serve_http(
         listener,
         router,
@@ -36,6 +40,25 @@ fn open_mock_bucket(status: StatusCode) -> ObjectArchive {
     ));
     (archive.store, archive.directory) = (Arc::new(bucket.build().unwrap()), None);
     archive
+}
+
+#[test]
+fn create_marker_after_a_conflict_that_wrote_nothing() {
+    let put_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let observed_count = put_count.clone();
+    let handle_put = async move || match put_count.fetch_add(1, Ordering::Relaxed) {
+        0 => (StatusCode::CONFLICT, [("etag", "1")]),
+        _ => (StatusCode::OK, [("etag", "1")]),
+    };
+    let handle_get = async move || match observed_count.load(Ordering::Relaxed) {
+        0 | 1 => Err(StatusCode::NOT_FOUND),
+        _ => Ok(MARKER_CONTENT),
+    };
+    let route = get(handle_get).put(handle_put);
+    let router = Router::new().route(&format!("/bucket/{MARKER_KEY}"), route);
+    let archive = open_routed_bucket(router, false);
+    assert!(archive.prepare_upload().is_err());
+    archive.prepare_upload().unwrap();
 }
 
 #[test]

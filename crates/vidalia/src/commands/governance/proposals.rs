@@ -1,6 +1,6 @@
 //! `governance propose`, `approve` and `withdraw`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use vidalia_cli::{
@@ -9,8 +9,9 @@ use vidalia_cli::{
 };
 use vidalia_client::get_unix_ms;
 use vidalia_governance::{
-    Change, GovernanceError, GovernanceOperation, GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS,
-    Proposal, ProposalCheck, ProposalStatus, compute_fingerprint, validate_identity,
+    Change, EXPENSIVE_OPERATION_INTERVAL_MS, GovernanceError, GovernanceOperation,
+    GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS, Proposal, ProposalCheck, ProposalStatus,
+    compute_fingerprint, validate_identity,
 };
 use vidalia_types::{Acknowledgment, Hash, OperatorId, Outcome, ProtocolVersion, Signer};
 
@@ -22,6 +23,11 @@ use super::{
     text::format_proposal,
     versions::{approve_activation, check_version_support, fetch_protocol_status, report_protocol},
 };
+use crate::commands::interruption::run_interruptible_write;
+
+/// The ledger takes one proposal a second from an operator, and its outcome does not name that
+/// cause. These retries let an operator open all four of its proposals at once.
+const MAX_PROPOSAL_RETRIES: u32 = 3;
 use crate::commands::{request_proof_file::RequestProofFile, writes::report_acknowledgment};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -266,20 +272,34 @@ async fn submit_operation(
     let config = source.get_config()?;
     let secrets = load_member_secrets(config, summary)?;
     let client = create_submission_client(summary)?;
-    let request = client
-        .sign_operations(
+    let signer = Signer::Operator(config.operator);
+    let sign_request = || {
+        client.sign_operations(
             &secrets.identity_key,
-            Signer::Operator(config.operator),
+            signer,
             vec![operation.to_operation()],
         )
-        .await?;
-    crate::commands::interruption::run_interruptible_write(
-        &source.proof_file,
-        async |record_request| {
+    };
+    let mut request = sign_request().await?;
+    let mut remaining_count = match operation {
+        GovernanceOperation::Propose(_) => MAX_PROPOSAL_RETRIES,
+        _ => 0,
+    };
+    run_interruptible_write(&source.proof_file, async |record_request| {
+        loop {
             record_request(&request);
-            client.submit_request(&request).await
-        },
-    )
+            let acknowledgment = client.submit_request(&request).await?;
+            if acknowledgment.result.outcome != Outcome::GovernanceRefused || remaining_count == 0 {
+                return Ok(acknowledgment);
+            }
+            remaining_count -= 1;
+            tokio::time::sleep(Duration::from_millis(EXPENSIVE_OPERATION_INTERVAL_MS)).await;
+            match sign_request().await {
+                Ok(next) => request = next,
+                Err(_) => return Ok(acknowledgment),
+            }
+        }
+    })
     .await
 }
 

@@ -6,6 +6,7 @@ mod escrow;
 mod identities;
 mod joining;
 mod operators;
+mod proposals;
 
 use std::fs;
 
