@@ -75,7 +75,8 @@ pub fn report_failure(error: &anyhow::Error, output: Output) -> ExitStatus {
             request_id,
             expires_at_ms,
             ..
-        }) = error.downcast_ref()
+        }) = (error.downcast_ref())
+            .or_else(|| error.downcast_ref::<WorkflowError>()?.find_submit_error())
         {
             json["outcome"] = json!("unknown");
             json["request_id"] = json!(request_id);
@@ -128,9 +129,18 @@ fn classify_read_error(error: &ReadError) -> ExitStatus {
 }
 
 fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
+    use WorkflowError::*;
+
     match error {
-        WorkflowError::Read(error) => classify_read_error(error),
-        WorkflowError::InvalidParts(_) => ExitStatus::Usage,
+        Read(error) => classify_read_error(error),
+        Submit(error) => classify_submit_error(error),
+        Stopped { cause, .. } => classify_workflow_error(cause),
+        WrongKey { .. } | NotWarehouse(_) | CancelledNumber(_) | RefusedEntry(_) => {
+            ExitStatus::Rejected
+        }
+        InvalidEntry(_) | InvalidParts(_) => ExitStatus::Usage,
+        ForeignReceipt { .. } | ExportExpired { .. } => ExitStatus::Unavailable,
+        Io(_) | Storage(_) | PeriodOutOfRange(_) | ChangedReceipt(_) => ExitStatus::Failed,
     }
 }
 
@@ -171,6 +181,23 @@ mod tests {
         assert_eq!(
             [PeriodExpired, Disabled, NotFound].map(classify_code),
             [3, 1, 1]
+        );
+    }
+
+    #[test]
+    fn report_stopped_workflow_like_its_cause() {
+        let refusal = vidalia_types::api::ErrorResponse::new(ErrorCode::NotFound, "no receipt");
+        let cause = ReadError::Refused(refusal);
+        let expected =
+            format!("stopped after 3 receipts; run the same command again to continue: {cause}");
+        let error = anyhow::Error::new(WorkflowError::Stopped {
+            done_count: 3,
+            items: "receipts",
+            cause: Box::new(cause.into()),
+        });
+        assert_eq!(
+            (format_error(&error), classify_error(&error)),
+            (expected, ExitStatus::Rejected)
         );
     }
 

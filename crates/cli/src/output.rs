@@ -9,6 +9,8 @@ use std::{
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+use vidalia_workflows::Observer;
+pub use vidalia_workflows::get_variant_name;
 
 /// Least time between two progress lines when standard error is not a terminal.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
@@ -84,14 +86,14 @@ impl Progress {
     }
 }
 
+impl Observer for Progress {
+    fn report_progress(&self, step: &str, done_count: u64, total_count: u64) {
+        self.report_step(step, done_count, total_count);
+    }
+}
+
 impl Drop for Progress {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
     }
-}
-
-/// Returns the JSON name of the unit variant `value`, such as `not_holder`.
-pub fn get_variant_name(value: &impl Serialize) -> String {
-    let json = serde_json::to_value(value).unwrap_or_default();
-    json.as_str().unwrap_or_default().to_owned()
 }

@@ -1,12 +1,76 @@
 //! Why a workflow has no result.
 
-use vidalia_client::ReadError;
+use std::io;
+
+use vidalia_book::ValueError;
+use vidalia_client::{ReadError, SubmitError};
+use vidalia_storage::StorageError;
+use vidalia_types::{AccountId, Period, PublicKey, ReceiptId, SiteId};
+
+pub(crate) type Result<T, E = WorkflowError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkflowError {
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// An entry that has no valid issuance.
+    #[error(transparent)]
+    InvalidEntry(#[from] ValueError),
     /// The parts of a split do not fit the proved receipt.
     #[error("{0}")]
     InvalidParts(String),
+    #[error("account {account} has the key {expected}, but the key file has {actual}")]
+    WrongKey {
+        account: AccountId,
+        expected: PublicKey,
+        actual: PublicKey,
+    },
+    #[error("account {0} is not the warehouse of a site")]
+    NotWarehouse(AccountId),
+    #[error(
+        "the receipt with the number {0:?} is cancelled, and a number is issued once; use a new one"
+    )]
+    CancelledNumber(String),
+    /// The reasons for which a single entry was not issued.
+    #[error("{}", .0.join("; "))]
+    RefusedEntry(Vec<String>),
+    #[error("period {0} has no date")]
+    PeriodOutOfRange(Period),
+    #[error("the proof of receipt {0} differs from its acknowledgment")]
+    ChangedReceipt(ReceiptId),
+    #[error("an operator listed receipt {receipt} of site {site}")]
+    ForeignReceipt { receipt: ReceiptId, site: SiteId },
+    #[error(
+        "period {period} expired after {done_count} of {total_count} receipts, and nothing was written; use a faster connection, or pass --allow-mixed-periods"
+    )]
+    ExportExpired {
+        period: Period,
+        done_count: usize,
+        total_count: usize,
+    },
+    /// A file was applied in part. A repetition skips its `done_count` `items`.
+    #[error("stopped after {done_count} {items}; run the same command again to continue")]
+    Stopped {
+        done_count: usize,
+        items: &'static str,
+        #[source]
+        cause: Box<Self>,
+    },
+}
+
+impl WorkflowError {
+    /// Returns the error of a request that was sent, which may have applied.
+    pub fn find_submit_error(&self) -> Option<&SubmitError> {
+        match self {
+            Self::Submit(error) => Some(error),
+            Self::Stopped { cause, .. } => cause.find_submit_error(),
+            _ => None,
+        }
+    }
 }

@@ -4,8 +4,21 @@
 //! nothing and handles no signals, so that a command and a server can both call it.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod batches;
 pub mod bundle;
+mod cancellations;
+mod context;
 mod error;
+pub mod export;
+pub mod import;
+mod issued_numbers;
+mod issuer;
 pub mod key_file;
+mod problems;
+pub mod transfer_file;
+mod transfer_plan;
 
+pub use batches::build_interruption_error;
+pub use context::{Context, Observer};
 pub use error::WorkflowError;
+pub use problems::{ProblemReport, get_variant_name};

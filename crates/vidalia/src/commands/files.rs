@@ -2,13 +2,9 @@
 
 use std::{fs::File, io::Read, path::Path};
 
-use serde_json::{Value, json};
-use vidalia_book::{DecimalSeparator, FileFormat, RowError, TableError, TextEncoding};
-use vidalia_cli::{failure::ExitStatus, output::print_diagnostic};
+use vidalia_book::{DecimalSeparator, FileFormat, TableError, TextEncoding};
 use vidalia_system::files::FileError;
 
-/// Number of rows whose proofs, or requests, are in flight together.
-pub const CHUNK_ROWS: usize = 16_384;
 /// About three million rows of a book.
 const MAX_FILE_BYTES: u64 = 256 * 1024 * 1024;
 
@@ -51,40 +47,6 @@ pub fn read_table<T>(
         ));
     }
     parse(&bytes).map_err(|cause| FileError::new(path, cause))
-}
-
-/// Why a file, or a part of it, was not applied.
-#[derive(Default)]
-pub struct Problems {
-    pub rows: Vec<RowError>,
-    /// Problems of the file as a whole.
-    pub file: Vec<String>,
-}
-
-impl Problems {
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.file.is_empty()
-    }
-
-    /// Prints each problem to standard error, adds them to `json`, and returns the exit status.
-    pub fn report_all(mut self, json: &mut Value) -> ExitStatus {
-        self.rows.sort_by_key(|error| error.line);
-        json["errors"] = json!(self.rows);
-        if self.is_empty() {
-            return ExitStatus::Success;
-        }
-        let bad_row_count = self
-            .rows
-            .chunk_by(|left, right| left.line == right.line)
-            .count();
-        self.file
-            .extend((bad_row_count > 0).then(|| format!("bad rows: {bad_row_count}")));
-        let summary = self.file.join("; ");
-        let lines: String = self.rows.iter().map(|error| format!("{error}\n")).collect();
-        print_diagnostic(format_args!("{lines}error: {summary}"));
-        json["error"] = json!(summary);
-        ExitStatus::Rejected
-    }
 }
 
 /// Returns a line break, `label` and `items`, or nothing if there are no items.

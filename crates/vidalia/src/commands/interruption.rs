@@ -4,9 +4,10 @@ use std::cell::Cell;
 
 use anyhow::Result;
 use vidalia_cli::failure::UnavailableError;
-use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
+use vidalia_client::{SignedRequest, SubmitResult};
 use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::Acknowledgment;
+use vidalia_workflows::build_interruption_error;
 
 use super::request_proof_file::RequestProofFile;
 
@@ -30,9 +31,4 @@ pub async fn run_interruptible_write(
     let request = (last_request.take())
         .ok_or_else(|| UnavailableError("interrupted before a request was sent".to_owned()))?;
     Err(build_interruption_error(&request).into())
-}
-
-/// Returns the result of `request`, which was open when a signal arrived.
-pub fn build_interruption_error(request: &SignedRequest) -> SubmitError {
-    request.build_unknown_error("interrupted".to_owned())
 }

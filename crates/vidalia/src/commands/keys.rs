@@ -159,7 +159,6 @@ pub async fn recover_key(arguments: RecoverArguments, output: Output) -> Command
         account: arguments.account,
         key,
         proof_file: arguments.proof_file,
-        batches: Default::default(),
     };
     replace_keys(session, arguments.keys, output).await
 }

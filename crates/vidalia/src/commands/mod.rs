@@ -1,6 +1,6 @@
 //! The command line (`docs/cli.md`): one module for each group of commands.
 
-mod batches;
+mod bulk_session;
 mod bundle;
 mod capacity;
 mod clerk;

@@ -2,18 +2,14 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
-use vidalia_cli::failure::RejectedError;
-use vidalia_client::{Client, ClientOptions, ProofTarget, SignedRequest, SubmitResult};
+use anyhow::Result;
+use vidalia_client::{Client, ClientOptions};
 use vidalia_crypto::SigningKey;
 use vidalia_system::files::read_json;
-use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
+use vidalia_types::{AccountId, Acknowledgment, Operation, Signer};
 use vidalia_workflows::key_file::KeyFile;
 
-use super::{
-    batches::BatchSubmitter, interruption::run_interruptible_write,
-    request_proof_file::RequestProofFile,
-};
+use super::{interruption::run_interruptible_write, request_proof_file::RequestProofFile};
 
 #[derive(Debug, clap::Args)]
 pub struct RegistryArguments {
@@ -58,7 +54,6 @@ impl SignerArguments {
             account,
             key,
             proof_file: self.proof_file.clone(),
-            batches: BatchSubmitter::default(),
         })
     }
 }
@@ -69,51 +64,16 @@ pub struct Session {
     pub account: AccountId,
     pub proof_file: RequestProofFile,
     pub key: SigningKey,
-    pub batches: BatchSubmitter,
 }
 
 impl Session {
-    pub async fn sign_operations(&self, operations: Vec<Operation>) -> Result<SignedRequest> {
-        Ok(self
-            .client
-            .sign_operations(&self.key, Signer::Account(self.account), operations)
-            .await?)
-    }
-
     pub async fn submit_operations(&self, operations: Vec<Operation>) -> Result<Acknowledgment> {
-        let request = self.sign_operations(operations).await?;
+        let signer = Signer::Account(self.account);
+        let request = (self.client.sign_operations(&self.key, signer, operations)).await?;
         run_interruptible_write(&self.proof_file, async |record_request| {
             record_request(&request);
             self.client.submit_request(&request).await
         })
         .await
-    }
-
-    /// Submits `requests`, and records the proof of each one that gets an outcome.
-    pub async fn submit_batch(&self, requests: &[SignedRequest]) -> Result<Vec<SubmitResult>> {
-        let results = self.batches.submit_batch(&self.client, requests).await?;
-        for (request, result) in requests.iter().zip(&results) {
-            if let Ok(acknowledgment) = result {
-                self.proof_file.record_proof(request, acknowledgment);
-            }
-        }
-        Ok(results)
-    }
-
-    /// Returns a proof that `key` is the key of `account`.
-    pub async fn prove_signer(&self, target: ProofTarget) -> Result<AccountProof> {
-        let proof = self
-            .client
-            .fetch_account_proof(self.account, target)
-            .await?;
-        let (expected, actual) = (proof.leaf.key, self.key.get_public_key());
-        ensure!(
-            expected == actual,
-            RejectedError(format!(
-                "account {} has the key {expected}, but the key file has {actual}",
-                self.account
-            ))
-        );
-        Ok(proof)
     }
 }

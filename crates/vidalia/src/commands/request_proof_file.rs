@@ -1,17 +1,18 @@
 //! The `--output` of a write command. The file keeps every request proof that it has.
 
 use std::{
-    cell::RefCell,
     collections::BTreeMap,
     fs::{File, TryLockError},
     io,
+    mem::take,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use serde_json::Value;
 use vidalia_cli::{
     failure::ExitStatus,
@@ -37,9 +38,9 @@ pub struct RequestProofFile {
     #[arg(long = "output", value_name = "FILE", global = true, value_parser = parse_writable_path)]
     proof_path: Option<PathBuf>,
     #[arg(skip)]
-    unsaved_proofs: Rc<RefCell<Vec<RequestProof>>>,
+    unsaved_proofs: Arc<Mutex<Vec<RequestProof>>>,
     #[arg(skip)]
-    save_error: Rc<RefCell<Option<String>>>,
+    save_error: Arc<Mutex<Option<String>>>,
 }
 
 /// Refuses a path that cannot be written or locked, or holds another kind of file, before a request is sent.
@@ -104,18 +105,15 @@ impl RequestProofFile {
     /// Keeps the proof of one of several requests for `append_proofs_of`.
     pub fn record_proof(&self, request: &SignedRequest, acknowledgment: &Acknowledgment) {
         let proof = (self.proof_path.is_some()).then(|| build_proof(request, acknowledgment));
-        self.unsaved_proofs.borrow_mut().extend(proof);
+        self.unsaved_proofs.lock().extend(proof);
     }
 
     /// Runs `submission`, and adds the proofs that it records to the list in the file, even if it
     /// fails. The list keeps those of earlier runs. A failed save does not replace the result; see
     /// `report_save_error`.
-    pub async fn append_proofs_of<T>(
-        &self,
-        submission: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    pub async fn append_proofs_of<T>(&self, submission: impl Future<Output = T>) -> T {
         let result = submission.await;
-        let proofs = self.unsaved_proofs.take();
+        let proofs = take(&mut *self.unsaved_proofs.lock());
         if let Some(path) = &self.proof_path
             && let Err(error) = save_request_proofs(path, proofs, true)
         {
@@ -123,14 +121,14 @@ impl RequestProofFile {
                 "the reported outcomes are final, but their proofs were not saved: {error}"
             );
             print_diagnostic(format_args!("error: {message}"));
-            self.save_error.replace(Some(message));
+            *self.save_error.lock() = Some(message);
         }
         result
     }
 
     /// Returns `status`, unless `append_proofs_of` could not save. Then it adds that error to `json`.
     pub fn report_save_error(&self, status: ExitStatus, json: &mut Value) -> ExitStatus {
-        self.save_error.take().map_or(status, |message| {
+        self.save_error.lock().take().map_or(status, |message| {
             json["error"] = message.into();
             ExitStatus::Failed
         })
@@ -138,7 +136,10 @@ impl RequestProofFile {
 
     /// Adds the last recorded proof to the file, if there is one.
     pub fn write_last_proof(&self) -> Result<()> {
-        let (Some(path), Some(proof)) = (&self.proof_path, self.unsaved_proofs.take().pop()) else {
+        let (Some(path), Some(proof)) = (
+            &self.proof_path,
+            take(&mut *self.unsaved_proofs.lock()).pop(),
+        ) else {
             return Ok(());
         };
         let result = proof.request.result;

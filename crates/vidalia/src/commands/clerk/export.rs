@@ -7,22 +7,19 @@ use std::{
 
 use anyhow::ensure;
 use serde_json::json;
-use vidalia_book::{ExportWriter, Totals, is_export};
+use vidalia_book::is_export;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus, UnavailableError},
+    failure::{CommandResult, ExitStatus},
     output::{Output, Progress},
 };
-use vidalia_client::{ProofTarget, ReadError};
 use vidalia_system::{
     files::FileError,
     output_file::{OutputFile, PUBLIC_MODE},
 };
-use vidalia_types::{Period, ReceiptStatus, SiteId, api::ErrorCode};
+use vidalia_types::SiteId;
+use vidalia_workflows::export::{ExportOptions, export_site};
 
 use crate::commands::{documents::files::parse_replaced_file, registry::RegistryArguments};
-
-/// Number of proofs that are in memory together.
-const CHUNK_RECEIPTS: usize = 8_192;
 
 #[derive(Debug, clap::Args)]
 pub struct ExportArguments {
@@ -55,82 +52,28 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
     let mut file = OutputFile::create_file(path, PUBLIC_MODE, &check_export)
         .map_err(|cause| FileError::new(path, cause))?;
     let (client, progress) = (arguments.registry.create_client()?, Progress::start());
-    let site = client
-        .fetch_site_proof(arguments.site, ProofTarget::get_current())
-        .await?;
-    let ids = client.fetch_site_receipt_ids(&site).await?;
-    let (mut writer, mut row_count, mut period) =
-        (ExportWriter::new(&mut file)?, 0, site.checkpoint.period);
-    for (index, chunk) in ids.chunks(CHUNK_RECEIPTS).enumerate() {
-        progress.report_step(
-            "receipts verified",
-            (index * CHUNK_RECEIPTS) as u64,
-            ids.len() as u64,
-        );
-        let proofs = match client
-            .fetch_records(chunk, ProofTarget::Period(period))
-            .await
-        {
-            Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
-                ensure!(
-                    arguments.allow_mixed_periods,
-                    UnavailableError(format!(
-                        "period {period} expired after {} of {} receipts, and nothing was written; use a faster connection, or pass --allow-mixed-periods",
-                        index * CHUNK_RECEIPTS,
-                        ids.len()
-                    ))
-                );
-                client.fetch_records(chunk, ProofTarget::Latest).await
-            }
-            result => result,
-        };
-        for proof in proofs? {
-            let receipt = proof.receipt;
-            ensure!(
-                receipt.site == arguments.site,
-                UnavailableError(format!(
-                    "an operator listed receipt {} of site {}",
-                    receipt.id, receipt.site
-                ))
-            );
-            period = period.max(proof.period);
-            if arguments.include_retired || receipt.status == ReceiptStatus::Active {
-                writer.write_receipt(&receipt, &proof.terms)?;
-                row_count += 1;
-            }
-        }
-    }
-    let totals = writer.finish()?;
+    let options = ExportOptions {
+        site: arguments.site,
+        includes_retired: arguments.include_retired,
+        allows_mixed_periods: arguments.allow_mixed_periods,
+    };
+    let report = export_site(&client, options, &mut file, &progress).await?;
     file.commit_file()
         .map_err(|cause| FileError::new(path, cause))?;
     drop(progress);
 
-    print_summary(
-        path,
-        row_count,
-        &totals,
-        [site.checkpoint.period, period],
-        output,
-    );
-    Ok(ExitStatus::Success)
-}
-
-fn print_summary(
-    path: &Path,
-    row_count: usize,
-    totals: &Totals,
-    [first_period, period]: [Period; 2],
-    output: Output,
-) {
-    let json = json!({"row_count": row_count, "totals": totals, "first_period": first_period, "last_period": period});
+    let (first_period, period) = (report.first_period, report.last_period);
     let time = if period == first_period {
         format!("at period {period}")
     } else {
         format!("at periods {first_period} to {period}; the totals may not be those of one moment")
     };
     let text = format_args!(
-        "wrote {row_count} receipts to {}, proved {time}\ntotals of the active receipts:{totals}",
-        path.display()
+        "wrote {} receipts to {}, proved {time}\ntotals of the active receipts:{}",
+        report.row_count,
+        path.display(),
+        report.totals
     );
-    output.print_result(&json, text);
+    output.print_result(&json!(report), text);
+    Ok(ExitStatus::Success)
 }

@@ -3,21 +3,25 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use jiff::{civil::Date, tz::Offset};
+use jiff::civil::Date;
 use serde_json::json;
 use vidalia_book::{
-    Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Row, Totals, ValueError,
+    Amount, BushelWeight, DateOrder, Entry, ExpectedTotal, FileFormat, Totals, ValueError,
     has_text_marker, parse_book, parse_issue_date, parse_pledgee, parse_receipt_number, parse_text,
 };
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
+    failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
 use vidalia_client::ProofTarget;
 use vidalia_types::{AccountId, CommodityId, SiteId};
+use vidalia_workflows::{
+    WorkflowError,
+    import::{issue_entry, plan_import},
+};
 
-use super::issuer::Issuer;
 use crate::commands::{
+    bulk_session::BulkSession,
     files::{FormatArguments, describe_list, read_table},
     registry::SignerArguments,
 };
@@ -98,61 +102,34 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
     let book = read_table(&arguments.file, |bytes| {
         parse_book(bytes, &format, &arguments.include_column)
     })?;
-    let mut totals = Totals::default();
-    for Row { value: entry, .. } in &book.rows {
-        totals.add_mass(entry.commodity, entry.unit, entry.mass);
-    }
-    let mut issuer = Issuer::open(&arguments.signer, target).await?;
-    let mut plan = issuer.plan_rows(&book.rows).await?;
-    plan.problems.rows.extend(book.errors);
-    plan.problems.file.extend(
-        arguments
-            .expect_total
-            .iter()
-            .filter_map(|expected| totals.check_total(expected, &format).err()),
-    );
-    let (new_count, existing_count) = (plan.new_rows.len(), plan.existing_rows.len());
-    let cancelled_lines = issuer.find_cancelled_lines(&plan).await?;
-    let proof_file = &arguments.signer.proof_file;
-    let problems = if arguments.dry_run {
-        plan.problems
+    let session = BulkSession::open(&arguments.signer)?;
+    let context = session.build_context();
+    let import = plan_import(context, &book, &format, &arguments.expect_total, target).await?;
+    let report = if arguments.dry_run {
+        import.build_report()
     } else {
-        (proof_file.append_proofs_of(issuer.issue_rows(&book.rows, plan))).await?
+        (arguments
+            .signer
+            .proof_file
+            .append_proofs_of(import.issue_rows()))
+        .await?
     };
-    let issued_count = issuer.issued_count;
-    drop(issuer);
-
-    let pledged_count = book
-        .rows
-        .iter()
-        .filter(|row| row.value.pledgee.is_some())
-        .count();
-    let mut json = json!({
-        "row_count": book.row_count,
-        "issued_count": issued_count,
-        "new_count": new_count,
-        "existing_count": existing_count,
-        "pledged_count": pledged_count,
-        "dry_run": arguments.dry_run,
-        "totals": totals,
-        "unit_weights": totals.list_unit_weights(),
-        "cancelled_lines": cancelled_lines,
-        "ignored_columns": book.ignored_columns,
-    });
-    let status = proof_file.report_save_error(problems.report_all(&mut json), &mut json);
+    let (json, status) = session.finish_run(&report, &report.problems, arguments.dry_run);
     let text = format_args!(
-        "{} rows ({pledged_count} pledged): {existing_count} issued before, {new_count} new, {issued_count} issued now{}{}{}\ntotals of the well-formed rows:{totals}{}",
-        book.row_count,
+        "{} rows ({} pledged): {} issued before, {} new, {} issued now{}{}{}\ntotals of the well-formed rows:{}{}",
+        report.row_count,
+        report.pledged_count,
+        report.existing_count,
+        report.new_count,
+        report.issued_count,
         if arguments.dry_run { " (dry run)" } else { "" },
-        describe_list("ignored columns:", &book.ignored_columns),
+        describe_list("ignored columns:", &report.ignored_columns),
         describe_list(
             "issued before and since cancelled, so not active: lines",
-            &cancelled_lines
+            &report.cancelled_lines
         ),
-        describe_list(
-            "weights used (see --bushel-weight):",
-            &totals.list_unit_weights()
-        ),
+        report.totals,
+        describe_list("weights used (see --bushel-weight):", &report.unit_weights),
     );
     output.print_result(&json, text);
     Ok(status)
@@ -187,47 +164,27 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
     let mut totals = Totals::default();
     totals.add_mass(entry.commodity, entry.unit, entry.mass);
     let unit_weights = totals.list_unit_weights();
-    let mut rows = [Row {
-        line: 0,
-        value: entry,
-    }];
-    let mut issuer = Issuer::open(&arguments.signer, ProofTarget::get_current()).await?;
-    if arguments.issue_date.is_none() {
-        issuer.has_default_date = true;
-        rows[0].value.issue_date = issuer.get_current_date(Offset::UTC)?;
+    let session = BulkSession::open(&arguments.signer)?;
+    let result = issue_entry(
+        session.build_context(),
+        entry,
+        arguments.issue_date.is_none(),
+    )
+    .await;
+    drop(session);
+    if matches!(result, Ok(_) | Err(WorkflowError::RefusedEntry(_))) {
+        arguments.signer.proof_file.write_last_proof()?;
     }
-    let plan = issuer.plan_rows(&rows).await?;
-    ensure!(
-        issuer.find_cancelled_lines(&plan).await?.is_empty(),
-        RejectedError(format!(
-            "the receipt with the number {:?} is cancelled, and a number is issued once; use a new one",
-            arguments.receipt_number.0
-        ))
-    );
-    let problems = issuer.issue_rows(&rows, plan).await?;
-    arguments.signer.proof_file.write_last_proof()?;
-    let row_messages = (problems.rows.iter())
-        .map(|error| format!("{} {:?}: {}", error.column, error.value, error.message));
-    ensure!(
-        problems.is_empty(),
-        RejectedError(Vec::from_iter(row_messages.chain(problems.file)).join("; "))
-    );
-    let id = issuer
-        .find_receipt(&arguments.receipt_number.0)
-        .expect("a plan without problems is issued");
-    let issued_count = issuer.issued_count;
-    drop(issuer);
-    let verb = if issued_count == 0 {
+    let report = result?;
+    let verb = if report.issued_count == 0 {
         "was issued before"
     } else {
         "issued"
     };
+    let weights = describe_list("weight used:", &unit_weights);
     output.print_result(
-        &json!({"receipt": id, "issued_count": issued_count}),
-        format_args!(
-            "receipt {id} {verb}{}",
-            describe_list("weight used:", &unit_weights)
-        ),
+        &json!(report),
+        format_args!("receipt {} {verb}{weights}", report.receipt),
     );
     Ok(ExitStatus::Success)
 }

@@ -3,4 +3,3 @@
 pub mod history;
 pub mod holdings;
 pub mod transfer_file;
-mod transfer_plan;

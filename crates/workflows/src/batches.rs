@@ -1,19 +1,17 @@
-//! The batches of a bulk command: their size, and their interruption by SIGINT or SIGTERM.
+//! The batches of a bulk workflow: their size, and their interruption.
 
 use std::{
-    cell::{Cell, OnceCell},
     io,
     time::{Duration, Instant},
 };
 
 use futures_util::{
     FutureExt,
-    future::{LocalBoxFuture, Shared},
+    future::{BoxFuture, Shared},
 };
-use vidalia_client::{Client, SignedRequest, SubmitResult};
-use vidalia_system::shutdown::listen_for_shutdown;
+use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
 
-use super::interruption::build_interruption_error;
+use crate::Context;
 
 /// The size of the first batch. It takes 1 s at 64 kbit/s, and hedged copies share that link.
 const MIN_BATCH_BYTES: usize = 8 * 1024;
@@ -21,18 +19,18 @@ const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
 /// Half of the time for which an operator waits for a body.
 const TARGET_DURATION_MS: usize = 5_000;
 
-/// Submits the consecutive batches of one command.
+/// Submits the consecutive batches of one workflow.
 pub struct BatchSubmitter {
-    max_bytes: Cell<usize>,
-    /// Installed for the first batch. It also keeps a signal that arrives between two batches.
-    interruption: OnceCell<Shared<LocalBoxFuture<'static, ()>>>,
+    max_bytes: usize,
+    /// Set for the first batch. It also keeps an interruption that arrives between two batches.
+    interruption: Option<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl Default for BatchSubmitter {
     fn default() -> Self {
         Self {
-            max_bytes: Cell::new(MIN_BATCH_BYTES),
-            interruption: OnceCell::new(),
+            max_bytes: MIN_BATCH_BYTES,
+            interruption: None,
         }
     }
 }
@@ -50,21 +48,20 @@ fn compute_next_bytes(byte_count: usize, duration: Duration) -> usize {
 impl BatchSubmitter {
     /// Returns the size at which the caller must end the next batch.
     pub fn get_max_bytes(&self) -> usize {
-        self.max_bytes.get()
+        self.max_bytes
     }
 
-    /// Returns one result for each of `requests`. After a signal, each open request is unknown.
+    /// Returns one result for each of `requests`. After an interruption, each open request is unknown.
     pub async fn submit_batch(
-        &self,
-        client: &Client,
+        &mut self,
+        Context {
+            client, observer, ..
+        }: Context<'_>,
         requests: &[SignedRequest],
     ) -> io::Result<Vec<SubmitResult>> {
-        let interruption = match self.interruption.get() {
+        let interruption = match &mut self.interruption {
             Some(interruption) => interruption,
-            None => {
-                let signal = listen_for_shutdown()?.boxed_local().shared();
-                self.interruption.get_or_init(|| signal)
-            }
+            absent => absent.insert(observer.listen_for_interruption()?.shared()),
         };
         let (started_at, mut results) = (Instant::now(), vec![None; requests.len()]);
         tokio::select! {
@@ -73,8 +70,11 @@ impl BatchSubmitter {
             () = client.stream_batch(requests, |index, result| results[index] = Some(result)) => {}
         }
         let byte_count = requests.iter().map(|request| request.bytes.len()).sum();
-        (self.max_bytes).set(compute_next_bytes(byte_count, started_at.elapsed()));
+        self.max_bytes = compute_next_bytes(byte_count, started_at.elapsed());
         let complete_result = |(result, request): (Option<SubmitResult>, _)| {
+            if let Some(Ok(acknowledgment)) = &result {
+                observer.record_outcome(request, acknowledgment);
+            }
             result.unwrap_or_else(|| Err(build_interruption_error(request)))
         };
         Ok(results
@@ -83,6 +83,11 @@ impl BatchSubmitter {
             .map(complete_result)
             .collect())
     }
+}
+
+/// Returns the result of `request`, which was open at an interruption.
+pub fn build_interruption_error(request: &SignedRequest) -> SubmitError {
+    request.build_unknown_error("interrupted".to_owned())
 }
 
 #[cfg(test)]

@@ -1,11 +1,9 @@
-//! Compares the rows of a `transfer-file` with the registry.
+//! Compares the rows of a file of transfers with the registry.
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use futures_util::future::join_all;
 use vidalia_book::{Row, RowError, Transfer};
-use vidalia_cli::output::{Progress, get_variant_name};
 use vidalia_client::{DownloadWindow, ProofTarget, ProvedRecord, ReadError};
 use vidalia_types::{
     AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus,
@@ -13,10 +11,12 @@ use vidalia_types::{
     queries::{Change, ChangeKind, TitleQuery},
 };
 
-use crate::commands::{
-    clerk::issued_numbers::IssuedNumbers,
-    files::{CHUNK_ROWS, Problems},
-    registry::Session,
+use crate::{
+    Context,
+    error::Result,
+    get_variant_name,
+    issued_numbers::IssuedNumbers,
+    problems::{CHUNK_ROWS, Problems},
 };
 
 /// Number of chains of title that are fetched together.
@@ -30,8 +30,7 @@ pub struct ResolvedRow<'a> {
 }
 
 pub struct Planner<'a> {
-    pub session: &'a Session,
-    pub progress: &'a Progress,
+    pub context: Context<'a>,
     /// Rows whose receipt has reached its recipient.
     pub existing_count: usize,
     pub problems: Problems,
@@ -65,9 +64,8 @@ impl Planner<'_> {
         &mut self,
         rows: &'a [Row<Transfer>],
         signer: &AccountProof,
-        key_file: &std::path::Path,
     ) -> Result<Vec<ResolvedRow<'a>>> {
-        let client = &self.session.client;
+        let client = self.context.client;
         let (mut site_numbers, mut first_lines) = (BTreeMap::new(), BTreeMap::new());
         let mut resolved = Vec::new();
         for row in rows {
@@ -82,10 +80,7 @@ impl Planner<'_> {
             {
                 let target = ProofTarget::NotBefore(signer.checkpoint.period);
                 let proof = client.fetch_site_proof(site, target).await?;
-                let mut numbers = IssuedNumbers::load(client, &proof, key_file).await?;
-                numbers.update(client, &proof, self.progress).await?;
-                numbers.save_cache(client, site, key_file).await;
-                site_numbers.insert(site, numbers);
+                site_numbers.insert(site, IssuedNumbers::fetch_all(self.context, &proof).await?);
             }
             let lookup = (site.filter(|_| id.is_none()))
                 .and_then(|site| site_numbers.get(&site))
@@ -123,16 +118,20 @@ impl Planner<'_> {
         let window = DownloadWindow::default();
         for (index, chunk) in rows.chunks(CHUNK_ROWS).enumerate() {
             let done_count = (index * CHUNK_ROWS) as u64;
-            (self.progress).report_step("receipts verified", done_count, rows.len() as u64);
+            (self.context.observer).report_progress(
+                "receipts verified",
+                done_count,
+                rows.len() as u64,
+            );
             let ids = Vec::from_iter(chunk.iter().map(|resolved| resolved.id));
-            let proofs = self.session.client.fetch_records(&ids, target).await?;
+            let proofs = self.context.client.fetch_records(&ids, target).await?;
             for (&resolved, proof) in chunk.iter().zip(proofs) {
                 let (row, receipt) = (resolved.row, &proof.receipt);
                 if let Some(error) = row.value.find_mismatch(row.line, receipt, &proof.terms) {
                     self.problems.rows.push(error);
                     continue;
                 }
-                match find_transfer_error(receipt, self.session.account) {
+                match find_transfer_error(receipt, self.context.account) {
                     // A retired record keeps its last holder, to whom nothing may have moved.
                     _ if receipt.holder == row.value.to
                         && receipt.status == ReceiptStatus::Active =>
@@ -142,7 +141,7 @@ impl Planner<'_> {
                     None => possible.push((resolved, receipt.version)),
                     // A sale and a resale or retirement take two versions.
                     Some(error)
-                        if receipt.holder == self.session.account || receipt.version < 2 =>
+                        if receipt.holder == self.context.account || receipt.version < 2 =>
                     {
                         self.add_error(row, error)
                     }
@@ -173,15 +172,15 @@ impl Planner<'_> {
     /// come back since. Reads the title backwards only that far, because older history may be pruned.
     async fn find_last_buyer(&self, proof: &ProvedRecord) -> Result<Option<AccountId>, ReadError> {
         let (id, mut target) = (proof.receipt.id, ProofTarget::NotBefore(proof.period));
-        let expected = (ChangeKind::Transfer, Some(id), self.session.account);
+        let expected = (ChangeKind::Transfer, Some(id), self.context.account);
         let mut query = TitleQuery::default();
         loop {
-            let (page, walk) = (self.session.client)
+            let (page, walk) = (self.context.client)
                 .fetch_title_page(id, query, target)
                 .await?;
             let mut changes = (page.requests.iter()).flat_map(|entry| entry.request.list_changes());
             let is_return = |change: &Change| {
-                (change.receipt, change.holder) == (Some(id), Some(self.session.account))
+                (change.receipt, change.holder) == (Some(id), Some(self.context.account))
             };
             let is_sale =
                 |change: &Change| (change.kind, change.receipt, change.signer) == expected;

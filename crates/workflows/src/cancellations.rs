@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
 use vidalia_client::{Client, ProofTarget};
 use vidalia_types::{ReceiptId, ReceiptStatus, SiteProof};
 
-use crate::commands::files::CHUNK_ROWS;
+use crate::{error::Result, problems::CHUNK_ROWS};
 
 /// Returns those of `issued_ids` of `site` that are proved to be cancelled, whole or in all parts.
 pub async fn find_cancelled_receipts(

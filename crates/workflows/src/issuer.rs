@@ -4,15 +4,10 @@
 //! or with an `After` operation that names the request which issues the serials in between. So
 //! whenever it applies, none of its numbers exists, whatever other runs or operators do.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
 use jiff::{Timestamp, civil::Date, tz::Offset};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
-use vidalia_cli::{
-    failure::RejectedError,
-    output::{Progress, get_variant_name},
-};
 use vidalia_client::{ProofTarget, SignedRequest};
 use vidalia_types::{
     Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof,
@@ -20,10 +15,14 @@ use vidalia_types::{
     queries::SiteQuota,
 };
 
-use super::{cancellations::find_cancelled_receipts, issued_numbers::IssuedNumbers};
-use crate::commands::{
-    files::{CHUNK_ROWS, Problems},
-    registry::{Session, SignerArguments},
+use crate::{
+    Context, WorkflowError,
+    batches::BatchSubmitter,
+    cancellations::find_cancelled_receipts,
+    error::Result,
+    get_variant_name,
+    issued_numbers::IssuedNumbers,
+    problems::{CHUNK_ROWS, Problems},
 };
 
 /// Bounds the encoding of an issue operation without its terms.
@@ -37,13 +36,12 @@ const FULL_CHAIN_BYTES: usize = vidalia_types::api::MAX_BODY_BYTES - MAX_REQUEST
 /// The time zone in which each day starts first.
 const EARLIEST_OFFSET: Offset = Offset::constant(14);
 
-pub struct Issuer {
-    session: Session,
-    key_file: PathBuf,
+pub struct Issuer<'c> {
+    context: Context<'c>,
+    batches: BatchSubmitter,
     site: SiteProof,
     numbers: IssuedNumbers,
-    progress: Progress,
-    /// The number of receipts for which this process has an acknowledgment.
+    /// The number of receipts for which this issuer has an acknowledgment.
     pub issued_count: usize,
     /// Whether the caller stated no `issue_date`, so that any date of an issued receipt matches.
     pub has_default_date: bool,
@@ -57,29 +55,17 @@ pub struct Plan<'a> {
     pub problems: Problems,
 }
 
-impl Issuer {
+impl<'c> Issuer<'c> {
     /// Proves the signer's site, and reads its receipt numbers up to the checkpoint `target`.
-    pub async fn open(arguments: &SignerArguments, target: ProofTarget) -> Result<Self> {
-        let session = arguments.open_session()?;
-        let account = session.prove_signer(target).await?;
-        let site = (session.client.find_warehouse_site(&account).await?).ok_or_else(|| {
-            RejectedError(format!(
-                "account {} is not the warehouse of a site",
-                session.account
-            ))
-        })?;
-        let mut numbers = IssuedNumbers::load(&session.client, &site, &arguments.key).await?;
-        let progress = Progress::start();
-        numbers.update(&session.client, &site, &progress).await?;
-        numbers
-            .save_cache(&session.client, site.leaf.id, &arguments.key)
-            .await;
+    pub async fn open(context: Context<'c>, target: ProofTarget) -> Result<Self> {
+        let account = context.prove_signer(target).await?;
+        let site = (context.client.find_warehouse_site(&account).await?)
+            .ok_or(WorkflowError::NotWarehouse(context.account))?;
         Ok(Self {
-            session,
-            key_file: arguments.key.clone(),
+            context,
+            batches: BatchSubmitter::default(),
+            numbers: IssuedNumbers::fetch_all(context, &site).await?,
             site,
-            numbers,
-            progress,
             issued_count: 0,
             has_default_date: false,
         })
@@ -139,8 +125,10 @@ impl Issuer {
 
     /// Returns the date at `offset` by the proved checkpoint, because the device's clock may be wrong.
     pub fn get_current_date(&self, offset: Offset) -> Result<Date> {
-        let now =
-            Timestamp::from_millisecond(self.site.checkpoint.period.get_end_ms().try_into()?)?;
+        let period = self.site.checkpoint.period;
+        let now = (period.get_end_ms().try_into().ok())
+            .and_then(|end_ms| Timestamp::from_millisecond(end_ms).ok())
+            .ok_or(WorkflowError::PeriodOutOfRange(period))?;
         Ok(offset.to_datetime(now).date())
     }
 
@@ -156,7 +144,7 @@ impl Issuer {
     /// Returns the lines of the existing rows of `plan` whose receipts are proved to be cancelled.
     pub async fn find_cancelled_lines(&self, plan: &Plan<'_>) -> Result<Vec<usize>> {
         let ids = Vec::from_iter(plan.existing_rows.iter().map(|(_, id)| *id));
-        let cancelled_ids = find_cancelled_receipts(&self.session.client, &self.site, &ids).await?;
+        let cancelled_ids = find_cancelled_receipts(self.context.client, &self.site, &ids).await?;
         Ok((plan.existing_rows.iter())
             .filter_map(|(line, id)| cancelled_ids.contains(id).then_some(*line))
             .collect())
@@ -181,7 +169,7 @@ impl Issuer {
         };
         for chunk in conflicts.chunks(CHUNK_ROWS) {
             let ids = Vec::from_iter(chunk.iter().map(|(_, id)| *id));
-            let proofs = self.session.client.fetch_records(&ids, target).await?;
+            let proofs = self.context.client.fetch_records(&ids, target).await?;
             for ((row, id), proof) in chunk.iter().zip(proofs) {
                 let terms = self.build_issuance(&row.value, 0)?.terms;
                 let Some(difference) =
@@ -217,7 +205,7 @@ impl Issuer {
             |quota: SiteQuota| row_count.min(quota.serial_limit.saturating_sub(site.next_serial));
         let path = format!("/v1/sites/{}/quota", site.id);
         Ok(self
-            .session
+            .context
             .client
             .fetch_agreed_json(&path, select_count)
             .await?)
@@ -280,13 +268,12 @@ impl Issuer {
         let total_count = plan.new_rows.len() as u64;
         while plan.problems.is_empty() {
             let result = self.submit_rows(&plan.new_rows, total_count).await;
-            let context = || {
-                format!(
-                    "stopped after {} receipts; run the same command again to continue",
-                    self.issued_count
-                )
-            };
-            let Some((rejection, row)) = result.with_context(context)? else {
+            let result = result.map_err(|cause| WorkflowError::Stopped {
+                done_count: self.issued_count,
+                items: "receipts",
+                cause: cause.into(),
+            });
+            let Some((rejection, row)) = result? else {
                 break;
             };
             if rejection.result.outcome != Outcome::WrongSerial {
@@ -303,20 +290,19 @@ impl Issuer {
                 break;
             }
             // Another run, or a request of a killed one, has issued receipts.
-            let client = &self.session.client;
-            self.site = client
+            self.site = self
+                .context
+                .client
                 .fetch_site_proof(
                     self.site.leaf.id,
                     ProofTarget::from_acknowledgment(&rejection),
                 )
                 .await?;
-            self.numbers
-                .update(client, &self.site, &self.progress)
-                .await?;
+            self.numbers.update(self.context, &self.site).await?;
             plan = self.plan_rows(rows).await?;
         }
         (self.numbers)
-            .save_cache(&self.session.client, self.site.leaf.id, &self.key_file)
+            .save_cache(self.context, self.site.leaf.id)
             .await;
         Ok(plan.problems)
     }
@@ -330,7 +316,7 @@ impl Issuer {
     ) -> Result<Option<(Acknowledgment, &'a Row<Entry>)>> {
         while !rows.is_empty() {
             let (requests, issuances) = self.sign_chain(rows).await?;
-            let results = self.session.submit_batch(&requests).await?;
+            let results = self.batches.submit_batch(self.context, &requests).await?;
             for (index, (result, issuances)) in results.into_iter().zip(issuances).enumerate() {
                 let acknowledgment = match result {
                     Ok(acknowledgment) if acknowledgment.result.outcome == Outcome::Committed => {
@@ -358,8 +344,11 @@ impl Issuer {
                 self.issued_count += issuances.len();
                 rows = &rows[issuances.len()..];
             }
-            self.progress
-                .report_step("receipts issued", self.issued_count as u64, total_count);
+            self.context.observer.report_progress(
+                "receipts issued",
+                self.issued_count as u64,
+                total_count,
+            );
         }
         Ok(None)
     }
@@ -372,7 +361,7 @@ impl Issuer {
     ) -> Result<(Vec<SignedRequest>, Vec<Vec<Issuance>>)> {
         let (mut requests, mut chain_issuances) = (Vec::<SignedRequest>::new(), Vec::new());
         let mut rows = rows.iter().zip(self.numbers.next_serial..).peekable();
-        let mut free_bytes = self.session.batches.get_max_bytes().min(FULL_CHAIN_BYTES);
+        let mut free_bytes = self.batches.get_max_bytes().min(FULL_CHAIN_BYTES);
         while rows.peek().is_some() && free_bytes > 0 {
             let (mut issuances, mut byte_count) = (Vec::new(), 0);
             while let Some((row, serial)) = rows.next_if(|_| {
@@ -391,7 +380,7 @@ impl Issuer {
                 .iter()
                 .map(|issuance| Operation::Issue(Box::new(issuance.clone())));
             requests.push(
-                self.session
+                self.context
                     .sign_operations(dependency.into_iter().chain(operations).collect())
                     .await?,
             );

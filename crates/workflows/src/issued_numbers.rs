@@ -1,6 +1,6 @@
 //! The receipt numbers that a site has issued, known only from proofs and acknowledgments.
 //!
-//! Terms never change, so what has been verified once is cached in a file beside the key.
+//! Terms never change, so what has been verified once is cached in a file.
 //! A restart can drop issued receipts, so the cache is valid only for a prefix of the terms tree.
 
 use std::{
@@ -8,11 +8,9 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{build_number_key, build_ungrouped_key, parse_terms};
-use vidalia_cli::output::{Progress, print_diagnostic};
 use vidalia_client::{Client, DownloadWindow, ProofTarget};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
@@ -21,6 +19,8 @@ use vidalia_types::{
     hash_parts, hash_value,
     queries::SerialRange,
 };
+
+use crate::{Context, WorkflowError, error::Result};
 
 const CACHE_VERSION: u32 = 4;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.
@@ -88,9 +88,9 @@ pub struct IssuedNumbers {
     cached_serial: u64,
 }
 
-/// Returns the directory and the name of the cache of `key_file`.
-fn locate_cache(key_file: &Path) -> Result<(DiskFileSystem, String)> {
-    let path = std::path::absolute(key_file)?.with_added_extension("issued");
+/// Returns the directory and the name of `cache_file`.
+fn locate_cache(cache_file: &Path) -> Result<(DiskFileSystem, String)> {
+    let path = std::path::absolute(cache_file)?;
     let name = path
         .file_name()
         .unwrap_or_default()
@@ -100,14 +100,22 @@ fn locate_cache(key_file: &Path) -> Result<(DiskFileSystem, String)> {
 }
 
 impl IssuedNumbers {
-    /// Starts from the cache of `key_file` if it is intact and `site` has issued all of it.
-    pub async fn load(client: &Client, site: &SiteProof, key_file: &Path) -> Result<Self> {
+    /// Returns the numbers of all receipts that `site` has issued, and updates the cache.
+    pub async fn fetch_all(context: Context<'_>, site: &SiteProof) -> Result<Self> {
+        let mut numbers = Self::load(context.client, site, context.cache_file).await?;
+        numbers.update(context, site).await?;
+        numbers.save_cache(context, site.leaf.id).await;
+        Ok(numbers)
+    }
+
+    /// Starts from `cache_file` if it is intact and `site` has issued all of it.
+    async fn load(client: &Client, site: &SiteProof, cache_file: &Path) -> Result<Self> {
         let group_key = client.get_verifier().get_group_key().get_encoding();
         let scope = hash_value(
             "vidalia/issued/v1",
             &(group_key, site.state.registry_id, site.leaf.id),
         );
-        let cached = locate_cache(key_file).ok().and_then(|(directory, name)| {
+        let cached = locate_cache(cache_file).ok().and_then(|(directory, name)| {
             read_atomic_file::<Self>(&directory, &name, CACHE_VERSION).ok()?
         });
         let target = ProofTarget::NotBefore(site.checkpoint.period);
@@ -159,42 +167,43 @@ impl IssuedNumbers {
             .remove(0))
     }
 
-    /// A failure only makes the next command slower.
-    pub async fn save_cache(&mut self, client: &Client, site: SiteId, key_file: &Path) {
+    pub async fn save_cache(&mut self, context: Context<'_>, site: SiteId) {
         if self.next_serial - self.cached_serial >= MIN_UNCACHED_SERIALS
-            && let Err(error) = self.write_cache(client, site, key_file).await
+            && let Err(error) = self
+                .write_cache(context.client, site, context.cache_file)
+                .await
         {
-            print_diagnostic(format_args!(
-                "warning: cannot cache the verified receipt numbers: {error:#}"
-            ));
+            context.observer.report_cache_error(&error);
         }
     }
 
-    async fn write_cache(&mut self, client: &Client, site: SiteId, key_file: &Path) -> Result<()> {
+    async fn write_cache(
+        &mut self,
+        client: &Client,
+        site: SiteId,
+        cache_file: &Path,
+    ) -> Result<()> {
         if self.prefix_hash.is_none() {
             let proof = self
                 .fetch_last_proof(client, site, ProofTarget::get_current())
                 .await?;
             let (id, terms) = (proof.receipt.id, &proof.terms.text.0);
-            ensure!(
-                (self.last_receipt).is_some_and(|last| last.id == id && last.has_terms(terms)),
-                "the proof of receipt {id} differs from its acknowledgment"
-            );
+            if !(self.last_receipt).is_some_and(|last| last.id == id && last.has_terms(terms)) {
+                return Err(WorkflowError::ChangedReceipt(id));
+            }
             self.prefix_hash = Some(compute_prefix_hash(&proof));
         }
-        let (directory, name) = locate_cache(key_file)?;
+        let (directory, name) = locate_cache(cache_file)?;
         write_atomic_file(&directory, &name, CACHE_VERSION, self)?;
         self.cached_serial = self.next_serial;
         Ok(())
     }
 
     /// Verifies the terms of each serial that `site` has issued and that is not known yet.
-    pub async fn update(
-        &mut self,
-        client: &Client,
-        site: &SiteProof,
-        progress: &Progress,
-    ) -> Result<()> {
+    pub async fn update(&mut self, context: Context<'_>, site: &SiteProof) -> Result<()> {
+        let Context {
+            client, observer, ..
+        } = context;
         let (first, end) = (self.next_serial, site.leaf.next_serial);
         let target = ProofTarget::NotBefore(site.checkpoint.period);
         let window = DownloadWindow::default();
@@ -219,7 +228,7 @@ impl IssuedNumbers {
                 );
             }
             self.prefix_hash = proofs.last().map(compute_prefix_hash);
-            progress.report_step(
+            observer.report_progress(
                 "existing receipts verified",
                 self.next_serial - first,
                 end - first,
