@@ -171,8 +171,8 @@ impl Client {
     }
 
     /// Returns a page of the change feed up to `last_height`, which [`Client::fetch_height`] gives.
-    /// Without a cursor the feed starts at the first block. For a stored cursor, use
-    /// [`Client::fetch_changes_since`].
+    /// Without a cursor the feed starts at the first block. For a cursor, use
+    /// [`Client::fetch_changes_since`]: after a declared loss, operators require its period.
     pub async fn fetch_changes(
         &self,
         query: PageQuery,
@@ -215,14 +215,27 @@ impl Client {
         }
     }
 
-    /// Returns a page of the changes of receipt `id` up to `last_height`.
+    /// Like [`Client::fetch_changes`], for the changes of receipt `id`.
     pub async fn fetch_receipt_changes(
         &self,
         id: ReceiptId,
         query: PageQuery,
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        let path = build_page_path(&format!("/v1/receipts/{id}/history"), query);
+        self.fetch_receipt_changes_since(id, query, None, last_height).await
+    }
+
+    /// Returns a page of the changes of receipt `id` up to `last_height`. For `cursor_period`, see
+    /// [`Client::fetch_changes_since`].
+    pub async fn fetch_receipt_changes_since(
+        &self,
+        id: ReceiptId,
+        query: PageQuery,
+        cursor_period: Option<Period>,
+        last_height: Height,
+    ) -> Result<ChangePage, ReadError> {
+        let mut path = build_page_path(&format!("/v1/receipts/{id}/history"), query);
+        path.extend(cursor_period.map(|period| format!("&cursor_period={period}")));
         self.fetch_change_page(&path, query, last_height).await
     }
 

@@ -194,6 +194,7 @@ impl Ledger {
         (self.system).finish_block(block, &record, &mut self.working_governance);
         (self.shared.signer_keys.write()).apply_changes(&tables.accounts);
         self.pending_counts.update(&tables.receipts);
+        tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;
         self.summary = self.system.build_summary(&tables, window_block_count);
         drop(tables);

@@ -13,7 +13,7 @@ use vidalia_types::{
 use crate::{
     error::require,
     keys::check_account_keys,
-    queries::{Holdings, SiteIndex},
+    queries::{Holdings, RecentChanges, SiteIndex},
     quotas::{ActiveIndex, is_within_lifetime_limit},
     records::{AccountRecord, ReceiptTree},
     sites::SiteTree,
@@ -45,6 +45,7 @@ pub(crate) struct Tables {
     pub(crate) active: ActiveIndex,
     pub(crate) site_index: SiteIndex,
     pub(crate) holdings: Holdings,
+    pub(crate) recent_changes: RecentChanges,
 }
 
 impl Tables {
@@ -72,6 +73,7 @@ impl Tables {
             active,
             site_index: SiteIndex::default(),
             holdings: Holdings::default(),
+            recent_changes: RecentChanges::default(),
         }
     }
 
@@ -162,6 +164,11 @@ impl Tables {
             self.active.roll_back();
             self.new_terms.truncate(new_terms_count);
         })
+    }
+
+    /// Call it before the `commit` of `block`.
+    pub(crate) fn record_changes(&mut self, block: &vidalia_types::Block) {
+        self.recent_changes.record_block(block, &self.receipts);
     }
 
     /// Updates all trees, and returns the terms that the caller must store.

@@ -18,6 +18,7 @@ use vidalia_types::{
     ReceiptId, ReceiptProof, RegistryId, RequestId,
     api::ErrorCode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS, PROOF_PERIOD_COUNT},
+    signed_answer::MAX_VERSION_AGE_MS,
 };
 
 use crate::{
@@ -73,6 +74,15 @@ impl ReadError {
     }
 }
 
+/// When the core learned that a block has executed.
+#[derive(Clone, Copy, Debug)]
+pub struct ExecutionTime {
+    pub height: Height,
+    /// The block's own time.
+    pub timestamp_ms: u64,
+    pub monotonic_ms: u64,
+}
+
 /// What the core has published. The lock is held only to copy from it.
 #[derive(Default)]
 struct Published {
@@ -86,6 +96,8 @@ struct Published {
     checkpoints: BTreeMap<Period, Checkpoint>,
     first_tracked_period: Period,
     blocks: BTreeMap<Height, (BlockDigest, Option<BlsSignature>)>,
+    /// By ascending height. Only the first is older than `MAX_VERSION_AGE_MS`.
+    execution_times: VecDeque<ExecutionTime>,
     /// Requested signatures of earlier blocks, in the order of their arrival.
     old_signatures: VecDeque<(Height, BlsSignature)>,
 }
@@ -293,6 +305,12 @@ impl Frontend {
         (published.blocks.keys().next_back().copied()).unwrap_or_default()
     }
 
+    /// Returns the time of the first remembered block from `height` on.
+    pub fn find_execution_time(&self, height: Height) -> Option<ExecutionTime> {
+        let times = &self.published.read().execution_times;
+        (times.get(times.partition_point(|time| time.height < height))).copied()
+    }
+
     pub fn get_status(&self) -> Arc<Status> {
         self.published.read().status.clone()
     }
@@ -349,8 +367,18 @@ impl Frontend {
         }
     }
 
-    pub(crate) fn publish_block(&self, digest: BlockDigest) {
-        let blocks = &mut self.published.write().blocks;
+    pub(crate) fn publish_block(&self, now: Now, digest: BlockDigest) {
+        let published = &mut *self.published.write();
+        let (times, blocks) = (&mut published.execution_times, &mut published.blocks);
+        times.truncate(times.partition_point(|time| time.height < digest.record.height));
+        times.push_back(ExecutionTime {
+            height: digest.record.height,
+            timestamp_ms: digest.record.timestamp_ms,
+            monotonic_ms: now.monotonic_ms,
+        });
+        while (times.get(1)).is_some_and(|time| time.monotonic_ms + MAX_VERSION_AGE_MS < now.monotonic_ms) {
+            times.pop_front();
+        }
         blocks.insert(digest.record.height, (digest, None));
         while let Some(oldest) = blocks.first_entry().filter(|oldest| {
             oldest.get().0.record.timestamp_ms + RECENT_BLOCKS_MS < digest.record.timestamp_ms
@@ -387,6 +415,7 @@ impl Frontend {
         let mut published = self.published.write();
         published.conditions = ServingConditions::Unavailable(Restriction::Syncing);
         (published.ledger, published.blocks) = (None, BTreeMap::new());
+        published.execution_times.clear();
     }
 
     /// Returns whether a read has found corruption since the last call.

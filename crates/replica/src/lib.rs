@@ -41,7 +41,7 @@ mod versions;
 mod write_retry;
 
 pub use admission::{Refusal, Submission};
-pub use frontend::{AcknowledgmentLookup, Frontend, ReadError};
+pub use frontend::{AcknowledgmentLookup, ExecutionTime, Frontend, ReadError};
 pub use halts::{HaltMessage, HaltProof};
 pub use interface::*;
 pub use known_committee::{KnownPeers, read_known_peers};

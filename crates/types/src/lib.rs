@@ -29,6 +29,7 @@ mod request;
 mod restart;
 mod rules;
 mod runtime;
+pub mod signed_answer;
 pub mod signed_history;
 mod site;
 mod state;

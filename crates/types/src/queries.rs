@@ -70,6 +70,12 @@ pub struct AnswerDigest {
     pub digest: Hash,
 }
 
+/// The response of `GET /v1/sites/suspended`, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuspendedSites {
+    pub sites: Vec<crate::SiteId>,
+}
+
 /// The state of receipts, in order of id. A cursor is a receipt id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptPage {

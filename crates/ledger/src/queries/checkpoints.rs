@@ -30,6 +30,13 @@ impl LedgerReader {
         Ok(has_changed)
     }
 
+    /// Returns the sites that are suspended in the state of `checkpoint`, in order of id.
+    pub fn list_suspended_sites(&self, checkpoint: &Checkpoint) -> LedgerResult<Vec<SiteId>> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        let suspended = (view.sites.sites.iter()).filter(|site| !site.limits.is_active);
+        Ok(suspended.map(|site| site.id).collect())
+    }
+
     /// Like `list_holdings`, for the state of `checkpoint`.
     pub fn list_holdings_at(
         &self,

@@ -4,10 +4,13 @@
 mod checkpoints;
 mod holdings;
 mod holdings_scan;
+mod recent_changes;
 mod shard;
 mod site_index;
 
 pub(crate) use holdings::Holdings;
+pub(crate) use recent_changes::RecentChanges;
+pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;
 use vidalia_types::{AccountId, Receipt, ReceiptId, SiteId, queries::SiteQuota};
 

@@ -1,5 +1,6 @@
 //! The public HTTP API of an operator (`docs/http-api.md`).
 
+mod answer_signing;
 mod documents;
 mod errors;
 mod holdings;
@@ -10,6 +11,7 @@ mod reads;
 mod recent_writes;
 mod requests;
 mod state;
+mod version_ages;
 mod versions;
 mod waiters;
 
@@ -17,6 +19,7 @@ use std::{io, sync::Arc};
 
 use axum::{
     Json, Router,
+    middleware::from_fn_with_state,
     routing::{get, post},
 };
 use vidalia_ceremony::OperatorSecrets;
@@ -46,6 +49,7 @@ pub fn build_api_router(
         .route("/v1/requests/batch", post(requests::submit_batch))
         .route("/v1/requests/{id}", get(requests::get_request))
         .route("/v1/receipts", post(reads::get_receipts))
+        .route("/v1/receipts/ages", post(version_ages::get_version_ages))
         .route("/v1/receipts/{id}", get(reads::get_receipt))
         .route("/v1/accounts/{id}", get(reads::get_account))
         .route("/v1/sites/{id}", get(reads::get_site))
@@ -57,7 +61,8 @@ pub fn build_api_router(
         .route("/v1/status", get(reads::get_status))
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;
-    let state = ApiState {
+    let state = Arc::new(ApiState {
+ started_at_ms: core.clock.get_now().unix_ms,
         waiters: Waiters::start(&core),
         recent_writes: RecentWrites::default(),
         reads: ReadPool::start(config.get_cpu_count())?,
@@ -67,7 +72,8 @@ pub fn build_api_router(
         genesis,
         history,
         identity_key: secrets.identity_key.clone(),
-    };
-    let router = finish_router(router.with_state(Arc::new(state)));
+    });
+    let router = finish_router(router.with_state(state.clone()))
+        .layer(from_fn_with_state(state, answer_signing::sign_answer));
     Ok(apply_read_budget(router, config.get_cpu_count()))
 }

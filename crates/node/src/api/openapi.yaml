@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Checkpoints, proofs and acknowledgments verify under the group key. Every other answer rests on
-    one operator's word. Byte strings are lowercase hex.
+    one operator's word, which it signs in a last member `answer_signature` if the call has the query
+    parameter `answer_nonce`, of 16 bytes. Byte strings are lowercase hex.
 paths:
   /v1/requests:
     post:
@@ -166,6 +167,37 @@ paths:
             application/json: {schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: {oneOf: [*receipt, {type: "null"}]}}}}}
             application/octet-stream: *binary
         default: *error
+  /v1/receipts/ages:
+    post:
+      operationId: getVersionAges
+      summary: The time for which this operator has had the latest version of up to 4,096 receipts, unproved
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 4096, items: *integer}}}
+      responses:
+        "200":
+          description: One entry for each id, in order; null for an unknown receipt. Unless is_exact, the version may be older.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ages]
+                properties:
+                  ages: {type: array, items: {type: [object, "null"], required: [version, age_ms, is_exact], properties: {version: *integer, age_ms: *integer, is_exact: {type: boolean}}}}
+        default: *error
+  /v1/sites/suspended:
+    get:
+      operationId: listSuspendedSites
+      summary: The sites that are suspended at a checkpoint, unproved
+      parameters: [*period, *min_period, *max_age, *wait]
+      responses:
+        "200":
+          description: Site ids in ascending order
+          content:
+            application/json: {schema: {type: object, required: [sites], properties: {sites: {type: array, items: *integer}}}}
+        default: *error
   /v1/accounts/{id}:
     get:
       operationId: getAccount
@@ -289,6 +321,7 @@ paths:
                   next_cursor: *integer
                   has_more: {type: boolean}
                   first_height: *integer
+                  cursor_period: {type: integer, format: int64, minimum: 0, description: "Without last_height, the period to send with next_cursor"}
         default: *error
   /v1/changes:
     get:

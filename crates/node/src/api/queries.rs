@@ -21,7 +21,7 @@ use vidalia_types::{
     hash_parts,
     queries::{
         AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DigestQuery, HeightRange,
-        MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, get_cursor_height,
+        MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, SuspendedSites, get_cursor_height,
         get_first_cursor,
     },
     signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
@@ -46,6 +46,7 @@ pub fn build_query_routes() -> Router<Api> {
         .route("/v1/accounts/{id}/receipts", get(list_holdings))
         .route("/v1/sites/{id}/receipts", get(list_site_receipts))
         .route("/v1/sites/{id}/serials", get(list_issued_receipts))
+        .route("/v1/sites/suspended", get(list_suspended_sites))
         .route("/v1/sites/{id}/quota", get(get_site_quota))
         .route("/v1/receipts/{id}/history", get(get_receipt_history))
         .route("/v1/requests/{id}/history", get(get_request_history))
@@ -131,6 +132,18 @@ async fn get_site_quota(
     .await
 }
 
+async fn list_suspended_sites(
+    State(api): State<Api>,
+    Query(selector): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    let period = select_period(&api, selector).await?;
+    api.run_read(CHANGE_SCAN_COST, move |api| {
+        let sites = (api.core.frontend).read_proof(Some(period), LedgerReader::list_suspended_sites)?;
+        Ok(build_unproved_response(SuspendedSites { sites }))
+    })
+    .await
+}
+
 async fn list_holdings(
     State(api): State<Api>,
     Path(id): Path<AccountId>,
@@ -185,37 +198,37 @@ async fn list_issued_receipts(
     .await
 }
 
-/// Refuses a `cursor` that follows a lost state of `period`. It would skip new changes.
-fn check_cursor_period(api: &Api, cursor: u64, period: Option<Period>) -> ApiResult<()> {
-    let height = get_cursor_height(cursor.saturating_sub(1));
-    match period.zip(api.core.frontend.get_governance()) {
-        Some((period, governance)) if governance.get_exclusions().is_lost_state(height, period) => {
+/// Refuses a `cursor` that follows a lost state of `period`, because it would skip new changes. Without
+/// a `period`, any cursor above the base of a restart may.
+fn check_cursor(api: &Api, cursor: u64, period: Option<Period>) -> ApiResult<()> {
+    let Some(governance) = api.core.frontend.get_governance() else {
+        return Ok(());
+    };
+    let (exclusions, height) = (governance.get_exclusions(), get_cursor_height(cursor.saturating_sub(1)));
+    let restart = exclusions.0.iter().find(|restart| restart.height <= height);
+    match (period, restart) {
+        (Some(period), _) if exclusions.is_lost_state(height, period) => {
             let message = format!(
                 "cursor {cursor} of period {period} follows blocks that a restart has declared lost; reload your records and take a new cursor"
             );
-            // Not `MalformedRequest`, after which clients repeat the call without the period.
+            // Not `MalformedRequest`, after which clients of release 0.2.0 omit the period.
             Err(ApiError::new(ErrorCode::NotFound, message))
         }
+        (None, Some(restart)) => Err(ApiError::from_malformed(format!(
+            "cursor {cursor} has no cursor_period, and the restart at height {} may have declared lost the blocks that it follows; reload your records, and store each new cursor with its cursor_period",
+            restart.height
+        ))),
         _ => Ok(()),
     }
 }
 
-/// Refuses a `cursor` without a period if it is above the chain after a restart.
-async fn check_cursor(api: &Api, cursor: u64) -> ApiResult<()> {
-    let frontend = &api.core.frontend;
-    let is_above_chain = || get_cursor_height(cursor) > frontend.get_executed_height().get_next();
-    let restart_height = (frontend.get_governance())
-        .and_then(|governance| Some(governance.get_exclusions().0.last()?.height));
-    if let Some(restart_height) = restart_height.filter(|_| is_above_chain()) {
-        api.wait_for_recent_block(0).await?;
-        if is_above_chain() {
-            let message = format!(
-                "cursor {cursor} is above the last block, and the restart at height {restart_height} may have declared lost the blocks that it follows; reload your records and take a new cursor"
-            );
-            return Err(ApiError::new(ErrorCode::MalformedRequest, message));
-        }
-    }
-    Ok(())
+/// A page of changes. One without a last height also has the period to send with its cursor.
+#[derive(Serialize)]
+struct DatedPage {
+    #[serde(flatten)]
+    page: ChangePage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor_period: Option<Period>,
 }
 
 /// Answers with the page that `read` returns for a cursor, a limit and a last height. Without a last
@@ -238,9 +251,7 @@ async fn read_change_page(
         api.check_capability(Capability::ReadState)?;
     }
     let cursor = query.cursor.unwrap_or(0);
-    if cursor_period.is_none() {
-        check_cursor(api, cursor).await?;
-    }
+    check_cursor(api, cursor, cursor_period)?;
     query.cursor = query.cursor.or(range.from_height.map(get_first_cursor));
     loop {
         api.check_capability(Capability::ReadHistory)?;
@@ -252,6 +263,7 @@ async fn read_change_page(
         let (read, is_last_attempt) = (read.clone(), Instant::now() >= deadline);
         let is_current = api.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms;
         let executed_height = api.core.frontend.get_executed_height();
+        let frontend = api.core.frontend.clone();
         let read_answer = move || {
             let mut page = read(query, range.last_height)?;
             // Only a page that reaches the end of the history claims to be current.
@@ -270,14 +282,14 @@ async fn read_change_page(
                 page.first_height = get_cursor_height(query.cursor.unwrap_or(0)).max(Height(1));
             }
             let is_final = is_last_attempt || page.has_more || !page.changes.is_empty();
-            Ok((
-                is_final.then(|| build_answer(&page, digest)),
-                Some(page.next_cursor),
-            ))
+            let period = Period::from_timestamp(frontend.get_executed_timestamp_ms());
+            let (next_cursor, cursor_period) = (page.next_cursor, range.last_height.is_none().then_some(period));
+            let page = DatedPage { page, cursor_period };
+            Ok((is_final.then(|| build_answer(&page, digest)), Some(next_cursor)))
         };
         let result = api.history.run_query(read_answer).await;
         // The query may have waited for the restart block.
-        check_cursor_period(api, cursor, cursor_period)?;
+        check_cursor(api, cursor, cursor_period)?;
         match result? {
             (Some(answer), _) => return Ok(answer),
             (None, next_cursor) => query.cursor = next_cursor,

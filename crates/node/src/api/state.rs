@@ -36,6 +36,8 @@ pub struct ApiState {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) registry_id: RegistryId,
     pub(crate) identity_key: SigningKey,
+    /// The Unix time at which this process began to serve.
+    pub(crate) started_at_ms: u64,
     pub(crate) reads: ReadPool,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) waiters: Waiters,

@@ -4,6 +4,7 @@ use std::{collections::HashMap, sync::LazyLock};
 
 use axum::extract::{MatchedPath, Query, Request};
 use serde_json::Value;
+use vidalia_types::signed_answer::NONCE_PARAMETER;
 
 use super::{ApiError, ApiResult};
 
@@ -23,7 +24,7 @@ static PARAMETER_NAMES: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
         .collect()
 });
 
-/// Every route accepts `wait_ms`, because an immediate answer satisfies it.
+/// Every route accepts `wait_ms`, because an immediate answer satisfies it, and a nonce.
 fn list_parameter_names(path_item: &Value) -> Vec<&str> {
     let operations = path_item.as_object().into_iter().flatten();
     operations
@@ -31,7 +32,7 @@ fn list_parameter_names(path_item: &Value) -> Vec<&str> {
         .flatten()
         .filter(|parameter| parameter["in"] == "query")
         .filter_map(|parameter| parameter["name"].as_str())
-        .chain(["wait_ms"])
+        .chain(["wait_ms", NONCE_PARAMETER])
         .collect()
 }
 

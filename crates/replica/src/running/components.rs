@@ -62,7 +62,7 @@ pub(super) fn restore_signer(
     digests.retain(|digest| !exclusions.has_exclusion_above(digest.record.height));
     for digest in digests {
         signer.handle_executed(now, digest);
-        host.frontend.publish_block(digest);
+        host.frontend.publish_block(now, digest);
     }
     signer
 }

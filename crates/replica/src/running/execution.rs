@@ -102,7 +102,7 @@ impl Running {
                     self.executed_request_count += record.digest.record.results.size;
                     if !self.governance.get_exclusions().has_exclusion_above(height) {
                         self.signer.handle_executed(now, record.digest);
-                        host.frontend.publish_block(record.digest);
+                        host.frontend.publish_block(now, record.digest);
                     }
                     host.log.append_record(Record::Executed(*record));
                 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use vidalia_crypto::SigningKey;
-use vidalia_types::{queries::*, signed_history::*, *};
+use vidalia_types::{queries::*, signed_answer::*, signed_history::*, *};
 use vidalia_verify::verify_committee_proof;
 
 use crate::{common::*, documents::embed_leaf, requests::sign_transfer};
@@ -78,7 +78,44 @@ pub fn build_committee_vectors() -> Value {
         first_receipt: Some(ReceiptId(5)),
         first_account: Some(AccountId(6)),
     };
-    json!({"proof": proof, "expired": sign_answers(None), "executed": sign_answers(Some(result))})
+    json!({
+        "proof": proof,
+        "identity_seeds": Vec::from_iter((0..=MEMBER_COUNT).map(|index| Hash([index; 32]))),
+        "expired": sign_answers(None),
+        "executed": sign_answers(Some(result)),
+        "answers": build_answer_vectors(&proof.governance.state.registry_id),
+    })
+}
+
+/// Returns calls of each method and format, each with the response of member 1.
+fn build_answer_vectors(registry_id: &RegistryId) -> Vec<Value> {
+    let error = r#"{"code":"not_found","message":"receipt 7 does not exist: é"}"#;
+    let ages = r#"{"ages":[{"version":3,"age_ms":250,"is_exact":true}]}"#;
+    let calls = [
+        ("GET", "/v1/status?", false, Vec::new(), 200, r#"{"unix_ms":5}"#),
+        ("POST", "/v1/receipts/ages?", false, br#"{"receipts":[7]}"#.to_vec(), 200, ages),
+        ("POST", "/v1/proofs?period=9&", true, encode(&vec![7u64]), 404, error),
+    ];
+    let key = create_identity_key(1);
+    Vec::from_iter(calls.map(|(method, path, is_binary, request_body, status, body)| {
+        let target = format!("{path}{NONCE_PARAMETER}={}", "ab".repeat(16));
+        let call_hash = hash_call(method, &target, is_binary, &request_body);
+        let message = build_answer_message(registry_id, &call_hash, status, &hash_parts(&[body.as_bytes()]));
+        let signature = AnswerSignature {
+            identity_key: key.get_public_key(),
+            signature: key.sign(ANSWER_NAMESPACE, &message),
+        };
+        json!({
+            "method": method,
+            "target": target,
+            "is_binary": is_binary,
+            "request_body": ByteString(request_body),
+            "status": status,
+            "body": body,
+            "signed_body": String::from_utf8(signature.append_to_body(body.as_bytes()).unwrap()).unwrap(),
+            "identity_key": signature.identity_key,
+        })
+    }))
 }
 
 #[test]

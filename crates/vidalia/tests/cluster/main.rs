@@ -37,6 +37,7 @@ mod reruns;
 mod runbook;
 mod secrets_volume;
 mod serving_state;
+mod signed_answers;
 mod spreadsheets;
 mod trader;
 mod write_outcomes;

@@ -74,22 +74,20 @@ async fn refuse_cursor_above_the_chain_after_a_declared_loss() {
     assert!(result.unwrap_err().to_string().contains("declared lost"));
 
     let page = wait_for_success(&cluster.get_url(OperatorId(0), "/v1/changes")).await;
-    let command = build_changes_command(page.json["next_cursor"].as_u64().unwrap());
-    cluster.workspace.check_command(&command, 0);
+    (cluster.workspace).check_command(&build_continuation(&page.json), 0);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the cursor of a lost block is valid again")]
 async fn refuse_lost_cursor_after_the_chain_has_passed_it() {
     let (cluster, cursor) = declare_transfer_lost().await;
     wait_for_cursor(&cluster, cursor).await;
-    let output = cluster
-        .workspace
-        .run_command(&build_changes_command(cursor));
-    assert!(
-        !output.status.success(),
-        "known issue: the cursor of a lost block is valid again"
-    );
+    let workspace = &cluster.workspace;
+    workspace.check_failure(&build_changes_command(cursor), 1, "cursor_period");
+
+    // A title pages through the feed with cursors of its own.
+    workspace.check_write(2, "transfer --receipt 2 --to 40", 0);
+    let title = workspace.check_command("title --registry net/registry.json --receipt 2", 0);
+    assert_eq!(title["has_feed_cursors"], true);
 }
 
 #[tokio::test]
