@@ -222,7 +222,8 @@ impl Client {
         query: PageQuery,
         last_height: Height,
     ) -> Result<ChangePage, ReadError> {
-        self.fetch_receipt_changes_since(id, query, None, last_height).await
+        self.fetch_receipt_changes_since(id, query, None, last_height)
+            .await
     }
 
     /// Returns a page of the changes of receipt `id` up to `last_height`. For `cursor_period`, see

@@ -376,7 +376,9 @@ impl Frontend {
             timestamp_ms: digest.record.timestamp_ms,
             monotonic_ms: now.monotonic_ms,
         });
-        while (times.get(1)).is_some_and(|time| time.monotonic_ms + MAX_VERSION_AGE_MS < now.monotonic_ms) {
+        while (times.get(1))
+            .is_some_and(|time| time.monotonic_ms + MAX_VERSION_AGE_MS < now.monotonic_ms)
+        {
             times.pop_front();
         }
         blocks.insert(digest.record.height, (digest, None));

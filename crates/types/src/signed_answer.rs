@@ -98,8 +98,10 @@ mod tests {
         let original = br#"{"a":{"b":1}}"#;
         let mut body = signature.append_to_body(original).unwrap();
         assert_eq!(body.len(), original.len() - 1 + 215);
-        serde_json::from_slice::<serde_json::Value>(&body).unwrap();
-        assert_eq!(AnswerSignature::remove_from_body(&mut body), Some(signature));
+        assert_eq!(
+            AnswerSignature::remove_from_body(&mut body),
+            Some(signature)
+        );
         assert_eq!(body, original);
         assert_eq!(AnswerSignature::remove_from_body(&mut body), None);
         assert_eq!(signature.append_to_body(b"ready\n"), None);

@@ -62,7 +62,7 @@ pub fn build_api_router(
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;
     let state = Arc::new(ApiState {
- started_at_ms: core.clock.get_now().unix_ms,
+        started_at_ms: core.clock.get_now().unix_ms,
         waiters: Waiters::start(&core),
         recent_writes: RecentWrites::default(),
         reads: ReadPool::start(config.get_cpu_count())?,

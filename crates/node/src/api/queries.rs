@@ -138,7 +138,8 @@ async fn list_suspended_sites(
 ) -> ApiResult<Response> {
     let period = select_period(&api, selector).await?;
     api.run_read(CHANGE_SCAN_COST, move |api| {
-        let sites = (api.core.frontend).read_proof(Some(period), LedgerReader::list_suspended_sites)?;
+        let sites =
+            (api.core.frontend).read_proof(Some(period), LedgerReader::list_suspended_sites)?;
         Ok(build_unproved_response(SuspendedSites { sites }))
     })
     .await
@@ -204,7 +205,10 @@ fn check_cursor(api: &Api, cursor: u64, period: Option<Period>) -> ApiResult<()>
     let Some(governance) = api.core.frontend.get_governance() else {
         return Ok(());
     };
-    let (exclusions, height) = (governance.get_exclusions(), get_cursor_height(cursor.saturating_sub(1)));
+    let (exclusions, height) = (
+        governance.get_exclusions(),
+        get_cursor_height(cursor.saturating_sub(1)),
+    );
     let restart = exclusions.0.iter().find(|restart| restart.height <= height);
     match (period, restart) {
         (Some(period), _) if exclusions.is_lost_state(height, period) => {
@@ -283,9 +287,18 @@ async fn read_change_page(
             }
             let is_final = is_last_attempt || page.has_more || !page.changes.is_empty();
             let period = Period::from_timestamp(frontend.get_executed_timestamp_ms());
-            let (next_cursor, cursor_period) = (page.next_cursor, range.last_height.is_none().then_some(period));
-            let page = DatedPage { page, cursor_period };
-            Ok((is_final.then(|| build_answer(&page, digest)), Some(next_cursor)))
+            let (next_cursor, cursor_period) = (
+                page.next_cursor,
+                range.last_height.is_none().then_some(period),
+            );
+            let page = DatedPage {
+                page,
+                cursor_period,
+            };
+            Ok((
+                is_final.then(|| build_answer(&page, digest)),
+                Some(next_cursor),
+            ))
         };
         let result = api.history.run_query(read_answer).await;
         // The query may have waited for the restart block.

@@ -92,9 +92,30 @@ fn build_answer_vectors(registry_id: &RegistryId) -> Vec<Value> {
     let error = r#"{"code":"not_found","message":"receipt 7 does not exist: é"}"#;
     let ages = r#"{"ages":[{"version":3,"age_ms":250,"is_exact":true}]}"#;
     let calls = [
-        ("GET", "/v1/status?", false, Vec::new(), 200, r#"{"unix_ms":5}"#),
-        ("POST", "/v1/receipts/ages?", false, br#"{"receipts":[7]}"#.to_vec(), 200, ages),
-        ("POST", "/v1/proofs?period=9&", true, encode(&vec![7u64]), 404, error),
+        (
+            "GET",
+            "/v1/status?",
+            false,
+            Vec::new(),
+            200,
+            r#"{"unix_ms":5}"#,
+        ),
+        (
+            "POST",
+            "/v1/receipts/ages?",
+            false,
+            br#"{"receipts":[7]}"#.to_vec(),
+            200,
+            ages,
+        ),
+        (
+            "POST",
+            "/v1/proofs?period=9&",
+            true,
+            encode(&vec![7u64]),
+            404,
+            error,
+        ),
     ];
     let key = create_identity_key(1);
     Vec::from_iter(calls.map(|(method, path, is_binary, request_body, status, body)| {

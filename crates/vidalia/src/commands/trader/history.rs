@@ -98,7 +98,11 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
     let has_feed_cursors = matches!(output, Output::Json)
         && (timeout(
             CURSOR_TIMEOUT,
-            add_feed_cursors(&client, &mut title.changes, title.proof.current.checkpoint.period),
+            add_feed_cursors(
+                &client,
+                &mut title.changes,
+                title.proof.current.checkpoint.period,
+            ),
         )
         .await)
             .is_ok_and(|result| result.is_ok_and(|is_complete| is_complete));
@@ -110,7 +114,11 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
 
 /// Gives the proved `changes` the cursors on which operators agree, and returns whether all have one.
 /// A proof shows the block of a change, but not its index among that block's changes.
-async fn add_feed_cursors(client: &Client, changes: &mut [Change], period: Period) -> Result<bool, ReadError> {
+async fn add_feed_cursors(
+    client: &Client,
+    changes: &mut [Change],
+    period: Period,
+) -> Result<bool, ReadError> {
     for changes in changes.chunk_by_mut(|left, right| left.receipt == right.receipt) {
         let id = changes[0]
             .receipt
@@ -122,7 +130,9 @@ async fn add_feed_cursors(client: &Client, changes: &mut [Change], period: Perio
                 cursor: Some(cursor),
                 limit: None,
             };
-            let page = client.fetch_receipt_changes_since(id, query, Some(period), last_height).await?;
+            let page = client
+                .fetch_receipt_changes_since(id, query, Some(period), last_height)
+                .await?;
             for listed in page.changes {
                 let is_equal = |proved: &&mut Change| {
                     Change {

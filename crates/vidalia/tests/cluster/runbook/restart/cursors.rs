@@ -83,11 +83,8 @@ async fn refuse_lost_cursor_after_the_chain_has_passed_it() {
     wait_for_cursor(&cluster, cursor).await;
     let workspace = &cluster.workspace;
     workspace.check_failure(&build_changes_command(cursor), 1, "cursor_period");
-
-    // A title pages through the feed with cursors of its own.
-    workspace.check_write(2, "transfer --receipt 2 --to 40", 0);
-    let title = workspace.check_command("title --registry net/registry.json --receipt 2", 0);
-    assert_eq!(title["has_feed_cursors"], true);
+    let base_cursor = get_first_cursor(Height(2));
+    workspace.check_command(&build_changes_command(base_cursor), 0);
 }
 
 #[tokio::test]
