@@ -11,11 +11,13 @@ use vidalia_types::{EscrowPublicKey, Job, Queue};
 
 use crate::{
     escrow_file::{EscrowedSecrets, format_prefix},
-    jobs::JOB_STACK_BYTES,
     key_files::{erase_file, list_files_with_prefix},
-    key_store::CHECK_INTERVAL_MS,
 };
 
+/// Exceeds the stack use of a job.
+const JOB_STACK_BYTES: usize = 256 * 1024;
+/// Time between two checks that the file is intact.
+const CHECK_INTERVAL_MS: u64 = 10_000;
 /// Duration of a job after which the status reports an error.
 const STALL_TIMEOUT_MS: u64 = 30_000;
 

@@ -123,9 +123,9 @@ impl ExecutedRequest<'_> {
 
     pub(crate) fn to_result(&self) -> PastResult {
         let record = &self.block.execution.digest.record;
-        let find_new_receipt = |change: &Change| match change.kind {
-            ChangeKind::Issue => change.receipt,
-            _ => change.parts.first().copied(),
+        let find_new_receipt = |change: &Change| {
+            let issued = change.receipt.filter(|_| change.kind == ChangeKind::Issue);
+            issued.or(change.parts.first().copied())
         };
         PastResult {
             outcome: self.outcome,

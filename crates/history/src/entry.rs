@@ -3,7 +3,7 @@
 
 use vidalia_types::{
     AccountId, ReceiptId, RequestId,
-    queries::{Change, ChangeFilter, ChangeKind},
+    queries::{Change, ChangeFilter},
 };
 
 /// An entry is a key above the offset of a height from the first height of its run.
@@ -37,7 +37,7 @@ impl Key {
     /// Returns the keys by which `from_filter` finds the block of `change`.
     pub(crate) fn iterate_filter_keys(change: &Change) -> impl Iterator<Item = Self> {
         (change.iterate_accounts().map(Self::from_account))
-            .chain((change.kind == ChangeKind::Enforce).then_some(Self::ENFORCEMENT))
+            .chain((change.kind.replaces_unnamed_holder()).then_some(Self::ENFORCEMENT))
     }
 
     pub(crate) fn from_receipt(id: ReceiptId) -> Self {

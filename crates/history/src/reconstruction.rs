@@ -46,11 +46,12 @@ fn find_approved_proposal(body: &RequestBody) -> Option<Hash> {
 
 /// Returns the numbers of receipts and of accounts that the committed `operations` create.
 fn count_created(operations: &[Operation]) -> (u64, u32) {
-    (operations.iter()).fold((0, 0), |(receipts, accounts), operation| match operation {
-        Operation::Issue(_) => (receipts + 1, accounts),
-        Operation::Split { quantities, .. } => (receipts + quantities.len() as u64, accounts),
-        Operation::OpenAccount { .. } => (receipts, accounts + 1),
-        _ => (receipts, accounts),
+    let definitions = operations.iter().map(Operation::get_definition);
+    definitions.fold((0, 0), |(receipts, accounts), definition| {
+        (
+            receipts + definition.count_new_receipts(),
+            accounts + definition.new_account_count,
+        )
     })
 }
 

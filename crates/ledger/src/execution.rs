@@ -74,7 +74,8 @@ impl Execution<'_> {
     ) -> Option<Request<'a>> {
         let body: RequestBody = decode(raw.get_body()).ok()?;
         let rules = self.governance.get_rules();
-        let is_defined = |operation: &Operation| rules.has_version(operation.get_first_version());
+        let is_defined =
+            |operation: &Operation| rules.has_version(operation.get_definition().first_version);
         if !body.operations.iter().all(is_defined) {
             return None;
         }
@@ -92,8 +93,10 @@ impl Execution<'_> {
         if let Signer::Account(signer) = body.signer {
             self.tables.accounts.prefetch_record(signer.0 as usize);
         }
-        for receipt in body.operations.iter().filter_map(find_receipt) {
-            self.tables.receipts.prefetch_record(receipt.0 as usize);
+        for target in
+            (body.operations.iter()).filter_map(|operation| operation.get_definition().target)
+        {
+            self.tables.receipts.prefetch_record(target.id.0 as usize);
         }
         let key = raw.get_public_key();
         Some(Request {
@@ -197,13 +200,15 @@ fn apply_account_request(
         .iter()
         .enumerate()
         .try_for_each(|(index, operation)| {
-            match operation {
-                Operation::After(id) if index == 0 && request.key == signer.key => {
-                    require(window.has_committed(id), Outcome::VersionConflict)
-                }
-                _ => tables.apply_operation(&signer, &request.key, operation),
-            }
-            .map_err(|outcome| (index, outcome))
+            let result = if let Operation::After(id) = operation
+                && index == 0
+                && request.key == signer.key
+            {
+                require(window.has_committed(id), Outcome::VersionConflict)
+            } else {
+                tables.apply_operation(&signer, &request.key, operation)
+            };
+            result.map_err(|outcome| (index, outcome))
         })
 }
 
@@ -214,18 +219,4 @@ fn is_rotation(operation: &Operation) -> bool {
 /// Returns the number of keys that were checked before `operations` were rejected.
 fn count_checked_keys(operations: &[Operation], (index, outcome): Rejection) -> usize {
     count_new_keys(&operations[..index + usize::from(outcome == Outcome::InvalidKey)])
-}
-
-/// Returns the existing receipt that `operation` changes.
-#[inline]
-pub(crate) fn find_receipt(operation: &Operation) -> Option<ReceiptId> {
-    match operation {
-        Operation::Transfer { receipt, .. }
-        | Operation::Pledge { receipt, .. }
-        | Operation::Release { receipt }
-        | Operation::Enforce { receipt }
-        | Operation::Split { receipt, .. }
-        | Operation::Cancel { receipt } => Some(receipt.id),
-        _ => None,
-    }
 }

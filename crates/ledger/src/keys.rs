@@ -48,13 +48,9 @@ pub(crate) fn check_account_keys(
 /// Returns the number of keys that `operations` give to accounts.
 #[inline]
 pub(crate) fn count_new_keys(operations: &[Operation]) -> usize {
-    let count_keys = |operation: &Operation| match operation {
-        Operation::OpenAccount { recovery_key, .. } | Operation::RotateKey { recovery_key, .. } => {
-            1 + usize::from(recovery_key.is_some())
-        }
-        _ => 0,
-    };
-    operations.iter().map(count_keys).sum()
+    (operations.iter())
+        .map(|operation| operation.get_definition().new_key_count)
+        .sum()
 }
 
 /// The key checks of one block that no account quota bounds: those of rotations and of rejected

@@ -4,7 +4,7 @@
 
 use vidalia_types::{
     Account, AccountId, Issuance, Operation, Outcome, ProtocolVersion, PublicKey, Receipt,
-    ReceiptStatus, Terms, VersionedReceipt,
+    ReceiptStatus, SignerRole, Terms, VersionedReceipt,
     limits::{MAX_QUANTITY, MAX_SPLIT_PARTS, MAX_TERMS_BYTES},
 };
 
@@ -17,18 +17,9 @@ use crate::{
     tables::Tables,
 };
 
-/// From protocol version 2, the last receipt version that a transfer or pledge consumes. The later
+/// From protocol version 2, the last receipt version that an operation with a recipient consumes. The later
 /// ones suffice to end a pledge and then to split or cancel the receipt, so no version wraps.
 const MAX_TRADED_VERSION: u32 = u32::MAX - 3;
-
-/// What the signer of an operation must be to its receipt.
-#[derive(Clone, Copy, PartialEq)]
-enum Role {
-    Holder,
-    /// The holder, and also the warehouse of the receipt's site.
-    HoldingWarehouse,
-    Pledgee,
-}
 
 impl Tables {
     /// Applies `operation` of a request by `signer`, as it was before the request, under `key`.
@@ -43,40 +34,19 @@ impl Tables {
         require(*key == signer.key || is_rotation, Outcome::WrongKey)?;
         let id = signer.id;
         match operation {
-            Operation::Transfer { receipt, to } => {
-                let mut receipt = self.authorize_trade(receipt, id)?;
-                receipt.holder = self.check_account(*to)?;
-                self.update_receipt(receipt);
-            }
-            Operation::Pledge { receipt, to } => {
-                let mut receipt = self.authorize_trade(receipt, id)?;
-                receipt.pledgee = Some(self.check_account(*to)?);
-                self.update_receipt(receipt);
-            }
-            Operation::Release { receipt } => {
-                let mut receipt = self.authorize_receipt(receipt, id, Role::Pledgee)?;
-                receipt.pledgee = None;
-                self.update_receipt(receipt);
-            }
-            Operation::Enforce { receipt } => {
-                let mut receipt = self.authorize_receipt(receipt, id, Role::Pledgee)?;
-                (receipt.holder, receipt.pledgee) = (id, None);
-                self.update_receipt(receipt);
-            }
-            Operation::Cancel { receipt } => {
-                let mut receipt = self.authorize_receipt(receipt, id, Role::HoldingWarehouse)?;
+            Operation::Transfer { .. }
+            | Operation::Pledge { .. }
+            | Operation::Release { .. }
+            | Operation::Enforce { .. } => _ = self.change_receipt(id, operation)?,
+            Operation::Cancel { .. } => {
+                let receipt = self.change_receipt(id, operation)?;
                 subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt)?;
                 (self.active.edit_counts(receipt.site))
                     .retire_receipt(self.splits.is_part(&receipt));
-                receipt.status = ReceiptStatus::Cancelled;
-                self.update_receipt(receipt);
             }
-            Operation::Split {
-                receipt,
-                quantities,
-            } => {
-                let receipt = self.authorize_receipt(receipt, id, Role::Holder)?;
-                self.split_receipt(receipt, quantities)?;
+            Operation::Split { quantities, .. } => {
+                let receipt = self.change_receipt(id, operation)?;
+                self.create_parts(receipt, quantities)?;
             }
             Operation::Issue(issuance) => self.issue_receipt(id, issuance)?,
             Operation::OpenAccount { key, recovery_key } => {
@@ -102,45 +72,57 @@ impl Tables {
         Ok(())
     }
 
+    /// Applies the `ReceiptRule` of `operation`, and returns the changed receipt.
+    #[inline(always)]
+    fn change_receipt(
+        &mut self,
+        signer: AccountId,
+        operation: &Operation,
+    ) -> Result<Receipt, Outcome> {
+        let definition = operation.get_definition();
+        let (target, rule) = (definition.target.zip(definition.get_receipt_rule()))
+            .ok_or(Outcome::InvalidOperation)?;
+        let receipt = self.authorize_receipt(&target, signer, rule.role)?;
+        if let Some(recipient) = definition.recipient {
+            require(
+                receipt.version <= MAX_TRADED_VERSION
+                    || !self.rules.has_version(ProtocolVersion::V2),
+                Outcome::QuotaExceeded,
+            )?;
+            self.check_account(recipient)?;
+        }
+        let parties = rule.assign_parties(signer, definition.recipient);
+        let receipt = rule.apply_to_receipt(receipt, signer, parties);
+        let record = ReceiptRecord::from_receipt(&receipt);
+        self.receipts.set_record(receipt.id.0 as usize, record);
+        Ok(receipt)
+    }
+
     /// Returns the receipt that `target` names, if `signer` may change it in `role`.
     #[inline]
     fn authorize_receipt(
         &self,
         target: &VersionedReceipt,
         signer: AccountId,
-        role: Role,
+        role: SignerRole,
     ) -> Result<Receipt, Outcome> {
         let receipt = self.get_receipt(target.id).ok_or(Outcome::UnknownReceipt)?;
         require(
             receipt.status == ReceiptStatus::Active,
             Outcome::ReceiptRetired,
         )?;
-        if role == Role::Pledgee {
-            require(receipt.pledgee == Some(signer), Outcome::NotPledgee)?;
-        } else {
-            require(receipt.holder == signer, Outcome::NotHolder)?;
-            require(receipt.pledgee.is_none(), Outcome::Pledged)?;
+        match role {
+            SignerRole::Pledgee => require(receipt.pledgee == Some(signer), Outcome::NotPledgee)?,
+            SignerRole::Holder | SignerRole::HoldingWarehouse => {
+                require(receipt.holder == signer, Outcome::NotHolder)?;
+                require(receipt.pledgee.is_none(), Outcome::Pledged)?;
+            }
         }
-        if role == Role::HoldingWarehouse {
+        if role == SignerRole::HoldingWarehouse {
             let warehouse = self.sites.get_site(receipt.site)?.warehouse;
             require(warehouse == signer, Outcome::NotWarehouse)?;
         }
         require(receipt.version == target.version, Outcome::VersionConflict)?;
-        Ok(receipt)
-    }
-
-    /// Like `authorize_receipt`, for a transfer or a pledge.
-    #[inline]
-    fn authorize_trade(
-        &self,
-        target: &VersionedReceipt,
-        signer: AccountId,
-    ) -> Result<Receipt, Outcome> {
-        let receipt = self.authorize_receipt(target, signer, Role::Holder)?;
-        require(
-            receipt.version <= MAX_TRADED_VERSION || !self.rules.has_version(ProtocolVersion::V2),
-            Outcome::QuotaExceeded,
-        )?;
         Ok(receipt)
     }
 
@@ -149,16 +131,7 @@ impl Tables {
         require(id < self.get_next_account_id(), Outcome::UnknownAccount).map(|()| id)
     }
 
-    /// Stores `receipt` with the next version. Only a version that a trade under protocol
-    /// version 1 has taken beyond `MAX_TRADED_VERSION` can wrap.
-    #[inline]
-    fn update_receipt(&mut self, mut receipt: Receipt) {
-        receipt.version = receipt.version.wrapping_add(1);
-        let record = ReceiptRecord::from_receipt(&receipt);
-        self.receipts.set_record(receipt.id.0 as usize, record);
-    }
-
-    fn split_receipt(&mut self, mut receipt: Receipt, quantities: &[u64]) -> Result<(), Outcome> {
+    fn create_parts(&mut self, receipt: Receipt, quantities: &[u64]) -> Result<(), Outcome> {
         require(
             (2..=MAX_SPLIT_PARTS).contains(&quantities.len()),
             Outcome::InvalidOperation,
@@ -185,16 +158,10 @@ impl Tables {
             )?;
         }
         for &quantity in quantities {
-            let part = Receipt {
-                quantity,
-                version: 0,
-                ..receipt
-            };
+            let part = receipt.build_part(self.get_next_receipt_id(), quantity);
             self.receipts
                 .push_record(ReceiptRecord::from_receipt(&part));
         }
-        receipt.status = ReceiptStatus::Split;
-        self.update_receipt(receipt);
         Ok(())
     }
 

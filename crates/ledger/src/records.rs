@@ -56,11 +56,8 @@ impl ReceiptRecord {
                 0 => Unit::Gram,
                 _ => Unit::Centipound,
             },
-            status: match self.status {
-                0 => ReceiptStatus::Active,
-                1 => ReceiptStatus::Split,
-                _ => ReceiptStatus::Cancelled,
-            },
+            // Only damaged memory holds another byte, and a retired receipt permits no operation.
+            status: decode(&[self.status]).unwrap_or(ReceiptStatus::Cancelled),
         }
     }
 }

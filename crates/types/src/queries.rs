@@ -13,6 +13,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use crate::ChangeKind;
 use crate::{
     AccountId, CommodityId, Hash, Height, Outcome, Period, ReceiptId, RequestId, SiteId, Unit,
 };
@@ -100,20 +101,6 @@ pub struct ReceiptPage {
 pub struct SerialRange {
     pub first_serial: u64,
     pub count: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ChangeKind {
-    Issue,
-    Transfer,
-    Pledge,
-    Release,
-    Enforce,
-    Split,
-    Cancel,
-    OpenAccount,
-    RotateKey,
 }
 
 /// A committed operation of an account.
@@ -217,9 +204,9 @@ impl ChangeFilter {
 
     pub fn is_match(&self, change: &Change) -> bool {
         self.account.is_none_or(|account| {
-            change.kind == ChangeKind::Enforce
+            change.kind.replaces_unnamed_holder()
                 || change.iterate_accounts().any(|id| id == account)
-                || (change.kind == ChangeKind::Release && self.released_by.contains(&change.signer))
+                || (change.kind.has_unnamed_holder() && self.released_by.contains(&change.signer))
         })
     }
 }

@@ -1,11 +1,11 @@
-//! Signed requests and their operations.
+//! Signed requests.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ByteString, CommodityId, OperatorId, ProtocolVersion, PublicKey, ReceiptId,
-    RegistryId, RequestId, Signature, SiteId, Unit, hash_parts, limits::MAX_REQUEST_BYTES,
+    AccountId, Operation, OperatorId, PublicKey, RegistryId, RequestId, Signature, hash_parts,
+    limits::MAX_REQUEST_BYTES,
 };
 
 /// A request signature covers the length of this namespace (one byte), the namespace and the
@@ -22,98 +22,6 @@ const BODY_OFFSET: usize = 32 + 64;
 pub enum Signer {
     Account(AccountId),
     Operator(OperatorId),
-}
-
-/// A receipt and the version at which an operation expects it.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct VersionedReceipt {
-    pub id: ReceiptId,
-    pub version: u32,
-}
-
-/// The content of a new receipt.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Issuance {
-    pub site: SiteId,
-    /// Must equal the site's next serial number.
-    pub serial: u64,
-    pub holder: AccountId,
-    pub pledgee: Option<AccountId>,
-    pub commodity: CommodityId,
-    pub quantity: u64,
-    pub unit: Unit,
-    /// Immutable text, opaque to execution; by convention a JSON object in UTF-8.
-    pub terms: ByteString,
-}
-
-/// One state change. Each operation on a receipt increments its version.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Operation {
-    /// Signed by the holder of an unpledged receipt.
-    Transfer {
-        receipt: VersionedReceipt,
-        to: AccountId,
-    },
-    /// Signed by the holder of an unpledged receipt.
-    Pledge {
-        receipt: VersionedReceipt,
-        to: AccountId,
-    },
-    /// Signed by the pledgee.
-    Release { receipt: VersionedReceipt },
-    /// Signed by the pledgee, who becomes the holder.
-    Enforce { receipt: VersionedReceipt },
-    /// Signed by the holder. Retires the receipt and creates one for each of `quantities`.
-    Split {
-        receipt: VersionedReceipt,
-        quantities: Vec<u64>,
-    },
-    /// Signed by the issuing warehouse while it is the holder.
-    Cancel { receipt: VersionedReceipt },
-    /// Signed by the warehouse of an active site.
-    Issue(Box<Issuance>),
-    /// Signed by the warehouse of an active site, which gets no power over the account.
-    OpenAccount {
-        key: PublicKey,
-        recovery_key: Option<PublicKey>,
-    },
-    /// Signed by the account's key or its recovery key. Once a recovery key is set, only the
-    /// recovery key can change it.
-    RotateKey {
-        key: PublicKey,
-        recovery_key: Option<PublicKey>,
-    },
-    /// Signed by an operator, and the only operation of its request: an encoded governance
-    /// operation.
-    Governance(ByteString),
-    /// Valid only as the first operation. Rejects the request with `VersionConflict` unless the
-    /// named request has committed, earlier in this block or less than `MAX_EXPIRY_MS` before it.
-    /// A client can thus send a request before it has the outcome of one that it depends on.
-    After(RequestId),
-}
-
-impl Operation {
-    /// Returns the protocol version that introduced the operation. Under an earlier one, execution
-    /// treats its request as one that does not decode.
-    #[inline]
-    pub fn get_first_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Transfer { .. }
-            | Self::Pledge { .. }
-            | Self::Release { .. }
-            | Self::Enforce { .. }
-            | Self::Split { .. }
-            | Self::Cancel { .. }
-            | Self::Issue(_)
-            | Self::OpenAccount { .. }
-            | Self::RotateKey { .. }
-            | Self::Governance(_)
-            | Self::After(_) => ProtocolVersion::V1,
-        }
-    }
 }
 
 /// The signed content of a request. Its operations apply all or nothing.

@@ -1,9 +1,9 @@
 //! The changes that a committed request made, and their effect on a receipt.
 
 use vidalia_types::{
-    AccountId, BlockRecord, Operation, Receipt, ReceiptId, ReceiptStatus, RequestBody, RequestId,
-    Signer, VersionedReceipt,
-    queries::{Change, ChangeKind, get_first_cursor},
+    AccountId, BlockRecord, Operation, Parties, Receipt, ReceiptId, ReceiptStatus, RequestBody,
+    RequestId, Signer,
+    queries::{Change, get_first_cursor},
 };
 
 /// Iterates over the changes of `body`, which committed in the block of `record` and created the
@@ -32,29 +32,27 @@ pub(crate) fn iterate_changed_receipts(
     previous: Receipt,
     change: &Change,
 ) -> impl Iterator<Item = Receipt> {
+    let parties = Parties {
+        holder: change.holder,
+        pledgee: change.pledgee,
+    };
+    let changed = match change.kind.get_receipt_rule() {
+        Some(rule) => rule.apply_to_receipt(previous, change.signer, parties),
+        None => Receipt {
+            holder: parties.holder.unwrap_or(change.signer),
+            pledgee: parties.pledgee,
+            status: ReceiptStatus::Active,
+            ..previous
+        },
+    };
     let changed = Receipt {
         id: change.receipt.unwrap_or(previous.id),
-        holder: change.holder.unwrap_or(match change.kind {
-            ChangeKind::Release => previous.holder,
-            _ => change.signer,
-        }),
-        pledgee: change.pledgee,
         version: change.version.unwrap_or_default(),
-        status: match change.kind {
-            ChangeKind::Split => ReceiptStatus::Split,
-            ChangeKind::Cancel => ReceiptStatus::Cancelled,
-            _ => ReceiptStatus::Active,
-        },
-        ..previous
+        ..changed
     };
     let parts = change.parts.iter().zip(&change.part_quantities);
-    std::iter::once(changed).chain(parts.map(move |(&id, &quantity)| Receipt {
-        id,
-        quantity,
-        version: 0,
-        status: ReceiptStatus::Active,
-        ..changed
-    }))
+    std::iter::once(changed)
+        .chain(parts.map(move |(&id, &quantity)| changed.build_part(id, quantity)))
 }
 
 /// Builds the changes of one request, whose new receipts and accounts have consecutive ids.
@@ -71,72 +69,45 @@ impl ChangeBuilder<'_> {
         id
     }
 
+    fn take_account_id(&mut self) -> AccountId {
+        let id = self.next_account;
+        self.next_account = id.get_next();
+        id
+    }
+
     fn build_change(&mut self, signer: AccountId, operation: &Operation) -> Option<Change> {
-        let record = self.record;
-        let build = |kind, target: Option<&VersionedReceipt>| Change {
-            cursor: get_first_cursor(record.height),
-            height: record.height,
-            timestamp_ms: record.timestamp_ms,
+        let definition = operation.get_definition();
+        let (kind, target, issuance) = (definition.kind?, definition.target, definition.issuance);
+        let parties = match (kind.get_receipt_rule(), issuance) {
+            (Some(rule), _) => rule.assign_parties(signer, definition.recipient),
+            (None, issuance) => Parties {
+                holder: issuance.map(|issuance| issuance.holder),
+                pledgee: issuance.and_then(|issuance| issuance.pledgee),
+            },
+        };
+        let changed = target.map(|target| (target.id, target.version.wrapping_add(1)));
+        let (receipt, version) =
+            (issuance.map(|_| (self.take_receipt_id(), 0)).or(changed)).unzip();
+        let quantities = definition.part_quantities;
+        Some(Change {
+            cursor: get_first_cursor(self.record.height),
+            height: self.record.height,
+            timestamp_ms: self.record.timestamp_ms,
             request_id: RequestId::default(),
             signer,
             kind,
-            receipt: target.map(|target| target.id),
-            version: target.map(|target| target.version.wrapping_add(1)),
-            holder: None,
-            pledgee: None,
-            parts: Vec::new(),
-            account: None,
-            site: None,
-            commodity: None,
-            quantity: None,
-            unit: None,
+            receipt,
+            version,
+            holder: parties.holder,
+            pledgee: parties.pledgee,
+            parts: quantities.iter().map(|_| self.take_receipt_id()).collect(),
+            account: (definition.new_account_count > 0).then(|| self.take_account_id()),
+            site: issuance.map(|issuance| issuance.site),
+            commodity: issuance.map(|issuance| issuance.commodity),
+            quantity: issuance.map(|issuance| issuance.quantity),
+            unit: issuance.map(|issuance| issuance.unit),
             terms_index: None,
-            part_quantities: Vec::new(),
-        };
-        Some(match operation {
-            Operation::Transfer { receipt, to } => Change {
-                holder: Some(*to),
-                ..build(ChangeKind::Transfer, Some(receipt))
-            },
-            Operation::Pledge { receipt, to } => Change {
-                pledgee: Some(*to),
-                ..build(ChangeKind::Pledge, Some(receipt))
-            },
-            Operation::Release { receipt } => build(ChangeKind::Release, Some(receipt)),
-            Operation::Enforce { receipt } => Change {
-                holder: Some(signer),
-                ..build(ChangeKind::Enforce, Some(receipt))
-            },
-            Operation::Cancel { receipt } => build(ChangeKind::Cancel, Some(receipt)),
-            Operation::Split {
-                receipt,
-                quantities,
-            } => Change {
-                parts: quantities.iter().map(|_| self.take_receipt_id()).collect(),
-                part_quantities: quantities.clone(),
-                ..build(ChangeKind::Split, Some(receipt))
-            },
-            Operation::Issue(issuance) => Change {
-                receipt: Some(self.take_receipt_id()),
-                version: Some(0),
-                holder: Some(issuance.holder),
-                pledgee: issuance.pledgee,
-                site: Some(issuance.site),
-                commodity: Some(issuance.commodity),
-                quantity: Some(issuance.quantity),
-                unit: Some(issuance.unit),
-                ..build(ChangeKind::Issue, None)
-            },
-            Operation::OpenAccount { .. } => {
-                let account = self.next_account;
-                self.next_account = account.get_next();
-                Change {
-                    account: Some(account),
-                    ..build(ChangeKind::OpenAccount, None)
-                }
-            }
-            Operation::RotateKey { .. } => build(ChangeKind::RotateKey, None),
-            Operation::Governance(_) | Operation::After(_) => return None,
+            part_quantities: quantities.to_vec(),
         })
     }
 }

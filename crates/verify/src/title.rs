@@ -225,7 +225,7 @@ impl Verifier {
         }
         let mut changed = *receipt;
         for change in &mut changes {
-            if change.kind == ChangeKind::Split {
+            if !change.part_quantities.is_empty() {
                 changed.quantity = change.part_quantities.iter().sum();
             }
             change.set_receipt_fields(&changed);

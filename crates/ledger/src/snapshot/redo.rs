@@ -20,7 +20,7 @@ use crate::{
     LedgerError, LedgerResult,
     counts::build_counts_tree,
     error::require,
-    execution::{PREFETCH_REQUESTS, find_receipt},
+    execution::PREFETCH_REQUESTS,
     records::ResultRecord,
     state::StateParts,
     window::{MIN_PARALLEL_RESULTS, ResultTree, is_in_window},
@@ -157,9 +157,9 @@ impl<'a> Redo<'a> {
         }
         for (index, effect) in effects.iter().enumerate() {
             if let Some(Effect::Operation(_, later)) = effects.get(index + PREFETCH_REQUESTS)
-                && let Some(receipt) = find_receipt(later)
+                && let Some(target) = later.get_definition().target
             {
-                tables.receipts.prefetch_record(receipt.0 as usize);
+                tables.receipts.prefetch_record(target.id.0 as usize);
             }
             match effect {
                 Effect::Operation(id, operation) => {

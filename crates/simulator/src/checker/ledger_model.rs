@@ -160,7 +160,14 @@ impl LedgerModel {
                 let is_valid = signer == WAREHOUSE && issuance.serial == self.get_receipt_count();
                 is_valid.then_some((ReceiptId(self.get_receipt_count()), holding))
             }
-            _ => None,
+            // The simulated clients send none of these.
+            Operation::Enforce { .. }
+            | Operation::Split { .. }
+            | Operation::Cancel { .. }
+            | Operation::OpenAccount { .. }
+            | Operation::RotateKey { .. }
+            | Operation::Governance(_)
+            | Operation::After(_) => None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Checks the layout of the workspace.
 
 mod imports;
+mod wildcards;
 
 use std::{
     fs,
