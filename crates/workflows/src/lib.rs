@@ -14,7 +14,9 @@ pub mod import;
 mod issued_numbers;
 mod issuer;
 pub mod key_file;
+pub mod listings;
 mod problems;
+pub mod reports;
 pub mod transfer_file;
 mod transfer_plan;
 

@@ -13,9 +13,8 @@ use vidalia_system::{
     output_file::{OutputFile, PUBLIC_MODE},
     shutdown::listen_for_shutdown,
 };
-use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, Period, ReceiptId, VersionedReceipt,
-};
+use vidalia_types::{AccountId, Acknowledgment, Operation, Outcome, ReceiptId, VersionedReceipt};
+use vidalia_workflows::reports::WriteReport;
 
 use super::{
     documents::files::check_state_proof,
@@ -179,15 +178,8 @@ pub fn report_outcome(
     new_quantities: &[String],
     output: Output,
 ) -> ExitStatus {
-    let (result, record) = (acknowledgment.result, acknowledgment.block.record);
-    let period = Period::from_timestamp(record.timestamp_ms);
-    let mut json = json!({
-        "outcome": result.outcome,
-        "request_id": result.request_id,
-        "height": record.height,
-        "period": period,
-        "acknowledgment": acknowledgment,
-    });
+    let report = WriteReport::new(acknowledgment, new_quantities.len());
+    let result = acknowledgment.result;
     let (status, verdict) = match result.outcome {
         Outcome::Committed => (ExitStatus::Success, "committed".to_owned()),
         outcome => (
@@ -196,32 +188,25 @@ pub fn report_outcome(
         ),
     };
     let mut text = format!(
-        "{verdict} at height {} in period {period}\nrequest {}",
-        record.height, result.request_id
+        "{verdict} at height {} in period {}\nrequest {}",
+        report.height, report.period, report.request_id
     );
-    if status == ExitStatus::Rejected {
-        json["operation_index"] = json!(result.operation_index);
-        let number = u32::from(result.operation_index) + 1;
+    if let Some(index) = report.operation_index {
+        let number = u32::from(index) + 1;
         text.extend(
             (number > 1).then(|| format!("\noperation {number} was rejected, so none applied")),
         );
     } else if !new_quantities.is_empty() {
-        let ids = Vec::from_iter((result.first_receipt.0..).take(new_quantities.len()));
         text.extend(
-            (ids.iter().zip(new_quantities))
+            (report.receipts.iter().zip(new_quantities))
                 .map(|(id, quantity)| format!("\nreceipt {id}: {quantity}")),
         );
-        json["receipts"] = json!(ids);
     } else if result.first_receipt != ReceiptId(0) {
         text += &format!("\nfirst new receipt {}", result.first_receipt);
     }
-    // Account 0 exists from genesis.
-    if result.first_account != AccountId(0) {
-        let checksummed = result.first_account.to_checksummed();
-        text += &format!("\naccount {checksummed}");
-        json["account"] = json!(result.first_account);
-        json["checksummed_account"] = json!(checksummed);
+    if let Some(account) = &report.checksummed_account {
+        text += &format!("\naccount {account}");
     }
-    output.print_result(&json, text);
+    output.print_result(&json!(report), text);
     status
 }

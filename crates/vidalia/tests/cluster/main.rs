@@ -40,5 +40,6 @@ mod serving_state;
 mod signed_answers;
 mod spreadsheets;
 mod trader;
+mod workflows;
 mod write_outcomes;
 mod write_races;

@@ -2,22 +2,19 @@
 
 use std::path::PathBuf;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::Output,
 };
-use vidalia_client::ProofTarget;
 use vidalia_system::files::write_checked_json;
 use vidalia_types::SiteId;
+use vidalia_workflows::listings::fetch_site_proofs;
 
 use crate::commands::{
     documents::{files::check_state_proof, reports::build_site_report},
     registry::RegistryArguments,
 };
-
-const MAX_CONCURRENT_PROOFS: usize = 16;
 
 #[derive(Debug, clap::Args)]
 pub struct TotalsArguments {
@@ -33,24 +30,8 @@ pub struct TotalsArguments {
 
 pub async fn show_totals(arguments: TotalsArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
-    let first = client
-        .fetch_site_proof(
-            arguments.site.unwrap_or_default(),
-            ProofTarget::get_current(),
-        )
-        .await?;
-    let (period, site_count) = (first.checkpoint.period, first.state.sites.size as u32);
-    let mut proofs = vec![first];
-    if arguments.site.is_none() {
-        let fetches = stream::iter(1..site_count)
-            .map(|id| client.fetch_site_proof(SiteId(id), ProofTarget::Period(period)));
-        proofs.append(
-            &mut fetches
-                .buffered(MAX_CONCURRENT_PROOFS)
-                .try_collect()
-                .await?,
-        );
-    }
+    let proofs = fetch_site_proofs(&client, arguments.site).await?;
+    let period = proofs[0].checkpoint.period;
     if let Some(path) = &arguments.output {
         write_checked_json(path, &proofs, &check_state_proof)?;
     }

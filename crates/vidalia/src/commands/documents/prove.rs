@@ -9,6 +9,7 @@ use vidalia_cli::{
 use vidalia_client::ProofTarget;
 use vidalia_system::files::write_checked_json;
 use vidalia_types::{AccountId, Period, ReceiptId};
+use vidalia_workflows::reports::list_collateral_problems;
 
 use super::{
     files::{check_state_proof, write_compact_json},
@@ -67,17 +68,16 @@ pub async fn check_collateral(arguments: CollateralArguments, output: Output) ->
         write_compact_json(path, &proof, &check_state_proof)?;
     }
     let mut report = build_batch_report(&proof, Some(arguments.pledgee));
-    let mut problems = Vec::new();
-    for holding in proof.iterate_holdings() {
-        if let Err(error) = holding.check_collateral(arguments.pledgee) {
-            let id = holding.receipt.id;
-            report.text += &format!("\nNOT COLLATERAL: receipt {id}: {error}");
-            problems.push(serde_json::json!({"receipt": id, "code": error.get_code(), "error": error.to_string()}));
-        }
+    let problems = list_collateral_problems(&proof, arguments.pledgee);
+    for problem in &problems {
+        report.text += &format!(
+            "\nNOT COLLATERAL: receipt {}: {}",
+            problem.receipt, problem.error
+        );
     }
     let is_collateral = problems.is_empty();
     (report.json["is_collateral"], report.json["problems"]) =
-        (is_collateral.into(), problems.into());
+        (is_collateral.into(), serde_json::json!(problems));
     report.print_after_write(arguments.output.as_deref(), output);
     Ok(match is_collateral {
         true => ExitStatus::Success,

@@ -4,14 +4,15 @@ use std::path::Path;
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use vidalia_book::{Totals, parse_terms};
+use vidalia_book::parse_terms;
 use vidalia_cli::output::{Output, get_variant_name};
 use vidalia_client::get_unix_ms;
 use vidalia_types::{
-    Account, AccountId, BlockRecord, Checkpoint, CommodityId, Mass, Outcome, Period, Receipt,
-    ReceiptProof, RequestResult, Site, Unit, format_quantity, queries::Change,
+    Account, AccountId, BlockRecord, Checkpoint, Outcome, Period, Receipt, ReceiptProof,
+    RequestResult, Site, Terms, format_quantity, queries::Change,
 };
-use vidalia_verify::{BatchProof, ExecutedRequest, PortfolioProof, Title};
+use vidalia_verify::{BatchProof, ExecutedRequest, Holding, PortfolioProof, Title};
+use vidalia_workflows::reports::{BatchReport, ReceiptReport, SiteReport};
 
 pub struct Report {
     pub json: Value,
@@ -70,7 +71,7 @@ pub fn describe_change(change: &Change) -> String {
     line
 }
 
-fn build_record_report(receipt: &Receipt, terms: &[u8]) -> Report {
+fn build_record_report(receipt: &Receipt, terms: &Terms) -> Report {
     let Receipt {
         id,
         holder,
@@ -88,18 +89,13 @@ fn build_record_report(receipt: &Receipt, terms: &[u8]) -> Report {
         format_quantity(receipt.quantity, receipt.unit),
         receipt.commodity.get_name(),
     );
-    let json = json!({
-        "valid": true,
-        "holder": holder,
-        "pledgee": receipt.pledgee,
-        "receipt": receipt,
-        "terms": String::from_utf8_lossy(terms),
-    });
+    let mut json = json!(ReceiptReport::new(receipt, terms));
+    json["valid"] = true.into();
     Report { json, text }
 }
 
 pub fn build_receipt_report(proof: &ReceiptProof) -> Report {
-    build_record_report(&proof.receipt, &proof.terms.text.0).with_checkpoint(&proof.checkpoint)
+    build_record_report(&proof.receipt, &proof.terms).with_checkpoint(&proof.checkpoint)
 }
 
 /// Adds the changes of `title` to the report of one of its records.
@@ -132,7 +128,7 @@ pub fn build_title_report(title: &Title) -> Report {
 /// Returns the report of `receipt`, the record of `title` at `time_ms`.
 pub fn build_past_receipt_report(title: &Title, receipt: &Receipt, time_ms: u64) -> Report {
     let current = &title.proof.current;
-    let mut report = build_record_report(receipt, &current.terms.text.0);
+    let mut report = build_record_report(receipt, &current.terms);
     (report.json["at_ms"], report.json["period"]) =
         (json!(time_ms), json!(current.checkpoint.period));
     add_changes(title, &format!("at {}", format_time(time_ms)), report)
@@ -184,27 +180,9 @@ pub fn build_account_report(account: &Account) -> Report {
     }
 }
 
-fn add_quantity(totals: &mut Totals, commodity: CommodityId, quantity: u64, unit: Unit) {
-    totals.add_mass(
-        commodity,
-        unit.get_trade_unit(),
-        Mass::from_quantity(quantity, unit),
-    );
-}
-
 pub fn build_site_report(site: &Site) -> Report {
-    let mut totals = Totals::default();
-    for total in &site.totals {
-        add_quantity(&mut totals, total.commodity, total.quantity, total.unit);
-    }
-    let json = json!({
-        "site": site.id,
-        "name": site.name,
-        "warehouse": site.warehouse,
-        "limits": site.limits,
-        "issued_count": site.next_serial,
-        "totals": totals,
-    });
+    let report = SiteReport::new(site);
+    let (json, totals) = (json!(report), report.totals);
     let suspension = if site.limits.is_active {
         ""
     } else {
@@ -236,10 +214,9 @@ pub fn format_table_header() -> String {
     ])
 }
 
-/// Returns the JSON and the table row of a proved receipt.
-pub fn describe_receipt(receipt: &Receipt, terms: &[u8]) -> (Value, String) {
-    let fields = parse_terms(terms).unwrap_or_default();
-    let row = format_row([
+pub fn format_table_row(receipt: &Receipt, terms: &Terms) -> String {
+    let fields = parse_terms(&terms.text.0).unwrap_or_default();
+    format_row([
         &receipt.id.to_string(),
         &receipt.commodity.get_name(),
         &format_quantity(receipt.quantity, receipt.unit),
@@ -250,47 +227,30 @@ pub fn describe_receipt(receipt: &Receipt, terms: &[u8]) -> (Value, String) {
         &fields
             .get("receipt_number")
             .map_or("-".to_owned(), |number| number.escape_debug().to_string()),
-    ]);
-    let mut json = json!(receipt);
-    json["terms"] = json!(String::from_utf8_lossy(terms));
-    (json, row)
+    ])
 }
 
 /// Returns the table of the receipts, and the totals of those that are collateral for `pledgee`.
 pub fn build_batch_report(proof: &BatchProof, pledgee: Option<AccountId>) -> Report {
-    let (mut receipts, mut text, mut collateral) =
-        (Vec::new(), format_table_header(), Totals::default());
-    let mut collateral_count = 0;
-    for holding in proof.iterate_holdings() {
-        let (receipt, is_site_active) = (holding.receipt, holding.site.limits.is_active);
-        let (mut json, row) = describe_receipt(receipt, &holding.terms.text.0);
-        text.extend(["\n", &row]);
-        text.extend((!is_site_active).then(|| format!("  SITE {} SUSPENDED", receipt.site)));
-        json["is_site_active"] = is_site_active.into();
-        if let Some(pledgee) = pledgee {
-            let is_collateral = holding.check_collateral(pledgee).is_ok();
-            json["is_collateral"] = is_collateral.into();
-            if is_collateral {
-                collateral_count += 1;
-                add_quantity(
-                    &mut collateral,
-                    receipt.commodity,
-                    receipt.quantity,
-                    receipt.unit,
-                );
-            }
-        }
-        receipts.push(json);
+    let (report, mut text) = (BatchReport::new(proof, pledgee), format_table_header());
+    for Holding {
+        receipt,
+        terms,
+        site,
+    } in proof.iterate_holdings()
+    {
+        text.extend(["\n", &format_table_row(receipt, terms)]);
+        text.extend((!site.limits.is_active).then(|| format!("  SITE {} SUSPENDED", site.id)));
     }
-    let mut json = Value::from_iter([("receipts", receipts)]);
-    if let Some(pledgee) = pledgee {
+    if let Some((pledgee, collateral)) = pledgee.zip(report.collateral.as_ref()) {
         text += &format!(
-            "\ncollateral of {}: {collateral_count} receipts{collateral}",
-            pledgee.to_checksummed()
+            "\ncollateral of {}: {} receipts{}",
+            pledgee.to_checksummed(),
+            collateral.receipt_count,
+            collateral.totals
         );
-        (json["collateral_count"], json["collateral_totals"]) =
-            (json!(collateral_count), json!(collateral));
     }
+    let json = json!(report);
     Report { json, text }.with_checkpoint(&proof.checkpoint)
 }
 

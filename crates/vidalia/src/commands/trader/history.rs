@@ -12,8 +12,9 @@ use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
 use vidalia_types::{
     AccountId, Height, Outcome, Period, ReceiptId, RequestId,
     api::ErrorCode,
-    queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery, get_first_cursor},
+    queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery},
 };
+use vidalia_workflows::listings::{FeedStart, fetch_changes};
 
 use crate::commands::{
     documents::{
@@ -25,8 +26,6 @@ use crate::commands::{
     writes::report_acknowledgment,
 };
 
-/// Most pages that one `changes` reads, so that a filter with few matches still returns.
-const MAX_PAGE_COUNT: usize = 100;
 /// Longest time that `title` waits for the cursors of its changes.
 const CURSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -161,33 +160,13 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
             released_by: arguments.released_by,
         },
     );
-    let limit = arguments.limit as usize;
-    let cursor = arguments
-        .cursor
-        .or(arguments.from_height.map(get_first_cursor));
-    let (last_height, period) = client.fetch_height_and_period(ProofTarget::Current).await?;
-    let cursor_period = arguments.cursor.map_or(period, |_| arguments.cursor_period);
-    let query = PageQuery {
-        cursor,
-        limit: Some(limit),
+    let start = match (arguments.cursor, arguments.from_height) {
+        (Some(cursor), _) => FeedStart::Cursor(cursor, arguments.cursor_period),
+        (None, Some(height)) => FeedStart::Height(height),
+        (None, None) => FeedStart::FirstBlock,
     };
-    let mut page = client
-        .fetch_changes_since(query, cursor_period, filter.clone(), last_height)
-        .await?;
-    for _ in 1..MAX_PAGE_COUNT {
-        if !page.has_more || page.changes.len() >= limit {
-            break;
-        }
-        let query = PageQuery {
-            cursor: Some(page.next_cursor),
-            limit: Some(limit - page.changes.len()),
-        };
-        let mut next_page = client
-            .fetch_changes_since(query, period, filter.clone(), last_height)
-            .await?;
-        page.changes.append(&mut next_page.changes);
-        (page.next_cursor, page.has_more) = (next_page.next_cursor, next_page.has_more);
-    }
+    let feed = fetch_changes(&client, start, filter, arguments.limit as usize).await?;
+    let (page, period) = (&feed.page, feed.cursor_period);
     let mut lines = Vec::from_iter(page.changes.iter().map(describe_change));
     let mut continuation = format!(
         "{}: --cursor {}",
@@ -200,9 +179,7 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
     );
     continuation.extend(period.map(|period| format!(" --cursor-period {period}")));
     lines.push(continuation);
-    let mut json = json!(page);
-    json["cursor_period"] = json!(period);
-    output.print_result(&json, lines.join("\n"));
+    output.print_result(&json!(feed), lines.join("\n"));
     Ok(ExitStatus::Success)
 }
 

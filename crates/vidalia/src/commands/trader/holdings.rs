@@ -7,25 +7,24 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UnavailableError, UsageError},
     output::Output,
 };
-use vidalia_client::{ListingCursor, ProofTarget, ReadError, get_unix_ms};
+use vidalia_client::{ProofTarget, ReadError, get_unix_ms};
 use vidalia_types::{
-    AccountId, Period, ReceiptId,
+    AccountId, Period,
     api::ErrorCode,
     queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS},
+};
+use vidalia_workflows::{
+    listings::{decode_cursor, encode_cursor},
+    reports::ListedReceipt,
 };
 
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
-        reports::{build_portfolio_report, describe_receipt, format_table_header},
+        reports::{build_portfolio_report, format_table_header, format_table_row},
     },
     registry::RegistryArguments,
 };
-
-/// A printed cursor has a receipt id in its low bits. Above them is 1 plus its period modulo
-/// `PERIOD_MODULUS` (48 days), so that it fits the 53 bits that every JSON parser reads exactly.
-const ID_BITS: u32 = 32;
-const PERIOD_MODULUS: u64 = (1 << 21) - 1;
 
 #[derive(Debug, clap::Args)]
 pub struct HoldingsArguments {
@@ -46,23 +45,6 @@ pub struct HoldingsArguments {
     /// Prove the portfolio at the end of this recent period [default: the current one]
     #[arg(long, value_name = "P", requires = "output")]
     period: Option<Period>,
-}
-
-fn encode_cursor(cursor: ListingCursor) -> u64 {
-    (1 + cursor.period.0 % PERIOD_MODULUS) << ID_BITS | cursor.first.0
-}
-
-/// Returns the cursor that `value` encodes, with the period that is nearest to `current`.
-fn decode_cursor(value: u64, current: Period) -> Result<ListingCursor, UsageError> {
-    let remainder = ((value >> ID_BITS).checked_sub(1))
-        .filter(|remainder| *remainder < PERIOD_MODULUS)
-        .ok_or_else(|| UsageError(format!("--cursor {value} is not one that a page printed")))?;
-    let earliest = current.0.saturating_sub(PERIOD_MODULUS / 2);
-    let distance = (remainder + PERIOD_MODULUS - earliest % PERIOD_MODULUS) % PERIOD_MODULUS;
-    Ok(ListingCursor {
-        period: Period(earliest + distance),
-        first: ReceiptId(value % (1 << ID_BITS)),
-    })
 }
 
 async fn write_portfolio(
@@ -92,7 +74,11 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
     }
     let current = Period::from_timestamp(get_unix_ms());
     let cursor = (arguments.cursor.filter(|value| *value != 0))
-        .map(|value| decode_cursor(value, current))
+        .map(|value| {
+            decode_cursor(value, current).ok_or_else(|| {
+                UsageError(format!("--cursor {value} is not one that a page printed"))
+            })
+        })
         .transpose()?;
     let client = arguments.registry.create_client()?;
     let page = match client
@@ -106,9 +92,12 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
         result => result?,
     };
     let next_cursor = page.next_cursor.map(encode_cursor);
-    let (receipts, mut lines): (Vec<_>, Vec<_>) = (page.proofs.iter())
-        .map(|proof| describe_receipt(&proof.receipt, &proof.terms.text.0))
-        .unzip();
+    let receipts = Vec::from_iter(
+        (page.proofs.iter()).map(|proof| ListedReceipt::new(&proof.receipt, &proof.terms)),
+    );
+    let mut lines = Vec::from_iter(
+        (page.proofs.iter()).map(|proof| format_table_row(&proof.receipt, &proof.terms)),
+    );
     lines.insert(0, format_table_header());
     lines.extend(next_cursor.map(|cursor| format!("next page: --cursor {cursor}")));
     output.print_result(
@@ -116,29 +105,4 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
         lines.join("\n"),
     );
     Ok(ExitStatus::Success)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn decode_cursor_across_wrap_of_period_and_with_wrong_clock() {
-        for period in [430 * PERIOD_MODULUS - 1, 430 * PERIOD_MODULUS] {
-            let cursor = ListingCursor {
-                period: Period(period),
-                first: ReceiptId(u32::MAX.into()),
-            };
-            let value = encode_cursor(cursor);
-            assert!(value < 1 << 53);
-            for current in [period - 50_000, period + 1, period + 50_000] {
-                assert_eq!(decode_cursor(value, Period(current)).unwrap(), cursor);
-            }
-        }
-        assert!(
-            [109, u64::MAX]
-                .iter()
-                .all(|value| decode_cursor(*value, Period(0)).is_err())
-        );
-    }
 }

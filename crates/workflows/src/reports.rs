@@ -1,0 +1,205 @@
+//! The content of verified proofs and acknowledgments, in the JSON forms of the command line.
+
+use std::borrow::Cow;
+
+use serde::Serialize;
+use vidalia_book::Totals;
+use vidalia_types::{
+    AccountId, Acknowledgment, CommodityId, Height, Mass, Outcome, Period, Receipt, ReceiptId,
+    RequestId, Site, SiteId, SiteLimits, Terms, Unit,
+};
+use vidalia_verify::BatchProof;
+
+/// The outcome of a request.
+#[derive(Debug, Serialize)]
+pub struct WriteReport<'a> {
+    pub outcome: Outcome,
+    pub request_id: RequestId,
+    pub height: Height,
+    pub period: Period,
+    pub acknowledgment: &'a Acknowledgment,
+    /// The index of the operation that was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operation_index: Option<u8>,
+    /// The parts that the request created.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<ReceiptId>,
+    /// The first account that the request opened.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checksummed_account: Option<String>,
+}
+
+impl<'a> WriteReport<'a> {
+    /// `part_count` is the number of receipts that the splits of the request create if it commits.
+    pub fn new(acknowledgment: &'a Acknowledgment, part_count: usize) -> Self {
+        let (result, record) = (acknowledgment.result, acknowledgment.block.record);
+        let is_committed = result.outcome == Outcome::Committed;
+        let part_count = if is_committed { part_count } else { 0 };
+        // Account 0 exists from genesis.
+        let account = Some(result.first_account).filter(|account| *account != AccountId(0));
+        Self {
+            outcome: result.outcome,
+            request_id: result.request_id,
+            height: record.height,
+            period: Period::from_timestamp(record.timestamp_ms),
+            acknowledgment,
+            operation_index: (!is_committed).then_some(result.operation_index),
+            receipts: (result.first_receipt.0..)
+                .take(part_count)
+                .map(ReceiptId)
+                .collect(),
+            account,
+            checksummed_account: account.map(AccountId::to_checksummed),
+        }
+    }
+}
+
+/// One receipt.
+#[derive(Debug, Serialize)]
+pub struct ReceiptReport<'a> {
+    pub holder: AccountId,
+    pub pledgee: Option<AccountId>,
+    pub receipt: &'a Receipt,
+    pub terms: Cow<'a, str>,
+}
+
+impl<'a> ReceiptReport<'a> {
+    pub fn new(receipt: &'a Receipt, terms: &'a Terms) -> Self {
+        Self {
+            holder: receipt.holder,
+            pledgee: receipt.pledgee,
+            receipt,
+            terms: String::from_utf8_lossy(&terms.text.0),
+        }
+    }
+}
+
+/// A receipt in a list.
+#[derive(Debug, Serialize)]
+pub struct ListedReceipt<'a> {
+    #[serde(flatten)]
+    pub receipt: &'a Receipt,
+    pub terms: Cow<'a, str>,
+    /// Set if the proof includes the site.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_site_active: Option<bool>,
+    /// Set if the list is checked for a pledgee.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_collateral: Option<bool>,
+}
+
+impl<'a> ListedReceipt<'a> {
+    pub fn new(receipt: &'a Receipt, terms: &'a Terms) -> Self {
+        Self {
+            receipt,
+            terms: String::from_utf8_lossy(&terms.text.0),
+            is_site_active: None,
+            is_collateral: None,
+        }
+    }
+}
+
+/// The receipts of a batch proof.
+#[derive(Debug, Serialize)]
+pub struct BatchReport<'a> {
+    pub receipts: Vec<ListedReceipt<'a>>,
+    /// Set if the receipts are checked for a pledgee.
+    #[serde(flatten)]
+    pub collateral: Option<Collateral>,
+}
+
+/// The receipts of a list that are collateral for one pledgee.
+#[derive(Debug, Default, Serialize)]
+pub struct Collateral {
+    #[serde(rename = "collateral_count")]
+    pub receipt_count: usize,
+    #[serde(rename = "collateral_totals")]
+    pub totals: Totals,
+}
+
+fn add_quantity(totals: &mut Totals, commodity: CommodityId, quantity: u64, unit: Unit) {
+    totals.add_mass(
+        commodity,
+        unit.get_trade_unit(),
+        Mass::from_quantity(quantity, unit),
+    );
+}
+
+impl<'a> BatchReport<'a> {
+    pub fn new(proof: &'a BatchProof, pledgee: Option<AccountId>) -> Self {
+        let (mut receipts, mut collateral) = (Vec::new(), Collateral::default());
+        for holding in proof.iterate_holdings() {
+            let receipt = holding.receipt;
+            let is_collateral = pledgee.map(|pledgee| holding.check_collateral(pledgee).is_ok());
+            if is_collateral == Some(true) {
+                collateral.receipt_count += 1;
+                add_quantity(
+                    &mut collateral.totals,
+                    receipt.commodity,
+                    receipt.quantity,
+                    receipt.unit,
+                );
+            }
+            receipts.push(ListedReceipt {
+                is_site_active: Some(holding.site.limits.is_active),
+                is_collateral,
+                ..ListedReceipt::new(receipt, holding.terms)
+            });
+        }
+        Self {
+            receipts,
+            collateral: pledgee.map(|_| collateral),
+        }
+    }
+}
+
+/// Why a receipt is not collateral.
+#[derive(Debug, Serialize)]
+pub struct CollateralProblem {
+    pub receipt: ReceiptId,
+    pub code: &'static str,
+    pub error: String,
+}
+
+/// Lists the receipts of `proof` that are not collateral for `pledgee`.
+pub fn list_collateral_problems(proof: &BatchProof, pledgee: AccountId) -> Vec<CollateralProblem> {
+    let problems = proof.iterate_holdings().filter_map(|holding| {
+        let error = holding.check_collateral(pledgee).err()?;
+        Some(CollateralProblem {
+            receipt: holding.receipt.id,
+            code: error.get_code(),
+            error: error.to_string(),
+        })
+    });
+    problems.collect()
+}
+
+/// A site and its outstanding grain.
+#[derive(Debug, Serialize)]
+pub struct SiteReport<'a> {
+    pub site: SiteId,
+    pub name: &'a str,
+    pub warehouse: AccountId,
+    pub limits: SiteLimits,
+    pub issued_count: u64,
+    pub totals: Totals,
+}
+
+impl<'a> SiteReport<'a> {
+    pub fn new(site: &'a Site) -> Self {
+        let mut totals = Totals::default();
+        for total in &site.totals {
+            add_quantity(&mut totals, total.commodity, total.quantity, total.unit);
+        }
+        Self {
+            site: site.id,
+            name: &site.name,
+            warehouse: site.warehouse,
+            limits: site.limits,
+            issued_count: site.next_serial,
+            totals,
+        }
+    }
+}
