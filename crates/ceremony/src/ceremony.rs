@@ -44,7 +44,6 @@ pub struct CeremonyStatus {
     pub invalid_dealers: Vec<OperatorId>,
     /// When a resharing starts for members that have lost their share.
     pub recovery_due_ms: Option<u64>,
-    #[serde(default)]
     pub key_files: KeyFileStatus,
 }
 

@@ -13,8 +13,7 @@ use crate::{
     Activation, ActivationStatement, Governance, GovernanceError, parameters::build_next_parameters,
 };
 
-/// Time for which one member after another may activate version 2 under any leader. A member submits
-/// its activation every 2 s, and a faulty leader can omit it for about 12 s.
+/// Time for which one member after another may activate version 2 under any leader.
 const ACTIVATION_SLOT_MS: u64 = 20_000;
 
 impl Governance {
@@ -81,7 +80,7 @@ impl Governance {
     }
 
     /// Returns what members sign to leave version 1 now; `None` once version 2 is scheduled.
-    pub fn build_activation_statement(&self) -> Option<ActivationStatement> {
+    pub(crate) fn build_activation_statement(&self) -> Option<ActivationStatement> {
         (self.scheduled_rules.version == ProtocolVersion::V1).then_some(ActivationStatement {
             registry_id: self.registry_id,
             epoch: self.get_committee().epoch,
@@ -90,7 +89,7 @@ impl Governance {
     }
 
     /// Returns whether `signature` is that of the member `signer` on `build_activation_statement`.
-    pub fn verify_version_approval(&self, signer: OperatorId, signature: &Signature) -> bool {
+    fn verify_version_approval(&self, signer: OperatorId, signature: &Signature) -> bool {
         (self.build_activation_statement())
             .zip(self.get_committee().find_member(signer))
             .is_some_and(|(statement, member)| statement.is_signed_by(member, signature))

@@ -4,13 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
-    BlsPublicKey, Epoch, Hash, OperatorId, OperatorIdentity, RegistryId, get_fault_limit,
-    limits::MAX_REQUEST_BYTES,
+    BlsPublicKey, Epoch, Hash, OperatorId, OperatorIdentity, RegistryId, limits::MAX_REQUEST_BYTES,
 };
 
-use crate::{
-    CeremonyId, Change, Governance, Proposal, ProposalStatus, proposal_state::ProposalState,
-};
+use crate::{CeremonyId, Governance, Proposal, ProposalStatus, proposal_state::ProposalState};
 
 /// Most encoded bytes of the proposals whose content a summary includes unrequested. Any one
 /// proposal fits; the open proposals of faulty members can take 100 times as much.
@@ -104,45 +101,6 @@ pub struct GovernanceSummary {
     /// The largest proposals, without their content, if all together exceed the size limit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub omitted_proposals: Vec<ProposalSummary<()>>,
-}
-
-impl GovernanceSummary {
-    /// Returns the id of an open proposal because of which nobody should approve `proposal`.
-    ///
-    /// Under protocol version 1, approvals outlive a change of the roster. If one of two open
-    /// membership changes lowers the quorum, a single member could then complete the other. A
-    /// proposal whose approvers may all be faulty, before and after `proposal`, is no conflict: it
-    /// stays below both quorums, and would otherwise let a faulty member prevent its own removal.
-    pub fn find_conflicting_proposal(&self, proposal: &Proposal) -> Option<Hash> {
-        let (Change::Membership { added, removed }, None) = (&proposal.change, &proposal.binding)
-        else {
-            return None;
-        };
-        let is_shrinking = added.len() < removed.len();
-        let is_staying = |id: &&OperatorId| !removed.contains(id) && !self.leaving.contains(id);
-        let operators = self.members.iter().chain(&self.incoming);
-        let next_count = operators
-            .map(|operator| &operator.id)
-            .filter(is_staying)
-            .count()
-            + added.len();
-        let listed = (self.proposals.iter())
-            .filter(|other| match &other.proposal.change {
-                Change::Membership { added, removed } => {
-                    is_shrinking || added.len() < removed.len()
-                }
-                _ => false,
-            })
-            .map(|other| (other.id, other.status, &other.approvers));
-        let omitted =
-            (self.omitted_proposals.iter()).map(|other| (other.id, other.status, &other.approvers));
-        let own_id = proposal.compute_id();
-        listed.chain(omitted).find_map(|(id, status, approvers)| {
-            let has_honest_approver = approvers.len() > get_fault_limit(self.members.len())
-                || approvers.iter().filter(is_staying).count() > get_fault_limit(next_count);
-            (status == ProposalStatus::Open && id != own_id && has_honest_approver).then_some(id)
-        })
-    }
 }
 
 impl Governance {

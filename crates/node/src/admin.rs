@@ -22,9 +22,7 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Diagnostics {
     pub version: String,
-    /// Earlier releases omit it.
-    #[serde(default)]
-    pub registry_id: Option<RegistryId>,
+    pub registry_id: RegistryId,
     pub group_public_key: Option<BlsPublicKey>,
     pub status: Arc<Status>,
     pub peers: BTreeMap<OperatorId, PeerStatus>,
@@ -57,7 +55,7 @@ pub(crate) fn build_admin_router(
             .and_then(|governance| governance.get_group_key());
         Json(Diagnostics {
             version,
-            registry_id: Some(registry_id),
+            registry_id,
             group_public_key,
             status: node.get_status(),
             peers: node.transport.get_peers(),

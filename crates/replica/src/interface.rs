@@ -13,8 +13,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    Frontend, PeerDirectory, Submission, VersionApproval, message::Message,
-    running::completion::RunningCompletion,
+    Frontend, PeerDirectory, Submission, message::Message, running::completion::RunningCompletion,
 };
 
 /// Limits on numbers of blocks, equal on all operators. A node always has the defaults; the
@@ -87,8 +86,6 @@ pub enum Input {
         message: Message,
     },
     Submit(Submission),
-    /// An administrator approves protocol version 2.
-    VersionApproval(VersionApproval),
     Completion(Completion),
     /// A client waits for the signature of this block.
     RequestBlockSignature(Height),

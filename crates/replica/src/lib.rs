@@ -54,6 +54,6 @@ pub use replica::Replica;
 pub use restart::*;
 pub use signed_block::SignedBlockFile;
 pub use status::{Phase, Status};
-pub use versions::{ProtocolStatus, VersionApproval, VersionReport, VersionSupport};
+pub use versions::{ProtocolStatus, VersionReport, VersionSupport};
 pub use vidalia_guard::{Capability, Restriction, ServingState, SignedBlock};
 pub use vidalia_sync::SIGNED_STATE_PREFIX;

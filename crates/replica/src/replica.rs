@@ -510,11 +510,7 @@ impl Core for Replica {
             (Input::RequestBlockSignature(height), State::Running(running)) => {
                 running.request_block_signature(now, height)
             }
-            (Input::VersionApproval(approval), State::Running(running)) => {
-                running.versions.add_approval(&approval);
-            }
-            (Input::Submit(_) | Input::VersionApproval(_) | Input::RequestBlockSignature(_), _) => {
-            }
+            (Input::Submit(_) | Input::RequestBlockSignature(_), _) => {}
         }
         Ok(())
     }

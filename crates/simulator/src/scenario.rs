@@ -15,7 +15,7 @@ pub struct Setup {
     pub has_real_signatures: bool,
     /// Reshares the key every few seconds.
     pub has_frequent_refresh: bool,
-    /// The version at the founding.
+    /// The version at the founding. One below 4 lasts until `Cluster::upgrade_operators`.
     pub protocol_version: ProtocolVersion,
     /// Founds a registry for load tests, in which each request stands for this many. It has many
     /// receipts, and its key generation skips the curve arithmetic, so it cannot reshare.

@@ -6,7 +6,7 @@ use vidalia_consensus::Body;
 use vidalia_governance::{Change, GovernanceOperation, Proposal};
 use vidalia_replica::Message;
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
-use vidalia_types::{OperatorId, ParameterOverride, ProtocolVersion};
+use vidalia_types::{OperatorId, ParameterOverride};
 
 /// Longer than a request's lifetime, and than any age up to which a block counts as current.
 const HALT_MS: u64 = 90_000;
@@ -18,14 +18,9 @@ fn build_set(ids: impl IntoIterator<Item = u16>) -> OperatorSet {
 /// Replaces operator 0 by operator 4 while `unready` is down. The faulty operator 3 completes the
 /// quorum of reports, and stops at the switch together with operator 0.
 fn check_switch_without(unready: OperatorId, ready: OperatorId) -> Result<(), Violation> {
-    for (version, snapshot_interval_periods, should_restart_all) in [
-        (ProtocolVersion::V1, 2, false),
-        (ProtocolVersion::V2, 2, true),
-        (ProtocolVersion::V2, 100, true),
-    ] {
+    for (snapshot_interval_periods, should_restart_all) in [(2, false), (2, true), (100, true)] {
         let scenario = Scenario::new(0, Setup::new(4));
         let mut cluster = Cluster::open_with(&scenario, |genesis| {
-            genesis.format_version = version.0;
             genesis.parameters.snapshot_interval_periods = snapshot_interval_periods;
         })?;
         cluster.run_for(10_000)?;

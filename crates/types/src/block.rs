@@ -195,3 +195,23 @@ pub struct SafetyState {
     /// Set while the operator may have sent votes that this state does not record.
     pub is_vote_log_incomplete: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RestartDocument, decode, encode};
+
+    #[test]
+    fn encode_both_flags_in_one_byte_and_refuse_its_other_values() {
+        let mut bytes = encode(&RestartDocument::default().build_block());
+        // Only the length of `batches` follows.
+        let index = bytes.len() - size_of::<u32>() - 1;
+        for flags in 0..=u8::MAX {
+            bytes[index] = flags;
+            let block = decode::<Block>(&bytes).ok();
+            let actual = block.map(|block| (block.is_final, block.activates, encode(&block)));
+            let expected = (flags < 4).then(|| (flags % 2 == 1, flags >= 2, bytes.clone()));
+            assert_eq!(actual, expected, "flags {flags}");
+        }
+    }
+}

@@ -48,6 +48,31 @@ fn apply_version_2_from_block_after_activation_also_after_restore() {
 }
 
 #[test]
+fn apply_version_4_from_first_flagged_block_and_lapse_open_proposals_once() {
+    for version in (1..=3).map(ProtocolVersion) {
+        let genesis = derive_genesis(4).with_protocol_version(version);
+        let mut chain = TestChain::new(&genesis);
+        chain.complete_fake_ceremony();
+        let propose_refresh = |chain: &mut TestChain| {
+            let operation = GovernanceOperation::Propose(chain.build_proposal(Change::Refresh));
+            chain.apply_operation(OperatorId(0), &operation).unwrap();
+            chain.advance_block(1_000);
+        };
+        propose_refresh(&mut chain);
+        assert_eq!(chain.governance.get_rules().version, version);
+        chain.block.activates = true;
+        chain.advance_block(1_000);
+        assert_eq!(chain.governance.get_rules().version, ProtocolVersion::V4);
+        propose_refresh(&mut chain);
+        let restored = Governance::from_leaves(&genesis, &chain.governance.to_leaves()).unwrap();
+        let proposals = restored.build_summary().proposals;
+        let statuses = Vec::from_iter(proposals.iter().map(|listed| listed.status));
+        assert_eq!(statuses, [ProposalStatus::Lapsed, ProposalStatus::Open]);
+        assert_eq!(restored.get_rules().version, ProtocolVersion::V4);
+    }
+}
+
+#[test]
 fn give_invalid_activation_the_effect_of_undecodable_payload() {
     let mut chain = create_version_1_chain();
     chain.approve_change(build_replacement(&[4], &[])).unwrap();
@@ -120,6 +145,7 @@ fn reject_every_later_operation_under_version_1() {
 #[test]
 fn schedule_only_the_next_version_by_proposal_and_stop_if_it_is_unsupported() {
     let mut chain = create_keyed_chain(4);
+    chain.block.activates = true;
     let current = ProtocolVersion::NEWEST;
     for actual in [ProtocolVersion::V1, current, ProtocolVersion(current.0 + 2)] {
         let expected = GovernanceError::WrongProtocolVersion { current, actual };

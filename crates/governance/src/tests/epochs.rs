@@ -328,21 +328,14 @@ fn request_reshare_behind_absent_newcomer(version: ProtocolVersion) -> TestChain
 
 #[test]
 fn interrupt_wait_for_an_absent_newcomer_only_from_version_3() {
-    for (version, expected) in [(ProtocolVersion::V2, 0), (ProtocolVersion::V3, 1)] {
+    for (version, expected) in [
+        (ProtocolVersion::V2, 0),
+        (ProtocolVersion::V3, 1),
+        (ProtocolVersion::NEWEST, 1),
+    ] {
         let chain = request_reshare_behind_absent_newcomer(version);
         assert_eq!(get_attempt(&chain), Some(expected));
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: under version 2 a lost share waits for switch_deadline_ms")]
-fn interrupt_wait_for_an_absent_newcomer_under_version_2() {
-    let chain = request_reshare_behind_absent_newcomer(ProtocolVersion::V2);
-    assert_eq!(
-        get_attempt(&chain),
-        Some(1),
-        "known issue: under version 2 a lost share waits for switch_deadline_ms"
-    );
 }
 
 #[test]

@@ -12,7 +12,6 @@ mod recent_writes;
 mod requests;
 mod state;
 mod version_ages;
-mod versions;
 mod waiters;
 
 use std::{io, sync::Arc};
@@ -57,7 +56,6 @@ pub fn build_api_router(
         .route("/v1/info", get(reads::get_info))
         .route("/v1/governance", get(reads::get_governance))
         .route("/v1/governance/check", post(reads::check_proposal))
-        .route("/v1/governance/activation", post(versions::submit_approval))
         .route("/v1/status", get(reads::get_status))
         .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
     crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;

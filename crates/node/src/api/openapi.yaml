@@ -420,13 +420,6 @@ paths:
       requestBody:
         content: {application/json: {schema: {type: object, required: [change, expires_at_ms], properties: {change: {}, binding: {}, expires_at_ms: *integer}}}}
       responses: *object_responses
-  /v1/governance/activation:
-    post:
-      operationId: approveVersion2
-      summary: Takes a member's signed approval of protocol version 2, while version 1 is active
-      requestBody:
-        content: {application/json: {schema: {type: object, required: [operator, signature], properties: {operator: *integer, signature: *hex}}}}
-      responses: *object_responses
   /v1/status:
     get:
       operationId: getStatus

@@ -77,7 +77,7 @@ pub(crate) struct Running {
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
     repair: RepairClient,
-    pub versions: VersionExchange,
+    versions: VersionExchange,
     pub reader: LedgerReader,
     /// The state after the last executed block.
     summary: StateSummary,
@@ -129,7 +129,6 @@ impl Running {
             host.settings.should_prune_history,
             host.rng.random(),
         );
-        let identity_key = host.local.identity_key.clone();
         (host.guard).load_state(&ledger.get_position(), governance.get_exclusions());
         tracing::info!(height = %summary.height, "loaded a snapshot");
         Self {
@@ -159,7 +158,7 @@ impl Running {
             ),
             next_load_ms: 0,
             repair,
-            versions: VersionExchange::new(host.local.id, identity_key, governance.clone()),
+            versions: VersionExchange::default(),
             reader,
             summary,
             governance,
@@ -227,7 +226,9 @@ impl Running {
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
             Message::Versions(report) => {
-                self.versions.handle_report(now.monotonic_ms, from, &report)
+                let committee = self.governance.get_committee();
+                self.versions
+                    .handle_report(now.monotonic_ms, committee, from, &report)
             }
         }
     }
@@ -493,7 +494,7 @@ impl Running {
             status.is_history_complete = self.repair.is_history_complete();
         }
         status.signed_height = host.guard.get_signed_block().height;
-        status.protocol = Some(self.versions.get_status());
+        status.protocol = Some(self.versions.get_status(&self.governance));
         status.key_epoch = self.governance.get_committee().epoch.0.saturating_sub(1);
         status.consensus = self
             .consensus

@@ -1,12 +1,11 @@
-//! Connects the exchange of protocol versions to the peers and the own lane, and the
-//! parameters to consensus.
+//! Connects the exchange of protocol versions to the peers, and the parameters to consensus.
 
 use std::sync::Arc;
 
 use vidalia_types::{Now, Recipient};
 
 use super::Running;
-use crate::{Message, host::Host, versions::VersionAction};
+use crate::{Message, host::Host};
 
 impl Running {
     /// Copies the parameters of the executed state to `host.local`.
@@ -19,15 +18,12 @@ impl Running {
     }
 
     pub(super) fn poll_versions(&mut self, host: &mut Host, now: Now) {
-        let Some(consensus) = &mut self.consensus else {
-            return;
-        };
-        for action in self.versions.poll_actions(now, &self.governance) {
-            match action {
-                VersionAction::Send(to, report) => {
-                    host.send_message(Recipient::Operator(to), Message::Versions(report))
-                }
-                VersionAction::Submit(request) => consensus.submit_request(&request),
+        if self.consensus.is_some() {
+            let committee = self.governance.get_committee();
+            for (to, report) in
+                (self.versions).poll_reports(now.monotonic_ms, committee, host.local.id)
+            {
+                host.send_message(Recipient::Operator(to), Message::Versions(report));
             }
         }
     }

@@ -57,6 +57,8 @@ impl Cluster<'_> {
         if machine.process.is_some() || machine.stop_count > 0 {
             return Ok(());
         }
+        let mut limits = self.scenario.limits;
+        limits.chain.activates = self.is_upgraded;
         let environment = Environment {
             genesis: self.genesis.clone(),
             operator: machine.operator,
@@ -67,7 +69,7 @@ impl Cluster<'_> {
             settings: Settings {
                 should_prune_history: self.scenario.should_prune_history
                     || machine.settings.should_prune_history,
-                limits: self.scenario.limits,
+                limits,
                 ..machine.settings.clone()
             },
             entropy: vidalia_crypto::EntropySource::Seeded(self.rng.random()),

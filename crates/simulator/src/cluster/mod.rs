@@ -33,7 +33,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_governance::Governance;
 use vidalia_replica::{Frontend, Status};
-use vidalia_types::{Genesis, OperatorId, Period, View, limits::PERIOD_MS};
+use vidalia_types::{Genesis, OperatorId, Period, ProtocolVersion, View, limits::PERIOD_MS};
 
 pub(crate) use self::image::TEST_STATE;
 pub use self::{
@@ -117,6 +117,8 @@ pub struct Cluster<'a> {
     clocks_corrected_at_ms: Option<u64>,
     /// A quorum has started with a future clock, and no restart has reset block time yet.
     expects_future_periods: bool,
+    /// Whether processes set `Block::activates`, unlike those of release 0.2.0 and earlier.
+    is_upgraded: bool,
     live_fetch: Option<client_state::LiveFetch>,
     writes: Writes,
     /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
@@ -159,6 +161,7 @@ impl<'a> Cluster<'a> {
             followed_step_ms: 0,
             clocks_corrected_at_ms: None,
             expects_future_periods: false,
+            is_upgraded: scenario.setup.protocol_version >= ProtocolVersion::V4,
             live_fetch: None,
             trace: DefaultHasher::new(),
             report: RunReport::default(),

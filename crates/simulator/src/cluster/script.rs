@@ -121,6 +121,23 @@ impl<'a> Cluster<'a> {
         self.try_start_process(index)
     }
 
+    /// Restarts all running operators together as a release that activates protocol version 4, unless
+    /// they run one already. Stopped operators run it from their next start.
+    pub fn upgrade_operators(&mut self) -> Result<(), Violation> {
+        if std::mem::replace(&mut self.is_upgraded, true) {
+            return Ok(());
+        }
+        tracing::warn!("all operators are upgraded");
+        let running = (self.machines.iter()).filter(|machine| machine.process.is_some());
+        let operators = OperatorSet::from_iter(running.map(|machine| machine.operator));
+        operators.iter().for_each(|id| self.stop_operator(*id));
+        operators.iter().try_for_each(|id| self.start_operator(*id))
+    }
+
+    pub(crate) fn is_upgraded(&self) -> bool {
+        self.is_upgraded
+    }
+
     /// Steps the wall clock of the running `operator` to `error_ms` ahead of the true time.
     pub fn set_clock_error(&mut self, operator: OperatorId, error_ms: i64) {
         if let Ok(step_ms @ ..=MAX_STEP_MS) = u64::try_from(error_ms) {

@@ -1,8 +1,8 @@
 //! What administrators, clocks and machines do between two message policies.
 
 use rand::{RngExt, seq::IteratorRandom};
-use vidalia_governance::{Change, GovernanceOperation, Proposal};
-use vidalia_replica::{Input, Message, VersionApproval};
+use vidalia_governance::GovernanceOperation;
+use vidalia_replica::Message;
 use vidalia_types::{OperatorId, get_fault_limit, limits::PERIOD_MS};
 
 use super::{Schedule, list_members};
@@ -14,16 +14,15 @@ const MAX_MEMBERS: usize = 7;
 const SIGNING_OUTAGE_MS: u64 = 100_000;
 /// Long enough for restored operators to commit blocks and sign a period.
 const RESTORE_PHASE_MS: u64 = 5_000;
-const PROPOSAL_INTERVAL_MS: u64 = 20_000;
-const PROPOSAL_LIFETIME_MS: u64 = 600_000;
 /// Errors of a wall clock, all of which exceed the step that an operator follows.
 const CLOCK_ERRORS_MS: [i64; 4] = [-86_400_000, -2_500, 2_500, 86_400_000];
 
 impl Schedule<'_> {
     /// Returns whether the event starts a resharing.
     pub(super) fn apply_event(&mut self) -> Result<bool, Violation> {
-        self.is_upgrading |= self.rng.random::<bool>();
-        self.approve_upgrade()?;
+        if self.rng.random() {
+            self.cluster.upgrade_operators()?;
+        }
         if self.rng.random_ratio(2, 5) && self.try_start_ceremony()? {
             return Ok(true);
         }
@@ -115,48 +114,6 @@ impl Schedule<'_> {
             self.cluster.run_for(PERIOD_MS)?;
             self.follow_committee();
         }
-        Ok(())
-    }
-
-    /// Has every running operator approve its next protocol version, once the upgrade has begun.
-    pub(super) fn approve_upgrade(&mut self) -> Result<(), Violation> {
-        if !self.is_upgrading {
-            return Ok(());
-        }
-        for operator in self.operators.clone() {
-            let Some(governance) = self.cluster.get_governance(operator) else {
-                continue;
-            };
-            if let Some(statement) = governance.build_activation_statement() {
-                let signature =
-                    statement.sign_with(&self.cluster.load_secrets(operator).identity_key);
-                let input = Input::VersionApproval(VersionApproval {
-                    operator,
-                    signature,
-                });
-                self.cluster.deliver_input(operator.0.into(), input)?;
-            } else if governance.get_scheduled_rules().version < self.target_version
-                && list_members(&governance).contains(&operator)
-            {
-                self.approve_change(operator, Change::ProtocolVersion(self.target_version))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Submits the approval of `change` by the running `operator`. Approvals within one
-    /// `PROPOSAL_INTERVAL_MS` name one proposal, so a later one replaces a proposal that has lapsed.
-    fn approve_change(&mut self, operator: OperatorId, change: Change) -> Result<(), Violation> {
-        let roster_id = (self.cluster.get_governance(operator))
-            .and_then(|governance| governance.compute_roster_id());
-        let expires_at_ms = (self.cluster.get_unix_ms() + PROPOSAL_LIFETIME_MS)
-            .next_multiple_of(PROPOSAL_INTERVAL_MS);
-        let proposal = Proposal::new(change, expires_at_ms, roster_id, Vec::new());
-        (self.cluster).submit_governance(
-            operator,
-            operator,
-            &GovernanceOperation::Propose(proposal),
-        )?;
         Ok(())
     }
 

@@ -50,8 +50,6 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         stopped: OperatorSet::new(),
         wiped: OperatorSet::new(),
         next_members: None,
-        is_upgrading: false,
-        target_version: get_target_version(seed),
         backups: BTreeMap::new(),
         remaining_ceremony_count: choose_item(&mut rng, &[0, 0, 1, 1, 1, 2]),
         governance,
@@ -60,6 +58,11 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
     };
     match schedule
         .run_steps(seed >= FIRST_MEMBERSHIP_SEED)
+        .and_then(|()| match seed % 5 {
+            // Unless an event has upgraded the operators, a restart block activates version 4.
+            3 => Ok(()),
+            _ => schedule.cluster.upgrade_operators(),
+        })
         .and_then(|()| schedule.check_recovery())
         .and_then(|()| match seed % 5 {
             3 => schedule.check_restarts(),
@@ -70,14 +73,6 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
     }
 }
 
-/// Returns the last protocol version that the administrators approve in the schedule of `seed`.
-fn get_target_version(seed: u64) -> ProtocolVersion {
-    match seed / 32 % 3 {
-        1 => ProtocolVersion::V3,
-        _ => ProtocolVersion::V2,
-    }
-}
-
 /// Returns a scenario whose faulty operators include ids that only newcomers will have.
 fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation> {
     let founder_count = choose_item(rng, &[4, 4, 4, 4, 4, 5, 7]);
@@ -85,8 +80,8 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
         key_seed: rng.random_range(0..5),
         protocol_version: if founder_count == 4 && rng.random_ratio(1, 4) {
             ProtocolVersion::V1
-        } else if get_target_version(seed) == ProtocolVersion::V3 {
-            ProtocolVersion::V2
+        } else if seed / 32 % 3 == 1 {
+            [ProtocolVersion::V2, ProtocolVersion::V3][seed as usize % 2]
         } else {
             ProtocolVersion::NEWEST
         },
@@ -142,9 +137,6 @@ struct Schedule<'a> {
     stopped: OperatorSet,
     /// The members after the proposed change, until it is complete.
     next_members: Option<OperatorSet>,
-    /// Whether the administrators approve each protocol version up to `target_version`.
-    is_upgrading: bool,
-    target_version: ProtocolVersion,
     /// An earlier copy of the disks of some operators.
     backups: BTreeMap<OperatorId, Disks>,
     /// A ceremony costs as much as ten runs without one.

@@ -1,6 +1,6 @@
 //! What the honest operators must achieve alone, without a restart of those that run.
 
-use vidalia_types::{OperatorId, Period};
+use vidalia_types::{OperatorId, Period, ProtocolVersion};
 
 use super::{Schedule, list_members};
 use crate::{Delivery, Property, Violation};
@@ -30,7 +30,6 @@ impl Schedule<'_> {
                 )));
             }
             self.configure_isolated_members()?;
-            self.approve_upgrade()?;
             self.cluster.run_for(POLL_INTERVAL_MS)?;
             self.follow_committee();
         }
@@ -52,20 +51,8 @@ impl Schedule<'_> {
         if self.next_members.is_some() {
             return Some("the membership change is not complete".to_owned());
         }
-        let is_outdated = |id: &&OperatorId| {
-            let governance = self.cluster.get_governance(**id);
-            governance
-                .is_some_and(|governance| governance.get_rules().version < self.target_version)
-        };
-        if let Some(id) = members
-            .iter()
-            .find(is_outdated)
-            .filter(|_| self.is_upgrading)
-        {
-            return Some(format!(
-                "member {id} has not activated {:?}",
-                self.target_version
-            ));
+        if let Some(id) = self.find_unactivated_member() {
+            return Some(format!("member {id} has not activated protocol version 4"));
         }
         let former = &(&self.operators - &list_members(&self.governance)) - &self.faulty;
         let has_share =
@@ -75,6 +62,17 @@ impl Schedule<'_> {
         }
         (self.cluster.find_missing_answer(&members))
             .or_else(|| self.cluster.find_unsigned_block_period(period))
+    }
+
+    /// Returns an honest member whose protocol version is below 4 although it is upgraded.
+    fn find_unactivated_member(&self) -> Option<OperatorId> {
+        let is_outdated = |id: &OperatorId| {
+            (self.cluster.get_governance(*id))
+                .is_some_and(|governance| !governance.get_rules().has_version(ProtocolVersion::V4))
+        };
+        (self.list_honest_members().into_iter())
+            .find(is_outdated)
+            .filter(|_| self.cluster.is_upgraded())
     }
 
     /// Restarts each honest operator that knows no honest peer, current or former, with the members in

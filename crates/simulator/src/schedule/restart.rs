@@ -23,6 +23,7 @@ impl Schedule<'_> {
             self.end_outages()?;
             self.cluster.run_until_halted(&members)?;
             self.stop_operators(&members);
+            self.cluster.upgrade_operators()?;
             let quorum = self.governance.get_committee().get_quorum();
             let endorsers =
                 OperatorSet::from_iter(members.iter().copied().sample(&mut self.rng, quorum));

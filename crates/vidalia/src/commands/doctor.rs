@@ -103,7 +103,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         )
         .await;
     let diagnostics = match &diagnostics {
-        Ok(value) if check_operator(&config, &genesis, value).await.is_ok() => Some(value),
+        Ok(value) if check_operator(&config, &genesis, value).is_ok() => Some(value),
         _ => None,
     };
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();

@@ -13,7 +13,6 @@ use vidalia_cli::{
     probe::Probe,
 };
 use vidalia_client::get_unix_ms;
-use vidalia_governance::GovernanceSummary;
 use vidalia_node::{
     admin::Diagnostics,
     config::{AdminConfig, Config},
@@ -47,11 +46,7 @@ pub fn build_local_url(mut address: SocketAddr) -> String {
 }
 
 /// Checks that `diagnostics` are those of the operator of `config`.
-pub async fn check_operator(
-    config: &Config,
-    genesis: &Genesis,
-    diagnostics: &Diagnostics,
-) -> Result<()> {
+pub fn check_operator(config: &Config, genesis: &Genesis, diagnostics: &Diagnostics) -> Result<()> {
     let (address, actual) = (config.admin.listen_address, diagnostics.status.operator);
     ensure!(
         actual == config.operator,
@@ -59,14 +54,7 @@ pub async fn check_operator(
         config.operator
     );
     let expected = genesis.compute_registry_id();
-    let actual = match diagnostics.registry_id {
-        Some(id) => id,
-        None => {
-            let url = build_local_url(config.api.listen_address);
-            let summary = Probe::new()?.fetch_json(&url, "/v1/governance").await;
-            summary.map_or(expected, |summary: GovernanceSummary| summary.registry_id)
-        }
-    };
+    let actual = diagnostics.registry_id;
     ensure!(
         actual == expected,
         "expected registry {expected} at {address}, got registry {actual}; each operator needs its own admin.listen_address"
@@ -86,7 +74,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         .unwrap_or_else(|| build_local_url(admin.listen_address));
     let diagnostics: Diagnostics = Probe::new()?.fetch_json(&url, "/v1/diagnostics").await?;
     if let Some(config) = &config {
-        check_operator(config, &read_json(&config.genesis_file)?, &diagnostics).await?;
+        check_operator(config, &read_json(&config.genesis_file)?, &diagnostics)?;
     }
     let mut rows = describe_progress(&diagnostics);
     let clock_step = describe_clock_step(&diagnostics.status);
@@ -210,15 +198,8 @@ fn describe_progress(diagnostics: &Diagnostics) -> Vec<Row> {
 pub fn describe_protocol(status: &ProtocolStatus) -> String {
     let mut parts = vec![format!("version {}", status.version)];
     let next = ProtocolVersion(status.version.0.saturating_add(1));
-    if !status.approvers.is_empty() {
-        parts.push(format!(
-            "version {next} is pending, approved by {}",
-            join_items(&status.approvers)
-        ));
-    } else if next <= status.newest_version {
-        parts.push(format!("version {next} is available"));
-    }
     if next <= status.newest_version {
+        parts.push(format!("version {next} is available"));
         let supporters = status.support.iter().filter(|group| group.version >= next);
         let count: usize = supporters.map(|group| group.operators.len()).sum();
         parts.push(format!("this operator and {count} others support it"));

@@ -225,19 +225,6 @@ async fn export_version_proposals_disk_and_memory() {
     ];
     let url = cluster.registry.operators[0].admin_url.as_ref().unwrap();
     let [version, proposal_count, free_bytes, resident_bytes] = fetch_metrics(url, names).await;
-    assert_eq!((version, proposal_count), (3, 1));
+    assert_eq!((version, proposal_count), (4, 1));
     assert!(free_bytes > 0 && (1 << 20..1 << 32).contains(&resident_bytes));
-}
-
-/// `status` and `doctor` of release 0.1.0 require this field.
-#[tokio::test]
-#[should_panic(expected = "known issue: administration commands of 0.1.0 fail")]
-async fn keep_status_fields_of_release_0_1_0() {
-    let cluster = TestCluster::start().await;
-    let status = cluster.get_path(OperatorId(0), "/v1/status").await.json;
-    assert!(status["consensus"]["is_voting"].is_boolean(), "{status}");
-    assert!(
-        status["consensus"]["has_amnesia"].is_boolean(),
-        "known issue: administration commands of 0.1.0 fail"
-    );
 }

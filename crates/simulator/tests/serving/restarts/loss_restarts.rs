@@ -38,6 +38,7 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
             panic!("request {id} has no acknowledgment");
         };
         halt_by_restoring(&mut cluster, backups)?;
+        cluster.upgrade_operators()?;
         let mut undeclared = cluster.draft_restart(&restored)?;
         undeclared.document.excluded_periods.end.0 -= 2;
         assert_refusal(

@@ -1,6 +1,7 @@
 //! Restart documents after lost disks, lost blocks and future periods.
 
 mod abandoned_switches;
+mod activation;
 mod cancelled_switches;
 mod copied_secrets;
 mod corrupt_files;

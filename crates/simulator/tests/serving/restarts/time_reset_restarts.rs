@@ -271,6 +271,7 @@ fn ignore_halt_proof_of_a_reset_jump_under_each_protocol_version() -> Result<(),
         let proof = fetch_halt_proof(&mut cluster, from)?;
         halt_by_correcting_clocks(&mut cluster, &all)?;
         stop_operators(&mut cluster, &all);
+        cluster.upgrade_operators()?;
         // The observer follows the restart without its document.
         cluster.restart_registry(&list_operators(1..4))?;
         start_operators(&mut cluster, &all)?;

@@ -67,7 +67,7 @@ pub enum ChangeArguments {
         #[arg(value_name = "NAME=VALUE")]
         assignment: ParameterOverride,
     },
-    /// Activate the next protocol version; for version 2, each approver runs this command
+    /// Activate the next protocol version
     ProtocolVersion {
         /// Number of the version
         #[arg(value_name = "N")]

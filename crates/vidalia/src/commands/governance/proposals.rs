@@ -13,7 +13,7 @@ use vidalia_governance::{
     GovernanceSummary, MAX_PROPOSAL_LIFETIME_MS, Proposal, ProposalCheck, ProposalStatus,
     compute_fingerprint, validate_identity,
 };
-use vidalia_types::{Acknowledgment, Hash, OperatorId, Outcome, ProtocolVersion, Signer};
+use vidalia_types::{Acknowledgment, Hash, OperatorId, Outcome, Signer};
 
 use super::{
     addresses::{check_public_addresses, check_unique_url},
@@ -21,7 +21,7 @@ use super::{
     identities::{load_member_secrets, read_signed_identities},
     source::{Source, SourceArguments, create_submission_client},
     text::format_proposal,
-    versions::{approve_activation, check_version_support, fetch_protocol_status, report_protocol},
+    versions::{check_version_support, fetch_protocol_status, report_protocol},
 };
 use crate::commands::interruption::run_interruptible_write;
 
@@ -71,7 +71,7 @@ impl ProposalArguments {
 pub struct ApproveArguments {
     #[command(flatten)]
     target: ProposalArguments,
-    /// Identity files that the added operators gave you; required under protocol version 1
+    /// Identity files that the added operators gave you, to compare with the proposal
     #[arg(long = "identity", value_name = "FILE", num_args = 1..)]
     identity_files: Vec<PathBuf>,
     /// Approve a protocol version although a connected member does not support it
@@ -92,12 +92,8 @@ pub async fn propose_change(arguments: ProposeArguments, output: Output) -> Comm
         if version == status.version {
             return Ok(report_protocol(&status, output));
         }
-        if (status.version, version) == (ProtocolVersion::V1, ProtocolVersion::V2) {
-            return approve_activation(&source, &summary, output).await;
-        }
     }
     let proposal = Proposal::new(change, expires_at_ms, summary.roster_id, signatures);
-    check_concurrent_removal(&summary, &proposal)?;
     check_new_urls(&summary, &proposal.change)?;
     check_proposal(&source, &proposal).await?;
     let id = proposal.compute_id();
@@ -118,7 +114,6 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
         return report_proposal(&summary, id, output);
     }
     check_identities(&listed.proposal, &arguments.identity_files)?;
-    check_concurrent_removal(&summary, &listed.proposal)?;
     check_version_support(&source, &listed.proposal.change, arguments.force).await?;
     check_new_urls(&summary, &listed.proposal.change)?;
     check_proposal(&source, &listed.proposal).await?;
@@ -135,10 +130,6 @@ pub async fn approve_proposal(arguments: ApproveArguments, output: Output) -> Co
 pub async fn withdraw_approval(arguments: ProposalArguments, output: Output) -> CommandResult {
     let (source, id) = arguments.open_source()?;
     let (summary, _) = source.fetch_proposal(id).await?;
-    ensure!(
-        summary.roster_id.is_some(),
-        UsageError(GovernanceError::InactiveVersion(ProtocolVersion::V2).to_string())
-    );
     let config = source.get_config()?;
     let acknowledgment =
         submit_operation(&source, &summary, &GovernanceOperation::Withdraw(id)).await?;
@@ -158,15 +149,14 @@ pub async fn withdraw_approval(arguments: ProposalArguments, output: Output) -> 
     })
 }
 
-/// Checks that each added operator signed its identity: in `proposal`, or in one of `identity_files`.
+/// Checks that each added operator signed its identity in `proposal`, and that `identity_files`, if
+/// any, have the same identities.
 fn check_identities(proposal: &Proposal, identity_files: &[PathBuf]) -> Result<()> {
-    if proposal.binding.is_some() {
-        proposal
-            .verify_identity_signatures()
-            .map_err(|error| UsageError(format!("invalid proposal: {error}")))?;
-        if identity_files.is_empty() {
-            return Ok(());
-        }
+    proposal
+        .verify_identity_signatures()
+        .map_err(|error| UsageError(format!("invalid proposal: {error}")))?;
+    if identity_files.is_empty() {
+        return Ok(());
     }
     let (expected, _) = read_signed_identities(identity_files)?;
     for added in proposal.change.get_added_operators() {
@@ -180,15 +170,6 @@ fn check_identities(proposal: &Proposal, identity_files: &[PathBuf]) -> Result<(
         );
     }
     Ok(())
-}
-
-fn check_concurrent_removal(
-    summary: &GovernanceSummary,
-    proposal: &Proposal,
-) -> Result<(), UsageError> {
-    (summary.find_conflicting_proposal(proposal)).map_or(Ok(()), |id| Err(UsageError(format!(
-        "proposal {id} is open too, and both could apply; let it close first, or activate protocol version 2"
-    ))))
 }
 
 /// Checks that `change` introduces no API URL that another operator has afterwards.

@@ -3,17 +3,14 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus, UnavailableError, UsageError},
+    failure::{ExitStatus, UnavailableError, UsageError},
     output::Output,
 };
-use vidalia_governance::{ActivationStatement, Change, GovernanceSummary};
-use vidalia_replica::{ProtocolStatus, VersionApproval};
+use vidalia_governance::Change;
+use vidalia_replica::ProtocolStatus;
 use vidalia_types::ProtocolVersion;
 
-use super::{
-    identities::load_member_secrets,
-    source::{Source, poll_node},
-};
+use super::source::Source;
 use crate::commands::status::{describe_protocol, join_items};
 
 pub async fn fetch_protocol_status(source: &Source) -> Result<ProtocolStatus> {
@@ -23,7 +20,7 @@ pub async fn fetch_protocol_status(source: &Source) -> Result<ProtocolStatus> {
     }
     let response: Response = source.probe.fetch_json(&source.url, "/v1/status").await?;
     let message = format!(
-        "{} reports no protocol version; it has no state yet, or runs release 0.1.0",
+        "{} reports no protocol version; it has no state yet",
         source.url
     );
     Ok(response.protocol.ok_or(UnavailableError(message))?)
@@ -63,42 +60,6 @@ fn check_members(status: &ProtocolStatus, version: ProtocolVersion, is_forced: b
     Ok(())
 }
 
-/// Approves version 2 of a registry that has version 1, and prints the approvals afterwards.
-pub async fn approve_activation(
-    source: &Source,
-    summary: &GovernanceSummary,
-    output: Output,
-) -> CommandResult {
-    let config = source.get_config()?;
-    let statement = ActivationStatement {
-        registry_id: summary.registry_id,
-        epoch: summary.epoch,
-        version: ProtocolVersion::V2,
-    };
-    let approval = VersionApproval {
-        operator: config.operator,
-        signature: statement.sign_with(&load_member_secrets(config, summary)?.identity_key),
-    };
-    let (probe, url) = (&source.probe, &source.url);
-    let result: Result<VersionApproval, _> = probe
-        .post_json(url, "/v1/governance/activation", &approval)
-        .await;
-    // The node also refuses an approval once the version is active, which its status shows later.
-    let status = poll_node(async || {
-        let status = fetch_protocol_status(source).await?;
-        let is_pending = result.is_ok()
-            && status.approvers.contains(&config.operator)
-            && status.approvers.len() < summary.quorum;
-        Ok((is_pending || status.version >= statement.version).then_some(status))
-    });
-    let message = format!("the approval has not taken effect at {url}; repeat the command");
-    let Some(status) = status.await? else {
-        result?;
-        return Err(UnavailableError(message).into());
-    };
-    Ok(report_protocol(&status, output))
-}
-
 pub fn report_protocol(status: &ProtocolStatus, output: Output) -> ExitStatus {
     output.print_result(status, format!("protocol {}", describe_protocol(status)));
     ExitStatus::Success
@@ -120,7 +81,6 @@ mod tests {
                 version: ProtocolVersion(version),
                 operators: vec![OperatorId(id)],
             })),
-            approvers: Vec::new(),
             parameters: Default::default(),
             scheduled_parameters: None,
         };

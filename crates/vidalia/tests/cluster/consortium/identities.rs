@@ -7,7 +7,7 @@ use vidalia_governance::{
 };
 use vidalia_node::config::Config;
 use vidalia_system::files::{read_json, write_json};
-use vidalia_types::{OperatorId, OperatorIdentity, ProtocolVersion};
+use vidalia_types::{OperatorId, OperatorIdentity};
 
 use super::operators::Consortium;
 use crate::{founding::initialize_operator, harness::Workspace};
@@ -88,8 +88,8 @@ fn listen_on_ipv6_for_ipv6_addresses_and_refuse_unreachable_ones() {
 }
 
 #[tokio::test]
-async fn approve_newcomer_under_version_1_only_with_its_signed_identity() {
-    let consortium = Consortium::found_with_version(ProtocolVersion::V1).await;
+async fn approve_newcomer_only_with_its_signed_identity() {
+    let consortium = Consortium::found_registry().await;
     let workspace = &consortium.workspace;
     consortium.initialize_operator(4);
     write_invalid_identities(workspace);
@@ -98,7 +98,6 @@ async fn approve_newcomer_under_version_1_only_with_its_signed_identity() {
     let listed = consortium.run_command(&format!("{propose} 4/identity.json"));
     let id = listed["id"].as_str().unwrap();
     let approve = format!("governance approve --config 1/config.toml {id}");
-    workspace.check_failure(&approve, 2, "--identity");
     check_invalid_identities(workspace, &format!("{approve} --identity"));
     consortium.run_command(
         "governance sign-identity --config 4/config.toml --output renamed.json --name other",
@@ -110,11 +109,6 @@ async fn approve_newcomer_under_version_1_only_with_its_signed_identity() {
     );
     let listed = consortium.run_command(&format!("{approve} --identity 4/identity.json"));
     assert_eq!(listed["approvers"], json!([0, 1]));
-    workspace.check_failure(
-        &format!("governance withdraw --config 1/config.toml {id}"),
-        2,
-        "protocol version 2",
-    );
 }
 
 #[tokio::test]
@@ -157,28 +151,8 @@ async fn list_fingerprints_and_count_only_current_approvals() {
 }
 
 #[tokio::test]
-async fn refuse_concurrent_removals_under_version_1() {
-    let consortium = Consortium::found_with_version(ProtocolVersion::V1).await;
-    let listed =
-        consortium.run_command("governance propose --config 0/config.toml membership --remove 1");
-    let id = listed["id"].as_str().unwrap();
-    consortium.run_command(&format!("governance approve --config 1/config.toml {id}"));
-    let second = "governance propose --config 1/config.toml membership --remove 2";
-    consortium
-        .workspace
-        .check_failure(second, 2, "activate protocol version 2");
-}
-
-#[tokio::test]
-async fn remove_member_despite_its_own_open_removal_under_version_1() {
-    let consortium = Consortium::found_with_version(ProtocolVersion::V1).await;
-    consortium.run_command("governance propose --config 3/config.toml membership --remove 0");
-    consortium.approve_change([0, 1, 2], "membership --remove 3");
-}
-
-#[tokio::test]
 async fn list_and_approve_proposal_that_the_summary_omits() {
-    let consortium = Consortium::found_with_version(ProtocolVersion::NEWEST).await;
+    let consortium = Consortium::found_registry().await;
     let write_identity = |id| {
         let identity = OperatorIdentity {
             name: "n".repeat(255),

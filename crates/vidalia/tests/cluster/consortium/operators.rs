@@ -10,7 +10,7 @@ use vidalia_crypto::SigningKey;
 use vidalia_node::config::Config;
 use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
-    BlsPublicKey, Genesis, ProtocolVersion,
+    BlsPublicKey, Genesis,
     api::{RegistryFile, StatusResponse},
 };
 
@@ -35,11 +35,7 @@ pub struct Consortium {
 impl Consortium {
     /// Founds a registry of the operators 0 to 3 and waits until all of them sign.
     pub async fn found_registry() -> Self {
-        Self::found_with_version(ProtocolVersion::NEWEST).await
-    }
-
-    pub async fn found_with_version(version: ProtocolVersion) -> Self {
-        Self::found_with_genesis(|genesis| genesis.with_protocol_version(version)).await
+        Self::found_with_genesis(|genesis| genesis).await
     }
 
     pub async fn found_with_genesis(edit_genesis: impl Fn(Genesis) -> Genesis) -> Self {

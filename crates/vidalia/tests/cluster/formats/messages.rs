@@ -321,13 +321,7 @@ fn encode_expected_peer_messages() {
         }),
         Message::Versions(vidalia_replica::VersionReport {
             newest_version: vidalia_types::ProtocolVersion::V2,
-            epoch: EPOCH,
-            approvers: 5,
             needs_reply: true,
-            approvals: vec![vidalia_replica::VersionApproval {
-                operator: OperatorId(2),
-                signature: Default::default(),
-            }],
         }),
         Message::Halt(HaltMessage::Request(HEIGHT)),
     ];

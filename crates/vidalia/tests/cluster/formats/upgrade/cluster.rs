@@ -67,12 +67,16 @@ impl UpgradedCluster {
             processes,
             release,
         };
-        let registry = cluster.build_registry_file(operators);
-        write_json(&cluster.processes.get_registry_file(), &registry).unwrap();
+        cluster.write_registry_file(operators);
         for operator in operators {
             cluster.processes.start_operator(*operator).unwrap();
         }
         cluster
+    }
+
+    pub fn write_registry_file(&self, operators: &[OperatorId]) {
+        let registry = self.build_registry_file(operators);
+        write_json(&self.processes.get_registry_file(), &registry).unwrap();
     }
 
     pub fn build_registry_file(&self, operators: &[OperatorId]) -> RegistryFile {

@@ -57,5 +57,6 @@ async fn prove_every_request_and_title_of_release() {
         );
     }
     let command = "holdings --registry net/registry.json --account 5 --output portfolio.json";
-    (cluster.release.workspace).check_failure(command, 1, "protocol version 2");
+    // The portfolio counts include the receipts of version 1.
+    (cluster.release.workspace).check_command(command, 0);
 }
