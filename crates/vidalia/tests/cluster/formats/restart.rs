@@ -1,24 +1,31 @@
 //! The files of a restart of the fixture registry.
 
-use std::fs;
+use std::{env, fs, path::PathBuf};
 
 use super::{accept_secrets_copy, copy_fixture, get_fixture_path};
+use crate::harness::Workspace;
 
-#[test]
-fn write_and_read_restart_files_of_format_version_1() {
+const CONFIG: &str = "--config net/operator-0/config.toml";
+
+/// Returns the fixture registry with a known committee, and its `secrets_directory`.
+fn copy_halted_registry() -> (Workspace, PathBuf) {
     let workspace = copy_fixture("registry");
-    let get_expected_path = |name: &str| get_fixture_path("restart").join(name);
     let secrets = workspace.get_path("net/operator-0/secrets");
     for name in ["committee.public", "signed-block.public"] {
-        fs::copy(get_expected_path(name), secrets.join(name)).unwrap();
+        fs::copy(get_fixture_path("restart").join(name), secrets.join(name)).unwrap();
     }
     accept_secrets_copy(&secrets);
-    let config = "--config net/operator-0/config.toml";
+    (workspace, secrets)
+}
+
+#[test]
+fn write_and_read_restart_files() {
+    let (workspace, secrets) = copy_halted_registry();
     for arguments in [
-        format!("inspect {config} --output report.json"),
+        format!("inspect {CONFIG} --output report.json"),
         "draft report.json --output document.json".to_owned(),
-        format!("endorse {config} document.json --output endorsement.json"),
-        format!("apply {config} document.json endorsement.json"),
+        format!("endorse {CONFIG} document.json --output endorsement.json"),
+        format!("apply {CONFIG} document.json endorsement.json"),
     ] {
         workspace.check_command(&format!("restart {arguments}"), 0);
     }
@@ -28,9 +35,35 @@ fn write_and_read_restart_files_of_format_version_1() {
         .into_iter()
         .chain([(secrets.join("restart.public"), "restart.public")])
     {
+        let expected_path = get_fixture_path("restart").join(name);
+        if env::var_os("UPDATE_VECTORS").is_some() {
+            fs::write(&expected_path, fs::read(&path).unwrap()).unwrap();
+        }
         assert!(
-            fs::read(path).unwrap() == fs::read(get_expected_path(name)).unwrap(),
+            fs::read(path).unwrap() == fs::read(expected_path).unwrap(),
             "the format of {name} has changed"
         );
     }
+}
+
+#[test]
+fn keep_endorsement_and_apply_document_of_release_0_2_0() {
+    let (workspace, secrets) = copy_halted_registry();
+    let get_old_path = |name: &str| get_fixture_path("restart-0.2.0").join(name);
+    for name in ["document.json", "endorsement.json"] {
+        fs::copy(get_old_path(name), workspace.get_path(name)).unwrap();
+    }
+    let endorse = format!("restart endorse {CONFIG} document.json --output repeated.json");
+    workspace.check_failure(&endorse, 1, "earlier release");
+
+    fs::copy(
+        get_old_path("restart.public"),
+        secrets.join("restart.public"),
+    )
+    .unwrap();
+    workspace.check_command(&endorse, 0);
+    let read_file = |name| fs::read(workspace.get_path(name)).unwrap();
+    assert_eq!(read_file("repeated.json"), read_file("endorsement.json"));
+    let apply = format!("restart apply {CONFIG} document.json endorsement.json");
+    workspace.check_command(&apply, 0);
 }
