@@ -99,7 +99,7 @@ impl Tables {
     }
 
     /// Returns the receipt that `target` names, if `signer` may change it in `role`.
-    #[inline]
+    #[inline(always)]
     fn authorize_receipt(
         &self,
         target: &VersionedReceipt,
