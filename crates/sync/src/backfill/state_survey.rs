@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{Item, SignedState};
 
-/// Peers of version 2 never answer, so the survey waits for no quorum.
+/// One valid state suffices, so the survey waits for no quorum.
 const SURVEY_TIMEOUT_MS: u64 = 3_000;
 
 pub(super) struct StateSurvey {

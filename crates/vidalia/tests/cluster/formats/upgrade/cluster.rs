@@ -124,10 +124,15 @@ impl UpgradedCluster {
             assert_eq!(actual, json!(checkpoint));
         }
         let page = fetch_json(format!("changes?limit={}", expected.changes.len())).await;
-        assert_eq!(
-            crate::formats::select_released_fields(&page),
-            json!(expected.changes)
-        );
+        let actual_changes = match expected
+            .changes
+            .iter()
+            .any(|change| change["site"].is_u64())
+        {
+            true => page["changes"].clone(),
+            false => crate::formats::select_released_fields(&page),
+        };
+        assert_eq!(actual_changes, json!(expected.changes));
         if !expected.operators.is_empty() {
             let lock = &expected.operators[&operator].lock;
             let block = fetch_json(format!("blocks/{}", lock.height)).await;

@@ -67,12 +67,24 @@ async fn backfill_history_of_release_to_empty_disk() {
 
 #[tokio::test]
 async fn resume_killed_release_d8fc6ec_and_backfill_its_history() {
+    check_resumption_and_backfill("release-d8fc6ec").await;
+}
+
+#[tokio::test]
+async fn resume_killed_release_0_2_0_and_backfill_its_history() {
+    check_resumption_and_backfill("release-0.2.0").await;
+}
+
+async fn check_resumption_and_backfill(fixture: &str) {
     let operators = [0, 1, 2, 3].map(OperatorId);
-    let release = ReleasedRegistry::copy_release("release-d8fc6ec");
+    let release = ReleasedRegistry::copy_release(fixture);
     let wiped_directory = release.get_data_directory(operators[0]);
     let mut cluster = UpgradedCluster::start(release, &operators).await;
     for operator in operators {
         cluster.check_recorded_answers(operator).await;
+        cluster
+            .wait_for_status(operator, "/protocol/version", 4)
+            .await;
     }
     let workspace = &cluster.release.workspace;
     workspace.check_receipt(5, "--holder 5 --pledgee 6");

@@ -1,4 +1,4 @@
-//! The logs of release 0.1.0, read without a process.
+//! The logs of earlier releases, read without a process.
 
 use std::{fs, sync::Arc};
 
@@ -19,10 +19,16 @@ fn read_genesis(registry: &ReleasedRegistry) -> Arc<Genesis> {
     read_json(&registry.workspace.get_path("net/genesis.json")).unwrap()
 }
 
-/// The log also holds invalid activations and governance operations that 0.1.0 could not decode.
+/// The first log also holds invalid activations and governance operations that 0.1.0 could not decode.
 #[test]
 fn replay_released_log_from_genesis_to_recorded_roots() {
-    let registry = ReleasedRegistry::copy_files();
+    check_replay("release-0.1.0", ProtocolVersion::V1);
+    check_replay("release-d8fc6ec", ProtocolVersion::V2);
+    check_replay("release-0.2.0", ProtocolVersion::V3);
+}
+
+fn check_replay(fixture: &str, version: ProtocolVersion) {
+    let registry = ReleasedRegistry::copy_release(fixture);
     let genesis = read_genesis(&registry);
     let registry_id = genesis.compute_registry_id();
     let data = Arc::new(DiskFileSystem::open(registry.get_data_directory(OperatorId(0))).unwrap());
@@ -47,7 +53,7 @@ fn replay_released_log_from_genesis_to_recorded_roots() {
         }
     }
     let governance = ledger.get_governance();
-    assert_eq!(governance.get_rules().version, ProtocolVersion::V1);
+    assert_eq!(governance.get_rules().version, version);
     assert_eq!(governance.get_committee().epoch.0, 2);
 }
 
