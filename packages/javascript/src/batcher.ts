@@ -1,13 +1,11 @@
 import { UnavailableError } from "./errors.js";
-import { getMonotonicMs } from "./failover/driver.js";
+import { MAX_TIMER_MS, getMonotonicMs } from "./failover/driver.js";
 
 const MAX_WORKERS = 16;
 /** Time after the deadline of an item in which its page may still report the cause. */
 const GRACE_MS = 250;
 /** After a page has timed out, a waiting item with less time left is not sent. */
 const MIN_REMAINING_MS = 1_000;
-/** `setTimeout` fires at once for a longer delay. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
 
 interface Waiter<U> {
   readonly deadlineMs: number;

@@ -4,6 +4,7 @@ import { type Change, getFirstCursor } from "./changes.js";
 import { Batcher } from "./batcher.js";
 import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames, defineHex } from "./codec.js";
+import { COMMITTEE_PATH, verifyCommitteeProof } from "./committee.js";
 import { DocumentReader, type ReadOptions } from "./document-reader.js";
 import {
   RefusedError,
@@ -22,11 +23,12 @@ import {
   parseExpectation,
   selectFreshness,
 } from "./expectation.js";
-import { OperatorPool, PendingError, getMonotonicMs } from "./failover/driver.js";
+import { PendingError } from "./failover/driver.js";
 import {
   type ChangeQuery,
   advanceTracker,
   fetchChangePage,
+  fetchSuspendedSites,
   getTrackerLock,
   waitForChange,
 } from "./feed.js";
@@ -42,19 +44,15 @@ import {
   type SignedState,
   type SiteProof,
 } from "./formats.js";
-import {
-  FreshReader,
-  MAX_CLOCK_LEAD_MS,
-  type ProofOptions,
-  isUnchangedSince,
-} from "./freshness.js";
+import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
-import { getField } from "./json.js";
+import { formatJson } from "./json.js";
+import { OperatorPool } from "./operator-pool.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
-import { PledgeReader } from "./pledges.js";
 import { checkCollateral } from "./portfolio.js";
+import { PriorVersionReader, VersionQuery } from "./prior-versions.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
   AccountKey,
@@ -65,16 +63,23 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
-import { Roster } from "./roster.js";
 import { type PageResult, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
-import type { AccountTracker, AccountUpdate, ChangePage, Reconciliation } from "./tracker.js";
+import {
+  type AccountTracker,
+  type AccountUpdate,
+  type ChangePage,
+  type Reconciliation,
+  listSuspendedSites,
+} from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
 import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
+/** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
+const UNPLEDGED_VERSION = 2 ** 32 - 1;
 
 type Answer = readonly [SignedRequest, PageResult];
 
@@ -96,8 +101,7 @@ export class Client {
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
   readonly #documents: DocumentReader;
-  readonly #roster: Roster;
-  readonly #pledges: PledgeReader;
+  readonly #priorVersions: PriorVersionReader;
   readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
   readonly #bulkSizer = new PageSizer(MIN_PAGE_BYTES);
@@ -109,12 +113,12 @@ export class Client {
   constructor(registry: JsonInput, options: ClientOptions = {}) {
     this.registry = parseRegistry(registry);
     this.verifier = new Verifier(this.registry.group_public_key, options);
-    const apiUrls = this.registry.operators.map((operator) => operator.api_url);
     this.#pool = new OperatorPool(
-      apiUrls,
+      this.registry,
+      this.verifier,
       options.timeoutMs ?? DEFAULT_TIMEOUT_MS,
       (unixMs) => this.#clock.recordOperatorTime(unixMs),
-      this.registry.mirrors?.map((mirror) => mirror.api_url) ?? [],
+      () => this.#clock.getTimeMs() + this.#clock.offsetMs,
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
     this.#reader = new FreshReader(this.#pool, this.#clock);
@@ -126,15 +130,8 @@ export class Client {
     );
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
-    this.#roster = new Roster(this.#pool, this.registry.operators);
-    this.#pledges = new PledgeReader(
-      this.#pool,
-      this.verifier,
-      this.#clock,
-      this.#documents,
-      this.#roster,
-    );
-    this.#finder = new RequestFinder(this.#pool, this.#roster, this.verifier);
+    this.#priorVersions = new PriorVersionReader(this.#pool);
+    this.#finder = new RequestFinder(this.#pool, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
   }
@@ -205,7 +202,7 @@ export class Client {
   /** Returns a page of the change feed up to a current checkpoint. */
   async fetchChanges(query: ChangeQuery = {}, options: ReadOptions = {}): Promise<ChangePage> {
     const { state, checkpoint } = await this.fetchAccountProof(0, options);
-    const page = await fetchChangePage(this.#pool, this.#roster, query, state.height);
+    const page = await fetchChangePage(this.#pool, query, state.height);
     return { ...page, cursor_period: checkpoint.period };
   }
 
@@ -215,13 +212,10 @@ export class Client {
    */
   pollAccount(tracker: AccountTracker): Promise<AccountUpdate> {
     return this.#pollFeed(tracker, async (advanced, changes) => {
-      const idsBySite = new Map(
-        Array.from(advanced.receipts.values(), ({ site, id }) => [site, id]),
-      );
       // A long feed outlasts the time for which operators keep the period at which it ends.
       const { period } = await this.fetchCheckpoint();
-      const sites = await this.fetchBatchProof([...idsBySite.values()], { period });
-      return { changes, site_changes: advanced.applySites(sites) };
+      const sites = await fetchSuspendedSites(this.#pool, period);
+      return { changes, site_changes: advanced.applySuspensions(sites) };
     });
   }
 
@@ -248,17 +242,17 @@ export class Client {
       let proof = await this.fetchAccountProof(tracker.account);
       if (getFirstCursor(proof.state.height + 1n) < tracker.cursor) {
         // This only checks the cursor.
-        await advanceTracker(this.#pool, this.#roster, tracker, proof);
+        await advanceTracker(this.#pool, tracker, proof);
         proof = await this.#exchangeForProof(path, ACCOUNT_PROOF, verifyProof, {});
       }
       const portfolio = await this.#documents.fetchPortfolio(proof);
-      const [advanced, changes] = await advanceTracker(this.#pool, this.#roster, tracker, proof);
+      const [advanced, changes] = await advanceTracker(this.#pool, tracker, proof);
       const mismatches = Object.assign(tracker, advanced).reconcilePortfolio(portfolio);
       return {
         portfolio,
         changes,
         mismatches,
-        site_changes: tracker.applySites(portfolio.receipts),
+        site_changes: tracker.applySuspensions(listSuspendedSites(portfolio)),
       };
     });
   }
@@ -334,11 +328,12 @@ export class Client {
     return lookup as RequestLookup;
   }
 
-  /** Returns the registry file's id, or else one that more operators state than can be faulty. */
+  /** Returns the registry file's id, or else a proved one. */
   async fetchRegistryId(): Promise<string> {
-    this.#registryId ??= await this.#pool.fetchAgreedValue("/v1/info", (info) =>
-      HASH.parseValue(getField(info, "registry_id"), "registry_id"),
-    );
+    this.#registryId ??= await this.#pool.runExchange({
+      path: COMMITTEE_PATH,
+      acceptResponse: (proof) => verifyCommitteeProof(this.verifier, proof).registryId,
+    });
     return this.#registryId;
   }
 
@@ -417,37 +412,35 @@ export class Client {
 
   /**
    * Submits the operation that `buildOperation` returns for the current version of `receipt`.
-   * The version is first one operator's unproved statement. After a conflict it signs once more,
-   * with the proved version, unless the receipt has changed since the call began. A release or an
-   * enforcement is signed only for a version that provably existed then.
+   * A release or an enforcement is signed only for the version that the receipt had when the call
+   * began. Any other operation takes one operator's version, and after a conflict that one.
    */
   async writeReceipt(
     key: AccountSigner,
     receipt: Integer,
     buildOperation: (receipt: VersionedReceipt) => Operation,
   ): Promise<Acknowledgment> {
-    const [id, startedAtMs] = [U64.parseValue(receipt, "receipt"), getMonotonicMs()];
+    const query = new VersionQuery(U64.parseValue(receipt, "receipt"));
     const submitOperation = async (operation: Operation) =>
       this.submitRequest(await this.signOperations(key, [operation]));
-    const statedVersion = await this.#fetchVersion(id);
-    let operation = buildOperation({ id, version: statedVersion });
-    const endsPledge = "release" in operation || "enforce" in operation;
-    const call = { id, account: key.account, startedAtMs };
-    const range = endsPledge ? await this.#pledges.fetchRange(call) : undefined;
-    if (range && range.version !== statedVersion)
-      operation = buildOperation({ id, version: range.version });
+    const [id, statedVersion] = [query.receipt, await this.#fetchVersion(query.receipt)];
+    const operation = buildOperation({ id, version: statedVersion });
+    if ("release" in operation || "enforce" in operation) {
+      const version = (await this.#priorVersions.fetchPriorVersion(query)) ?? UNPLEDGED_VERSION;
+      return submitOperation(
+        version === statedVersion ? operation : buildOperation({ id, version }),
+      );
+    }
     try {
       return await submitOperation(operation);
     } catch (error) {
       if (!(error instanceof RejectedError)) throw error;
       if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
-      const version = await (range
-        ? this.#pledges.findUnchangedVersion({ ...call, ...range }, error.acknowledgment)
-        : this.#findUnchangedVersion(id, startedAtMs, error.acknowledgment).catch(
-            ignoreFailedRead,
-          ));
+      const version = await this.#priorVersions.fetchPriorVersion(query).catch(ignoreFailedRead);
       if (version === undefined) throw error;
-      return submitOperation(buildOperation({ id, version }));
+      const corrected = buildOperation({ id, version });
+      if (formatJson(corrected) === formatJson(operation)) throw error;
+      return submitOperation(corrected);
     }
   }
 
@@ -459,8 +452,19 @@ export class Client {
     return this.writeReceipt(key, id, (receipt) => ({ pledge: { receipt, to } }));
   }
 
-  releaseReceipt(key: AccountSigner, id: Integer): Promise<Acknowledgment> {
-    return this.writeReceipt(key, id, (receipt) => ({ release: { receipt } }));
+  /** Ends the pledge that has `options.version`, or else the one that existed when the call began. */
+  async releaseReceipt(
+    key: AccountSigner,
+    id: Integer,
+    options: { readonly version?: number } = {},
+  ): Promise<Acknowledgment> {
+    const unchecked: unknown = options;
+    checkFieldNames(unchecked, ["version"], "options");
+    const { version } = options;
+    if (version === undefined)
+      return this.writeReceipt(key, id, (receipt) => ({ release: { receipt } }));
+    const receipt = { id: U64.parseValue(id, "receipt"), version };
+    return this.submitRequest(await this.signOperations(key, [{ release: { receipt } }]));
   }
 
   /** Moves `tracker` to its advanced copy once `buildResult` has succeeded. */
@@ -471,7 +475,7 @@ export class Client {
     await waitForChange(this.#pool, tracker);
     const proof = await this.fetchAccountProof(tracker.account);
     return getTrackerLock(tracker).runTask(async () => {
-      const [advanced, changes] = await advanceTracker(this.#pool, this.#roster, tracker, proof);
+      const [advanced, changes] = await advanceTracker(this.#pool, tracker, proof);
       const result = await buildResult(advanced, changes);
       Object.assign(tracker, advanced);
       return result;
@@ -542,28 +546,6 @@ export class Client {
       { length: count },
       (_, index) => errors.get(index) ?? (results[resultIndex++] as SubmitResult),
     );
-  }
-
-  /** Returns the version after `conflict`, if it is proved to predate `monotonicMs`. */
-  async #findUnchangedVersion(
-    receipt: bigint,
-    monotonicMs: number,
-    conflict: Acknowledgment,
-  ): Promise<number | undefined> {
-    // Unlike the operators' time, this one includes a constant lead of the leader's clock.
-    const leaderMs = Number(conflict.block.record.timestamp_ms) - (getMonotonicMs() - monotonicMs);
-    const unixMs = Math.max(await this.#clock.fetchOperatorTime(monotonicMs), leaderMs);
-    const period = getPeriod(conflict.block.record.timestamp_ms);
-    const { version } = (await this.fetchProof({ receipt, period })).receipt;
-    // Unlike a title, this needs no history.
-    const earlier = await this.fetchProof({ receipt, period: getPeriod(unixMs) - 1n }).catch(
-      ignoreFailedRead,
-    );
-    if (earlier?.receipt.version === version) return version;
-    // After one change, that proof dates the previous request, which may be pruned.
-    const maxSoleTimeMs = earlier?.receipt.version === version - 1 ? Infinity : unixMs;
-    const timesMs = await this.#documents.fetchChangeTimes(receipt, period, maxSoleTimeMs);
-    return isUnchangedSince(timesMs, unixMs, MAX_CLOCK_LEAD_MS) ? version : undefined;
   }
 
   async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {

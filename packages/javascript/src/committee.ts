@@ -1,19 +1,14 @@
-/**
- * The members' identity keys, proved under the group key. One operator can list several URLs of its
- * own in a registry file, but cannot sign for other members.
- */
+/** The members of a registry, proved under the group key. */
 
 import { bytesToHex, createView, hexToBytes } from "@noble/hashes/utils.js";
 
+import { type AnswerSignature, isValidSignature } from "./answer-signature.js";
 import { defineHex, defineStruct } from "./codec.js";
-import { UnavailableError } from "./errors.js";
-import { MAX_CHECKPOINT_AGE_MS, MAX_CLOCK_SKEW_MS, getAgeMs } from "./expectation.js";
-import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
 import { PATH, SIGNED_STATE, TREE_HEAD } from "./formats.js";
 import { checkPath, checkState } from "./statement.js";
 import type { Verifier } from "./verifier.js";
 
-const COMMITTEE_LIFETIME_MS = 60_000;
+export const COMMITTEE_PATH = "/v1/committee/proof";
 /** The index of the governance tree's head in the system tree. */
 const GOVERNANCE_LEAF_INDEX = 2n;
 /** Bytes of the format, the revision and the epoch, which precede the list of members. */
@@ -27,27 +22,35 @@ const COMMITTEE_PROOF = defineStruct({
   path: PATH,
 });
 
-export interface ProvedCommittee {
+export interface Committee {
   readonly identityKeys: readonly string[];
+  readonly apiUrls: readonly string[];
+  /** The least number of members that includes an honest one. */
+  readonly agreementCount: number;
+  readonly quorum: number;
   readonly registryId: string;
   readonly period: bigint;
 }
 
-function decodeIdentityKeys(leaf: Uint8Array): string[] {
-  const view = createView(leaf);
-  let offset = MEMBERS_OFFSET + 4;
-  return Array.from({ length: view.getUint32(MEMBERS_OFFSET, true) }, () => {
-    // The id and three strings precede the keys.
-    offset += 2;
-    for (let index = 0; index < 3; index++) offset += 4 + view.getUint32(offset, true);
-    const identityKey = bytesToHex(leaf.subarray(offset, offset + 32));
-    offset += MEMBER_KEY_BYTES;
-    return identityKey;
-  });
+function decodeMembers(leaf: Uint8Array): Omit<Committee, "registryId" | "period"> {
+  const [view, identityKeys, apiUrls] = [createView(leaf), Array<string>(), Array<string>()];
+  const memberCount = view.getUint32(MEMBERS_OFFSET, true);
+  for (let offset = MEMBERS_OFFSET + 4; apiUrls.length < memberCount; offset += MEMBER_KEY_BYTES) {
+    // The id and three strings, of which the URL is the last, precede the keys.
+    let start = (offset += 2);
+    for (let index = 0; index < 3; index++) {
+      start = offset + 4;
+      offset = start + view.getUint32(offset, true);
+    }
+    apiUrls.push(new TextDecoder().decode(leaf.subarray(start, offset)).replace(/\/+$/, ""));
+    identityKeys.push(bytesToHex(leaf.subarray(offset, offset + 32)));
+  }
+  const agreementCount = Math.floor((memberCount - 1) / 3) + 1;
+  return { identityKeys, apiUrls, agreementCount, quorum: memberCount + 1 - agreementCount };
 }
 
 /** Returns the committee that `response` proves, whatever its age. */
-export function verifyCommitteeProof(verifier: Verifier, response: unknown): ProvedCommittee {
+export function verifyCommitteeProof(verifier: Verifier, response: unknown): Committee {
   const { governance, leaf, path } = COMMITTEE_PROOF.parseValue(response, "proof");
   const { checkpoint, state, leaf: head } = governance;
   const [headBytes, leafBytes] = [TREE_HEAD.encodeValue(head), hexToBytes(leaf)];
@@ -55,50 +58,11 @@ export function verifyCommitteeProof(verifier: Verifier, response: unknown): Pro
   checkPath("governance", leafBytes, 0n, head, path);
   checkState(governance);
   const { period } = verifier.verifyCheckpoint(checkpoint, { period: checkpoint.period });
-  return { identityKeys: decodeIdentityKeys(leafBytes), registryId: state.registry_id, period };
+  return { ...decodeMembers(leafBytes), registryId: state.registry_id, period };
 }
 
-export class CommitteeReader {
-  #committee?: { value: Promise<ProvedCommittee>; expiresAtMs: number };
-
-  constructor(
-    private readonly pool: OperatorPool,
-    private readonly verifier: Verifier,
-  ) {}
-
-  /**
-   * Returns the committee of a current checkpoint. In a halt there is none, so the newest of more
-   * operators than can be faulty suffices.
-   */
-  fetchCommittee(deadlineMs: number): Promise<ProvedCommittee> {
-    const nowMs = getMonotonicMs();
-    if (!this.#committee || nowMs >= this.#committee.expiresAtMs)
-      this.#committee = {
-        value: this.#fetchProof(deadlineMs),
-        expiresAtMs: nowMs + COMMITTEE_LIFETIME_MS,
-      };
-    return this.#committee.value;
-  }
-
-  #fetchProof(deadlineMs: number): Promise<ProvedCommittee> {
-    const [{ pool, verifier }, apiUrls] = [this, new Set<string>()];
-    let newest: ProvedCommittee | undefined;
-    const acceptResponse = (response: unknown, apiUrl: string) => {
-      const committee = verifyCommitteeProof(verifier, response);
-      const ageMs = getAgeMs(committee.period, verifier.getTimeMs());
-      if (-MAX_CLOCK_SKEW_MS <= ageMs && ageMs <= MAX_CHECKPOINT_AGE_MS) return committee;
-      if (!newest || newest.period < committee.period) newest = committee;
-      if (apiUrls.add(apiUrl).size >= pool.agreementCount) return newest;
-      throw new UnconfirmedError(`period ${committee.period} is not current`);
-    };
-    const path = "/v1/committee/proof";
-    return pool
-      .runExchange({ path, needsOptionalData: true, deadlineMs, acceptResponse })
-      .catch((error: unknown) => {
-        this.#committee = undefined;
-        throw new UnavailableError(
-          `no operator proves the committee, as before their upgrade: ${(error as Error).message}`,
-        );
-      });
-  }
+/** Returns the identity key of `signature`, if it is a member's and is valid. */
+export function findMember(committee: Committee, signature?: AnswerSignature): string | undefined {
+  if (!signature || !committee.identityKeys.includes(signature.identityKey)) return undefined;
+  return isValidSignature(signature, committee.registryId) ? signature.identityKey : undefined;
 }

@@ -3,8 +3,7 @@
 import { U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { RefusedError, UnavailableError, VerifyError, checkEqual } from "./errors.js";
 import type { Freshness, Integer } from "./expectation.js";
-import type { OperatorPool } from "./failover/driver.js";
-import { ACCOUNT_PROOF, type AccountProof, CHECKPOINT, type Checkpoint, HASH } from "./formats.js";
+import { type AccountProof, CHECKPOINT, type Checkpoint, HASH } from "./formats.js";
 import type { FreshReader, ProofOptions } from "./freshness.js";
 import {
   type BatchProof,
@@ -17,12 +16,13 @@ import {
   TITLE_PROOF,
 } from "./history-formats.js";
 import { getField } from "./json.js";
+import type { OperatorPool } from "./operator-pool.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
 import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfolio.js";
 import { type Title, checkTitle, checkTitlePage, type TitleEntry, rebaseEntries } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
-export const MAX_PAGE_RECEIPTS = 256;
+const MAX_PAGE_RECEIPTS = 256;
 const MIRROR_GRACE_MS = 4_000;
 /** With the grace, a third of the 64 s for which operators keep the state of a period. */
 const MIRROR_SCHEDULE_MS = 16_000;
@@ -59,14 +59,6 @@ export class DocumentReader {
     return this.reader.readCheckpoint(freshness, (response, selectPeriod) => {
       const candidate = CHECKPOINT.parseValue(response, "checkpoint");
       return this.verifier.verifyCheckpoint(candidate, { period: selectPeriod(candidate.period) });
-    });
-  }
-
-  /** Returns the proved height at `period`. Account 0 exists before any receipt. */
-  fetchHeight(period: bigint): Promise<bigint> {
-    return this.reader.readProof({ path: "/v1/accounts/0/proof" }, { period }, (response) => {
-      const proof = ACCOUNT_PROOF.parseValue(response, "proof");
-      return this.verifier.verifyAccountProof(proof, 0, { period }).state.height;
     });
   }
 
@@ -109,28 +101,6 @@ export class DocumentReader {
       }
     }
     return checkTitle({ ...page, current, requests: pages.reverse().flat() });
-  }
-
-  /**
-   * Returns the block times of the last requests of the title at `period`, oldest first. They include
-   * the request before the last if the last is later than `maxSoleTimeMs`.
-   */
-  async fetchChangeTimes(
-    receipt: bigint,
-    period: bigint,
-    maxSoleTimeMs = Infinity,
-  ): Promise<bigint[]> {
-    const { page, reached } = await this.#fetchTitlePage(receipt, { period });
-    const entries = [...page.requests];
-    const needsPrevious = entries.some(({ request }) => request.block.timestamp_ms > maxSoleTimeMs);
-    if (needsPrevious && reached && entries.length === 1) {
-      const end = {
-        version: reached.version,
-        height: (entries[0] as TitleEntry).request.block.height,
-      };
-      entries.unshift(...(await this.#fetchTitlePage(reached.id, { period }, end)).page.requests);
-    }
-    return entries.map(({ request }) => request.block.timestamp_ms);
   }
 
   async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {

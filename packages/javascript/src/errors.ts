@@ -45,7 +45,7 @@ export class VerifyError extends Error {
   }
 }
 
-/** An API error that more operators returned than can be faulty. It is not proved. */
+/** An API error that more members signed than can be faulty. It is not proved. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";
 

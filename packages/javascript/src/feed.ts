@@ -4,11 +4,11 @@ import { type Change, getFirstCursor, parseChange } from "./changes.js";
 import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { RefusedError } from "./errors.js";
 import type { Integer } from "./expectation.js";
-import { type OperatorPool, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
+import { UnconfirmedError, WAIT_MS } from "./failover/driver.js";
 import { type AccountProof, HASH } from "./formats.js";
 import { getField, parseResponseJson } from "./json.js";
 import { hashParts } from "./merkle.js";
-import type { Roster } from "./roster.js";
+import type { OperatorPool } from "./operator-pool.js";
 import { Semaphore } from "./semaphore.js";
 import { AccountTracker, type ChangePage } from "./tracker.js";
 import { fetchJson } from "./transport.js";
@@ -66,7 +66,6 @@ export function parseChangePage(value: unknown): ChangePage {
 
 export async function fetchChangePage(
   pool: OperatorPool,
-  roster: Roster,
   query: ChangeQuery,
   lastHeight: bigint,
 ): Promise<ChangePage> {
@@ -74,7 +73,7 @@ export async function fetchChangePage(
   for (let endHeight = lastHeight; ;) {
     const span = endHeight - firstHeight;
     try {
-      const page = await fetchAgreedPage(pool, roster, query, endHeight);
+      const page = await fetchAgreedPage(pool, query, endHeight);
       return { ...page, has_more: page.has_more || endHeight < lastHeight };
     } catch (error) {
       if (!(error instanceof RefusedError)) throw error;
@@ -87,12 +86,11 @@ export async function fetchChangePage(
 
 async function fetchAgreedPage(
   pool: OperatorPool,
-  roster: Roster,
   query: ChangeQuery,
   lastHeight: bigint,
 ): Promise<ChangePage> {
   const path = `${buildPath(query)}&last_height=${lastHeight}`;
-  const digest = await roster.fetchAgreedValue(`${path}&digest=true`, (response) =>
+  const digest = await pool.fetchAgreedValue(`${path}&digest=true`, (response) =>
     HASH.parseValue(getField(response, "digest"), "digest"),
   );
   return pool.runExchange({
@@ -117,12 +115,22 @@ async function fetchAgreedPage(
 
 /** A long poll. It decides only when to read, so any answer or failure ends it. */
 export async function waitForChange(
-  { apiUrls }: OperatorPool,
+  { listed: { apiUrls } }: OperatorPool,
   tracker: AccountTracker,
 ): Promise<void> {
   const apiUrl = apiUrls[Math.floor(Math.random() * apiUrls.length)] as string;
   const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), cursorPeriod: null, limit: 1 })}&wait_ms=${WAIT_MS}`;
   await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
+}
+
+export function fetchSuspendedSites(
+  pool: OperatorPool,
+  period: bigint,
+): Promise<readonly number[]> {
+  return pool.fetchAgreedValue(
+    `/v1/sites/suspended?period=${period}&wait_ms=${WAIT_MS}`,
+    (response) => defineList(U32).parseValue(getField(response, "sites"), "sites"),
+  );
 }
 
 /** Returns the lock to hold from reading the cursor of `tracker` until writing it. */
@@ -135,13 +143,12 @@ export function getTrackerLock(tracker: AccountTracker): Semaphore {
 /** Returns a copy of `tracker` with the changes up to the proof, and those changes. */
 export async function advanceTracker(
   pool: OperatorPool,
-  roster: Roster,
   tracker: AccountTracker,
   { state: { height: lastHeight }, checkpoint }: AccountProof,
 ): Promise<[advanced: AccountTracker, changes: Change[]]> {
   // The operators refuse such a cursor if it is of lost blocks.
   if (tracker.cursor >= getFirstCursor(lastHeight + 2n))
-    await fetchChangePage(pool, roster, buildQuery(tracker), lastHeight);
+    await fetchChangePage(pool, buildQuery(tracker), lastHeight);
   const advanced = Object.assign(new AccountTracker(tracker.account, 0, []), tracker, {
     receipts: new Map(tracker.receipts),
     gaps: new Set(tracker.gaps),
@@ -149,7 +156,7 @@ export async function advanceTracker(
   const pages: Change[][] = [];
   let pledgees = advanced.listPledgees();
   while (advanced.cursor < getFirstCursor(lastHeight + 1n)) {
-    const page = await fetchChangePage(pool, roster, buildQuery(advanced, pledgees), lastHeight);
+    const page = await fetchChangePage(pool, buildQuery(advanced, pledgees), lastHeight);
     pages.push(advanced.applyPage({ ...page, cursor_period: checkpoint.period }, pledgees));
     // Former pledgees stay if all fit, so that another pledge to one does not end a page.
     pledgees = [...new Set([...pledgees, ...advanced.listPledgees()])];

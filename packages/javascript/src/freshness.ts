@@ -12,16 +12,17 @@ import {
   getAgeMs,
   getPeriod,
 } from "./expectation.js";
-import { type Exchange, type OperatorPool, PendingError, WAIT_MS } from "./failover/driver.js";
+import { type Exchange, PendingError, WAIT_MS } from "./failover/driver.js";
 import type { Acknowledgment } from "./formats.js";
+import type { OperatorPool } from "./operator-pool.js";
 import { TimeFloor } from "./time-floor.js";
 
 /** A committed block's timestamp is at most this far ahead of a correct clock. */
-export const MAX_CLOCK_LEAD_MS = 500;
+const MAX_CLOCK_LEAD_MS = 500;
 /** While periods are signed on time, the latest checkpoint is at most this many periods old. */
 const MAX_LATEST_AGE_PERIODS = 3n;
 /** With a correct clock and periods that are signed on time, a live read ends within this time. */
-export const MAX_LIVE_READ_MS = 5_000;
+const MAX_LIVE_READ_MS = 5_000;
 
 export interface ProofOptions {
   /** Also waits for this period. */
@@ -57,19 +58,6 @@ interface Read<T> extends Pick<
 
 function getMaximum(...values: bigint[]): bigint {
   return values.reduce((left, right) => (left > right ? left : right));
-}
-
-/**
- * Returns whether the last of the ascending block times counts as before `unixMs`. A leader may date
- * one change `maxLeadMs` too late. Losing a holding and gaining it again takes two.
- */
-export function isUnchangedSince(
-  changeTimesMs: readonly bigint[],
-  unixMs: number,
-  maxLeadMs: number,
-): boolean {
-  const [previousMs, lastMs] = [changeTimesMs.at(-2) ?? 0n, changeTimesMs.at(-1) ?? 0n];
-  return previousMs <= unixMs && lastMs <= unixMs + maxLeadMs;
 }
 
 /** Reads checkpoints and proofs that are never older than what it has seen before. */
@@ -124,7 +112,7 @@ export class FreshReader {
     const [isExact, startedAtMs] = [period !== undefined, performance.now()];
     const [isCurrent, deviceMs] = [!isExact && !after, this.#clock.getTimeMs()];
     const [laterMs, leadMs] = isCurrent
-      ? await Promise.all([this.#getLaterTimeMs(), this.#checkLead()])
+      ? await Promise.all([this.#getLaterTimeMs(), this.#floor.checkLead(this.#pool.timeoutMs)])
       : [0, 0];
     const minPeriod =
       period === undefined
@@ -159,17 +147,14 @@ export class FreshReader {
     const isFuture = (offsetMs: number) =>
       -getAgeMs(this.#knownPeriod, this.#clock.getTimeMs() + Math.max(offsetMs, 0)) >
       MAX_CHECKPOINT_AGE_MS;
-    if (isFuture(0) && isFuture(await this.#clock.checkOffset()) && this.#clock.isMeasured)
+    if (
+      isFuture(0) &&
+      isFuture(await this.#clock.checkOffset()) &&
+      (await this.#clock.tryConfirmOffset()) &&
+      isFuture(this.#clock.offsetMs)
+    )
       this.#knownPeriod = 0n;
     return this.#knownPeriod;
-  }
-
-  async #checkLead(): Promise<number> {
-    // A list of under 4 operators tolerates no fault.
-    const { agreementCount, timeoutMs } = this.#pool;
-    return agreementCount === 1
-      ? ((await this.fetchClockLagMs()) ?? 0)
-      : this.#floor.checkLead(timeoutMs);
   }
 
   /** Returns the device's time, or the operators' if it is known to be later. */

@@ -2,16 +2,17 @@
 
 import { RefusedError, UnavailableError } from "./errors.js";
 import {
-  type OperatorPool,
+  type Call,
   PendingError,
   TRANSIENT_CODES,
   Tally,
   UnconfirmedError,
-  getMonotonicMs,
+  UnsignedRefusalError,
 } from "./failover/driver.js";
 import { WRITE_WAIT_MS } from "./failover/policy.js";
 import type { Acknowledgment } from "./formats.js";
 import { getField, isObject, parseBulkJson } from "./json.js";
+import type { OperatorPool } from "./operator-pool.js";
 import { type PageSizer, UploadMeter, countBytes } from "./page-sizer.js";
 import type { SignedRequest } from "./requests.js";
 import { OperatorError } from "./transport.js";
@@ -52,10 +53,18 @@ function createStatusReader(
   pool: OperatorPool,
   verifier: Verifier,
   results: Map<SignedRequest, PageResult>,
+  deadlineMs: number,
 ) {
-  const refusals = new Map<SignedRequest, Tally>();
+  const [unsignedRefusals, signedRefusals] = [
+    new Map<SignedRequest, Tally>(),
+    new Map<SignedRequest, Tally>(),
+  ];
   const verifyAcknowledgment = createPageVerifier(verifier);
-  return (request: SignedRequest, status: unknown, apiUrl: string): Error | undefined => {
+  return (
+    request: SignedRequest,
+    status: unknown,
+    { committee, member, source }: Call,
+  ): Error | undefined => {
     const [acknowledgment, error] = [getField(status, "acknowledgment"), getField(status, "error")];
     if (isObject(acknowledgment)) {
       results.set(request, verifyAcknowledgment(acknowledgment, request.id));
@@ -65,12 +74,14 @@ function createStatusReader(
     const [code, message] = [String(getField(error, "code")), String(getField(error, "message"))];
     if (TRANSIENT_CODES.includes(code)) return new OperatorError(code, message);
     if (!REFUSAL_CODES.includes(code)) throw new Error("expected the status of each request");
+    if (committee && !member) throw new Error(`unsigned ${code}: ${message}`);
+    const refusals = member ? signedRefusals : unsignedRefusals;
     const tally = refusals.get(request) ?? new Tally();
     refusals.set(request, tally);
-    // `invalid_expiry` only starts a lookup. Every honest operator gives any other refusal.
-    const requiredCount = code === "invalid_expiry" ? pool.agreementCount : pool.quorum;
-    if (tally.addAnswer(apiUrl, code) < requiredCount)
+    if (tally.addAnswer(source, code) < (committee ?? pool.listed).agreementCount)
       return new UnconfirmedError(`${code}: ${message}`);
+    // `invalid_expiry` only starts a lookup, so it needs no signature.
+    if (!member && code !== "invalid_expiry") throw new UnsignedRefusalError(deadlineMs);
     results.set(request, new RefusedError(code, message));
     return undefined;
   };
@@ -82,11 +93,11 @@ export async function submitPage(
   verifier: Verifier,
   sizer: PageSizer,
   requests: readonly SignedRequest[],
-  deadlineMs = getMonotonicMs() + pool.timeoutMs,
+  deadlineMs = pool.computeDeadlineMs(),
 ): Promise<PageResult[]> {
   const results = refuseOversizedRequests(requests);
   const sentRequests = new Map<string, SignedRequest[]>();
-  const acceptStatus = createStatusReader(pool, verifier, results);
+  const acceptStatus = createStatusReader(pool, verifier, results, deadlineMs);
   const meter = new UploadMeter(sizer);
   const buildBody = (apiUrl: string) => {
     const open = requests.filter((request) => !results.has(request));
@@ -94,15 +105,15 @@ export async function submitPage(
     meter.recordCall(apiUrl, open);
     return { requests: open.map(({ encoding }) => encoding) };
   };
-  const acceptResponse = (response: unknown, apiUrl: string) => {
+  const acceptResponse = (response: unknown, call: Call) => {
     const statuses = getField(response, "results");
     if (!Array.isArray(statuses)) throw new Error("expected a list of results");
-    const reasons = (sentRequests.get(apiUrl) ?? []).flatMap((request, index) =>
-      results.has(request) ? [] : (acceptStatus(request, statuses[index], apiUrl) ?? []),
+    const reasons = (sentRequests.get(call.apiUrl) ?? []).flatMap((request, index) =>
+      results.has(request) ? [] : (acceptStatus(request, statuses[index], call) ?? []),
     );
     const reason = reasons.find((error) => error instanceof OperatorError) ?? reasons[0];
     if (reason) throw reason;
-    meter.reportUpload(apiUrl);
+    meter.reportUpload(call.apiUrl);
   };
   let failure = new UnavailableError("no answer");
   try {

@@ -1,9 +1,11 @@
 /** The time of an honest operator, measured so that no faulty operator can lower it. */
 
 import { U64 } from "./codec.js";
+import type { Committee } from "./committee.js";
 import { UnavailableError } from "./errors.js";
-import { type OperatorPool, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
+import { type Call, UnconfirmedError, getMonotonicMs, waitForTask } from "./failover/driver.js";
 import { getField } from "./json.js";
+import type { OperatorPool } from "./operator-pool.js";
 
 const LIFETIME_MS = 60_000;
 /** A larger change between the device's two clocks is a step or a suspension. */
@@ -11,14 +13,8 @@ export const MAX_DRIFT_MS = 500;
 /** A slower measurement delays each live read by its duration, so it holds only this long from its start. */
 const SLOW_MEASUREMENT_MS = 2_000;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
-
-/** Returns when `task` ends, or else after at most `timeoutMs`. */
-async function waitForTask(task: Promise<void>, timeoutMs: number): Promise<void> {
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  const delayMs = Math.min(timeoutMs, LIFETIME_MS);
-  await Promise.race([task, new Promise((resolve) => (timer = setTimeout(resolve, delayMs)))]);
-  clearTimeout(timer);
-}
+export const STATUS_READ = { path: "/v1/status", needsAgreement: true };
+const UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time";
 
 export class TimeFloor {
   /** The duration of the last measurement, by which its lead can be too low. */
@@ -38,47 +34,46 @@ export class TimeFloor {
   async checkLead(timeoutMs: number): Promise<number> {
     const startedAtMs = getMonotonicMs();
     const deadlineMs = startedAtMs + timeoutMs;
-    for (let hasMeasured = false; ;) {
+    for (;;) {
       const [nowMs, floor] = [getMonotonicMs(), this.#floor];
       const driftMs = Math.abs(this.getTimeMs() - nowMs - (floor?.originMs ?? 0));
       if (floor && startedAtMs < floor.expiresAtMs && driftMs <= MAX_DRIFT_MS) return floor.leadMs;
-      if (hasMeasured || nowMs >= deadlineMs)
-        throw new UnavailableError("too few operators answer to confirm the time");
+      if (nowMs >= deadlineMs) throw new UnavailableError(UNCONFIRMED_MESSAGE);
       // Concurrent calls share one measurement.
-      hasMeasured = !this.#measurement;
-      this.#measurement ??= this.#updateFloor(deadlineMs - nowMs);
-      await (hasMeasured ? this.#measurement : waitForTask(this.#measurement, deadlineMs - nowMs));
+      await (this.#measurement
+        ? waitForTask(this.#measurement, deadlineMs - nowMs)
+        : (this.#measurement = this.#updateFloor(deadlineMs)));
       if (this.#floor && this.#floor !== floor) return this.#floor.leadMs;
     }
   }
 
-  async #updateFloor(timeoutMs: number): Promise<void> {
-    const [startedAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
-    const leadMs = await this.#fetchLead(timeoutMs).catch(() => undefined);
-    this.#measurement = undefined;
-    if (leadMs === undefined) return;
-    this.delayMs = Math.min(Math.max(this.getTimeMs() - deviceMs, 0), timeoutMs);
-    const lifetimeMs = this.delayMs > SLOW_MEASUREMENT_MS ? SLOW_MEASUREMENT_MS : LIFETIME_MS;
-    const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];
-    this.#floor = { leadMs, originMs, expiresAtMs };
+  async #updateFloor(deadlineMs: number): Promise<void> {
+    try {
+      const committee = await this.pool.fetchCommittee(deadlineMs);
+      const [startedAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
+      const leadMs = await this.#fetchLead(committee, deadlineMs);
+      this.delayMs = Math.max(Math.min(this.getTimeMs() - deviceMs, deadlineMs - startedAtMs), 0);
+      const lifetimeMs = this.delayMs > SLOW_MEASUREMENT_MS ? SLOW_MEASUREMENT_MS : LIFETIME_MS;
+      const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];
+      this.#floor = { leadMs, originMs, expiresAtMs };
+    } catch (error) {
+      throw new UnavailableError(`${UNCONFIRMED_MESSAGE}: ${(error as Error).message}`);
+    } finally {
+      this.#measurement = undefined;
+    }
   }
 
-  #fetchLead(timeoutMs: number): Promise<number> {
-    const [{ pool }, samples] = [this, new Map<string, number>()];
-    const acceptResponse = (status: unknown, apiUrl: string) => {
+  #fetchLead(committee: Committee, deadlineMs: number): Promise<number> {
+    const [{ agreementCount, quorum }, samples] = [committee, new Map<string, number>()];
+    const acceptResponse = (status: unknown, { source }: Call) => {
       const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
-      samples.set(apiUrl, unixMs - this.getTimeMs());
+      samples.set(source, unixMs - this.getTimeMs());
       const leadsMs = [...samples.values()].sort((left, right) => left - right);
-      if (leadsMs.length >= pool.quorum) return leadsMs.at(-pool.agreementCount) as number;
-      const leadMs = leadsMs[pool.agreementCount - 1] ?? Infinity;
+      if (leadsMs.length >= quorum) return leadsMs.at(-agreementCount) as number;
+      const leadMs = leadsMs[agreementCount - 1] ?? Infinity;
       if (leadMs <= MAX_PLAUSIBLE_LEAD_MS) return leadMs;
-      throw new UnconfirmedError("the time is unconfirmed");
+      throw new UnconfirmedError(`only ${leadsMs.length} members have signed their time`);
     };
-    return pool.runExchange({
-      path: "/v1/status",
-      needsAgreement: true,
-      timeoutMs,
-      acceptResponse,
-    });
+    return this.pool.runExchange({ ...STATUS_READ, committee, deadlineMs, acceptResponse });
   }
 }

@@ -4,7 +4,7 @@ import { type Change, getFirstCursor, listChangedReceipts } from "./changes.js";
 import { U32, U64, throwMalformed } from "./codec.js";
 import type { Integer } from "./expectation.js";
 import { RECEIPT, type Receipt } from "./formats.js";
-import type { BatchProof, PortfolioProof } from "./history-formats.js";
+import type { PortfolioProof } from "./history-formats.js";
 import { isInPortfolio, listReceipts, sortIds } from "./portfolio.js";
 
 export interface ChangePage {
@@ -16,7 +16,7 @@ export interface ChangePage {
   readonly cursor_period?: bigint;
 }
 
-/** A proved suspension of `site`, which ends the collateral there, or its end. */
+/** A suspension of `site`, which ends the collateral there, or its end. */
 export interface SiteChange {
   readonly site: number;
   readonly is_active: boolean;
@@ -41,7 +41,7 @@ export function getFeedCursor(portfolio: PortfolioProof): bigint {
   return getFirstCursor(portfolio.receipts.state.height + 1n);
 }
 
-function listSuspendedSites({ pages }: BatchProof): number[] {
+export function listSuspendedSites({ receipts: { pages } }: PortfolioProof): number[] {
   return pages.flatMap(({ sites }) =>
     sites.flatMap(({ id, limits }) => (limits.is_active ? [] : id)),
   );
@@ -99,7 +99,7 @@ export class AccountTracker {
       getFeedCursor(portfolio),
       listReceipts(portfolio.receipts),
       portfolio.receipts.checkpoint.period,
-      listSuspendedSites(portfolio.receipts),
+      listSuspendedSites(portfolio),
     );
   }
 
@@ -133,22 +133,19 @@ export class AccountTracker {
     return applied;
   }
 
-  /** Returns the changes of standing up to `proof`, which has every site of `receipts`. */
-  applySites(proof: BatchProof): SiteChange[] {
-    const suspendedSites = new Set(listSuspendedSites(proof));
+  /** Returns the sites of `receipts` whose standing `suspendedSites` changes. */
+  applySuspensions(suspendedSites: readonly number[]): SiteChange[] {
     const idsBySite = new Map<number, bigint[]>();
-    for (const { id, site } of this.receipts.values()) {
-      if (suspendedSites.has(site) === this.suspendedSites.has(site)) continue;
+    for (const { id, site } of this.receipts.values())
       if (!idsBySite.get(site)?.push(id)) idsBySite.set(site, [id]);
-    }
-    this.suspendedSites = suspendedSites;
+    const previous = this.suspendedSites;
+    const current = (this.suspendedSites = new Set(
+      suspendedSites.filter((site) => idsBySite.has(site)),
+    ));
     return [...idsBySite]
+      .filter(([site]) => current.has(site) !== previous.has(site))
       .sort(([left], [right]) => left - right)
-      .map(([site, ids]) => ({
-        site,
-        is_active: !suspendedSites.has(site),
-        receipts: sortIds(ids),
-      }));
+      .map(([site, ids]) => ({ site, is_active: !current.has(site), receipts: sortIds(ids) }));
   }
 
   /**

@@ -12,7 +12,6 @@ interface CallObserver {
   recordHead(dateMs: number): void;
   /** Is called for each further part of a large response. */
   recordTransfer(): void;
-  readonly parseBody?: (content: Uint8Array) => unknown;
 }
 
 /** One operator's unproved error response. */
@@ -58,40 +57,52 @@ async function readBody(
   return concatBytes(...chunks);
 }
 
-/** Returns the JSON response to a GET, or to a POST of `body`. Redirects are not followed. */
-export async function fetchJson(
+export interface RawResponse {
+  readonly status: number;
+  readonly content: Uint8Array;
+  /** The time of `performance.now` at the end of `content`. */
+  readonly receivedAtMs: number;
+}
+
+/** Sends a GET, or a POST of the JSON `payload`. Redirects are not followed. */
+export async function fetchResponse(
   url: string,
   signal: AbortSignal,
-  body?: object,
+  payload?: string,
   observer?: CallObserver,
-): Promise<unknown> {
-  const post = body && {
+): Promise<RawResponse> {
+  const post = payload !== undefined && {
     method: "POST",
     headers: { "content-type": "application/json" },
-    body: JSON.stringify(body),
+    body: payload,
   };
   const response = await fetch(url, { ...post, signal, redirect: "error", credentials: "omit" });
   const content = await readBody(response, signal, observer);
+  const receivedAtMs = performance.now();
   // Node.js frees the connection in the next turn of its event loop. An earlier call opens another.
   const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
   if (setImmediate) await new Promise<void>((resolve) => setImmediate(resolve));
-  if (response.ok) return (observer?.parseBody ?? parseResponseJson)(content);
-  const error = parseError(content);
-  // An operator of an earlier release refuses `cursor_period`, but counts toward agreement.
-  const fallbackUrl = url.replace(/&cursor_period=\d+/, "");
-  if (error?.code === "malformed_request" && fallbackUrl !== url)
-    return fetchJson(fallbackUrl, signal, body, observer);
-  throw error ?? new Error(`HTTP status ${response.status}`);
+  return { status: response.status, content, receivedAtMs };
 }
 
-/** Returns `undefined` for any other content, such as the error page of a proxy. */
-function parseError(content: Uint8Array): OperatorError | undefined {
+/** Returns the JSON response to a GET, or to a POST of `body`. */
+export async function fetchJson(url: string, signal: AbortSignal, body?: object): Promise<unknown> {
+  const { status, content } = await fetchResponse(url, signal, body && JSON.stringify(body));
+  const error = findError(status, content);
+  if (error) throw error;
+  return parseResponseJson(content);
+}
+
+/** Returns `undefined` for a successful response. */
+export function findError(status: number, content: Uint8Array): Error | undefined {
+  if (200 <= status && status < 300) return undefined;
   try {
     const value = parseJson(content);
     const [code, message] = [getField(value, "code"), getField(value, "message")];
-    const isError = typeof code === "string" && typeof message === "string";
-    return isError ? new OperatorError(code, message) : undefined;
+    if (typeof code === "string" && typeof message === "string")
+      return new OperatorError(code, message);
   } catch {
-    return undefined;
+    // The error page of a proxy is not JSON.
   }
+  return new Error(`HTTP status ${status}`);
 }

@@ -1,64 +1,60 @@
 /** Bulk work progresses past slow signers, links and mirrors, and ends in time. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
-import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 
-import { AccountKey, Client, type ClientOptions, Verifier } from "vidalia-client";
+import { AccountKey, type Client, type ClientOptions, Verifier } from "vidalia-client";
 
 import { DocumentReader } from "../src/document-reader.js";
 import type { ProofRoute } from "../src/freshness.js";
 import { MIN_PAGE_BYTES, PageSizer, countBytes } from "../src/page-sizer.js";
 import { Semaphore } from "../src/semaphore.js";
 import { NOW_MS, REQUEST, createClient, respondNever } from "./mock-client.js";
+import { type Behavior, refuseWith } from "./mock-operators.js";
 import { VECTORS, getDocument } from "./vectors.js";
+import { VirtualClock } from "./virtual-time.js";
 
-/** The operator gives each request a final status, unless `receiveBody` returns false. */
+/** The operator acknowledges `REQUEST` and refuses any other, unless `receiveBody` returns false. */
 async function createBatchClient(
   context: TestContext,
   receiveBody: (body: string) => Promise<boolean>,
   options: ClientOptions = {},
 ): Promise<Client> {
-  const status = { status: "refused", error: { code: "invalid_signature", message: "" } };
-  const answerCall = async (body: string): Promise<[number, object]> => {
-    if (body === "") return [200, { unix_ms: Date.now() }];
-    if (!(await receiveBody(body))) return [400, { code: "malformed_request", message: "" }];
-    return [200, { results: (JSON.parse(body) as { requests: [] }).requests.map(() => status) }];
+  const refusal = '{"status":"refused","error":{"code":"invalid_signature","message":""}}';
+  const acknowledgment = `{"status":"acknowledged","acknowledgment":${getDocument("committed").text}}`;
+  const answerCall: Behavior = async (url, body = "") => {
+    if (!(await receiveBody(body))) return refuseWith("malformed_request")(url);
+    const { requests } = JSON.parse(body) as { requests: string[] };
+    const statuses = requests.map((request) =>
+      request === REQUEST.encoding ? acknowledgment : refusal,
+    );
+    return [200, `{"results":[${statuses.join()}]}`];
   };
-  const server = createServer((request, response) => {
-    void text(request)
-      .then(answerCall)
-      .then(([code, value]) => response.writeHead(code).end(JSON.stringify(value)));
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  return new Client(
-    {
-      group_public_key: VECTORS.group_key,
-      registry_id: REQUEST.registry_id,
-      operators: [{ api_url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }],
-    },
-    options,
-  );
+  return createClient(context, [answerCall], 20_000, 0, options);
 }
 
 function listNames(results: object[]): string[] {
-  return [...new Set(results.map((result) => (result as Error).name))];
+  return [
+    ...new Set(results.map((result) => (result instanceof Error ? result.name : "acknowledged"))),
+  ];
 }
 
 test("count the wait for a shared call toward the timeout", async (context) => {
-  const [client, startedAtMs] = [
-    await createClient(context, [respondNever], 3_000),
-    performance.now(),
-  ];
-  const submitRequest = () =>
-    assert.rejects(client.submitRequest(REQUEST), { name: "UnknownOutcomeError" });
-  await Promise.all(Array.from({ length: 200 }, submitRequest));
-  assert.ok(performance.now() - startedAtMs < 5_000);
+  const client = await createClient(context, [respondNever], 3_000);
+  const clock = new VirtualClock(context);
+  context.mock.method(globalThis, "fetch", () => new Promise(() => {}));
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const names: string[] = [];
+  for (let index = 0; index < 200; index++)
+    client.submitRequest(REQUEST).catch((error: unknown) => names.push((error as Error).name));
+  while (clock.elapsedMs < 3_250) {
+    await setImmediate();
+    clock.elapsedMs += 250;
+    context.mock.timers.tick(250);
+  }
+  await setImmediate();
+  assert.deepEqual(names, Array(200).fill("UnknownOutcomeError"));
 });
 
 test("send the first requests while a slow signer works", async (context) => {
@@ -84,7 +80,7 @@ test("submit through a slow uplink", async (context) => {
     return performance.now() - startedAtMs <= bodyTimeoutMs;
   });
   const requests = Array.from({ length: 400 }, () => ({ ...REQUEST }));
-  assert.deepEqual(listNames(await client.submitRequests(requests)), ["RefusedError"]);
+  assert.deepEqual(listNames(await client.submitRequests(requests)), ["acknowledged"]);
 });
 
 test("submit concurrent single requests through a slow uplink", async (context) => {
@@ -102,7 +98,7 @@ test("submit concurrent single requests through a slow uplink", async (context) 
     client.submitRequest({ ...REQUEST }).catch((error: unknown) => error as Error);
   const length = 330_000 / REQUEST.encoding.length;
   assert.deepEqual(listNames(await Promise.all(Array.from({ length }, submitRequest))), [
-    "RefusedError",
+    "acknowledged",
   ]);
 });
 

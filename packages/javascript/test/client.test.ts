@@ -5,6 +5,7 @@ import { type TestContext, test } from "node:test";
 import { AccountKey, type AccountSigner, Client } from "vidalia-client";
 
 import {
+  COMMITTED_RESULT,
   NOW_MS,
   PROOF,
   REQUEST,
@@ -12,12 +13,13 @@ import {
   createClient,
   failOnce,
   refuseRequest,
-  reportSignedHistory,
+  reportHistory,
   reportTime,
   respondNever,
 } from "./mock-client.js";
 import {
   type Behavior,
+  COMMITTEE_PATH,
   refuseWith,
   respondWith,
   routeByPath,
@@ -56,7 +58,11 @@ async function createMirrorClient(context: TestContext, operator: Behavior, mirr
 }
 
 test("prefer a mirror, except for a current proof", async (context) => {
-  const client = await createMirrorClient(context, refuseWith("not_found"), respondWith(PROOF));
+  const client = await createMirrorClient(
+    context,
+    routeByPath(reportTime(NOW_MS)),
+    respondWith(PROOF),
+  );
   assert.equal((await client.fetchProof({ receipt: 2, period: 900_000_000 })).receipt.holder, 42);
   await assert.rejects(client.fetchProof({ receipt: 2 }), { code: "not_found" });
   assert.equal(new Client(JSON.stringify(client.registry)).registry.mirrors?.length, 2);
@@ -88,7 +94,6 @@ test("share calls among many concurrent submissions", async (context) => {
 
 test("return a signing error as the result of its entry", async (context) => {
   const routes = {
-    "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`),
     "/v1/requests/batch": refuseRequest("too_large"),
   };
   const client = await createClient(context, [routeByPath({ ...routes, ...reportTime(NOW_MS) })]);
@@ -142,9 +147,8 @@ test("name the offset of a fast clock instead of accepting an earlier proof", as
 });
 
 test("date a request by the time on which operators agree", async (context) => {
-  const info = { "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`) };
   const operators = [3_600_000, 0, 0, 0].map((errorMs) =>
-    routeByPath({ ...info, ...reportTime(NOW_MS + errorMs) }),
+    routeByPath(reportTime(NOW_MS + errorMs)),
   );
   for (const clockErrorMs of [-25_000, 0, 45_000]) {
     const client = await createClient(context, operators, 20_000, clockErrorMs);
@@ -154,12 +158,10 @@ test("date a request by the time on which operators agree", async (context) => {
 });
 
 test("ignore a minority that confirms a wrong clock", async (context) => {
-  const info = { "/v1/info": respondWith(`{"registry_id":"${REQUEST.registry_id}"}`) };
   // The first operator that is asked for the time is the faulty one.
   let faultyIndex: number | undefined;
   const operators = [0, 1, 2, 3].map((index) =>
     routeByPath({
-      ...info,
       "/v1/status": () => [
         200,
         `{"unix_ms":${(faultyIndex ??= index) === index ? NOW_MS - 60_000 : NOW_MS}}`,
@@ -176,10 +178,7 @@ test("sign the same bytes through an external signer as with a key", async (cont
   const seed = Buffer.from(privateKey.export({ format: "jwk" }).d ?? "", "base64url");
   const key = new AccountKey(5, seed.toString("hex"));
   const signMessage = (message: Uint8Array) => Promise.resolve(sign(null, message, privateKey));
-  const info = respondWith(`{"registry_id":"${REQUEST.registry_id}"}`);
-  const client = await createClient(context, [
-    routeByPath({ "/v1/info": info, ...reportTime(NOW_MS) }),
-  ]);
+  const client = await createClient(context, [routeByPath(reportTime(NOW_MS))]);
   const signer = { account: 5, publicKey: key.publicKey, signMessage };
   const request = await client.signOperations(signer, []);
   const nonce = Buffer.from(request.encoding, "hex").readUInt32LE(110);
@@ -199,32 +198,24 @@ test("sign the same bytes through an external signer as with a key", async (cont
 });
 
 test("resolve a request that has left the result window", async (context) => {
-  const createWith = (answers: object[]) => {
-    const operators = answers.slice(2, 4).map((answer) =>
-      routeByPath({
-        "/v1/requests/batch": refuseRequest("invalid_expiry"),
-        ...reportSignedHistory(answer, failOnce),
-      }),
+  const createWith = (fields: object) => {
+    const refusal = { "/v1/requests/batch": refuseRequest("invalid_expiry") };
+    const complete = [1, 2].map(() =>
+      routeByPath({ ...refusal, ...reportHistory(fields, failOnce) }),
     );
     const pruned = routeByPath({
-      "/v1/requests/batch": refuseRequest("invalid_expiry"),
-      [`/v1/requests/${REQUEST.id}/history`]: respondWith(
-        `{"result":null,"first_timestamp_ms":${2 * NOW_MS},"last_timestamp_ms":${2 * NOW_MS}}`,
-      ),
+      ...refusal,
+      ...reportHistory({ first_timestamp_ms: 2 * NOW_MS }),
     });
-    return createClient(context, [pruned, pruned, ...operators]);
+    return createClient(context, [pruned, pruned, ...complete]);
   };
-  const executed = await (await createWith(COMMITTEE_VECTORS.executed)).findRequest(REQUEST.id);
+  const executed = await (await createWith({ result: COMMITTED_RESULT })).findRequest(REQUEST.id);
   assert.deepEqual([executed.outcome, executed.result?.height], ["committed", 9n]);
-  const client = await createWith(COMMITTEE_VECTORS.expired);
+  const client = await createWith({});
   assert.equal((await client.findRequest(REQUEST)).outcome, "expired");
   assert.equal((await client.findRequest(REQUEST.id)).outcome, "unknown");
   await assert.rejects(client.submitRequest(REQUEST), { name: "RefusedError" });
-  const answer = COMMITTEE_VECTORS.expired[0] as {
-    first_timestamp_ms: number;
-    last_timestamp_ms: number;
-  };
-  const [minMs, maxMs] = [answer.first_timestamp_ms + 60_000, answer.last_timestamp_ms];
+  const [minMs, maxMs] = [60_000, 2 * NOW_MS];
   const outcomes = [];
   for (const expiryMs of [minMs - 1, minMs, maxMs, maxMs + 1]) {
     outcomes.push((await client.findRequest(REQUEST.id, expiryMs)).outcome);
@@ -263,13 +254,16 @@ test("report a refusal only from more operators than can be faulty", async (cont
 
 test("report the status of a proxy's error page", async (context) => {
   const client = await createClient(context, [() => [502, "<html>Bad Gateway</html>"]], 300);
-  await assert.rejects(client.fetchRegistryId(), /HTTP status 502/);
+  await assert.rejects(client.fetchCheckpoint({ period: 1 }), /HTTP status 502/);
 });
 
-test("take the registry id from more operators than can be faulty", async (context) => {
-  const stateId = (id: string) => respondWith(`{"registry_id":"${id.repeat(32)}"}`);
-  const honest = [1, 2, 3].map(() => failOnce(stateId("01")));
-  const client = await createClient(context, [stateId("02"), ...honest]);
+test("take the registry id from a proof", async (context) => {
+  const proof = JSON.stringify(COMMITTEE_VECTORS.proof);
+  const forged = routeByPath({
+    [COMMITTEE_PATH]: respondWith(proof.replace("01".repeat(32), "02".repeat(32))),
+  });
+  const honest = routeByPath({ [COMMITTEE_PATH]: failOnce(respondWith(proof)) });
+  const client = await createClient(context, [forged, forged, forged, honest]);
   assert.equal(await client.fetchRegistryId(), "01".repeat(32));
 });
 
@@ -287,12 +281,15 @@ test("submit past a false rejection and a false refusal", async (context) => {
 test("resolve each request of a batch by itself", async (context) => {
   const committed = `{"status":"acknowledged","acknowledgment":${getDocument("committed").text}}`;
   const refused = `{"status":"refused","error":{"code":"too_large","message":""}}`;
-  // The last status is an authentic acknowledgment of another request.
-  const client = await createClient(
-    context,
-    [respondWith(`{"results":[${committed},${refused},${committed}]}`)],
-    800,
-  );
+  // The last request gets an authentic acknowledgment of another request.
+  const answerCall: Behavior = (_, body = "") => {
+    const { requests } = JSON.parse(body) as { requests: string[] };
+    return [
+      200,
+      `{"results":[${requests.map((request) => (request === "01" ? refused : committed)).join()}]}`,
+    ];
+  };
+  const client = await createClient(context, [answerCall], 2_000);
   const others = ["01", "02"].map((byte) => ({ id: byte.repeat(32), encoding: byte }));
   const results = await client.submitRequests([REQUEST, ...others]);
   assert.deepEqual(

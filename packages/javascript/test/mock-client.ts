@@ -2,15 +2,28 @@
 
 import type { TestContext } from "node:test";
 
-import { Client } from "vidalia-client";
+import { Client, type ClientOptions } from "vidalia-client";
 
-import { type Behavior, refuseWith, respondWith, startOperators } from "./mock-operators.js";
-import { COMMITTEE_VECTORS, VECTORS, getDocument } from "./vectors.js";
+import {
+  type Behavior,
+  type RegistryOptions,
+  refuseWith,
+  respondWith,
+  startOperators,
+} from "./mock-operators.js";
+import { VECTORS, getDocument } from "./vectors.js";
 
 export const PROOF = getDocument("pledged").text;
 export const [REQUEST] = VECTORS.requests;
 /** Within the period of `PROOF`. */
 export const NOW_MS = 900_000_000 * 2_000 + 1_499;
+export const COMMITTED_RESULT = {
+  outcome: "committed",
+  height: 9,
+  timestamp_ms: 1,
+  first_receipt: null,
+  first_account: null,
+};
 export const respondNever: Behavior = () => null;
 
 export async function createClient(
@@ -18,31 +31,29 @@ export async function createClient(
   behaviors: Behavior[],
   timeoutMs = 20_000,
   clockErrorMs = 0,
+  options: RegistryOptions & ClientOptions = {},
 ) {
-  const reportMembers =
-    (behavior: Behavior): Behavior =>
-    (url) => {
-      if (url === "/v1/status" && !("routes" in behavior)) return [200, `{"unix_ms":${NOW_MS}}`];
-      const reply = behavior(url);
-      const isUnrouted = url === "/v1/info" && reply?.[1].includes("not_found");
-      return isUnrouted ? [200, JSON.stringify(registry)] : reply;
-    };
-  const registry: object = await startOperators(context, behaviors.map(reportMembers));
-  return new Client(registry, { timeoutMs, getTimeMs: () => NOW_MS + clockErrorMs });
+  const addTime = (behavior: Behavior): Behavior =>
+    "routes" in behavior
+      ? behavior
+      : (url, body) =>
+          url === "/v1/status" ? [200, `{"unix_ms":${NOW_MS}}`] : behavior(url, body);
+  const registry: object = await startOperators(context, behaviors.map(addTime), options);
+  return new Client(registry, { timeoutMs, getTimeMs: () => NOW_MS + clockErrorMs, ...options });
 }
 
 export function reportTime(unixMs: number): Record<string, Behavior> {
   return { "/v1/status": respondWith(`{"unix_ms":${unixMs}}`) };
 }
 
-/** Returns the routes of an operator that proves the committee, and gives `answer` for `REQUEST`. */
-export function reportSignedHistory(
-  answer: unknown,
+/** By default, the answer is that `REQUEST` has expired. */
+export function reportHistory(
+  fields: object = {},
   wrapBehavior = (behavior: Behavior) => behavior,
 ): Record<string, Behavior> {
+  const history = { result: null, first_timestamp_ms: 0, last_timestamp_ms: 2 * NOW_MS, ...fields };
   return {
-    "/v1/committee/proof": respondWith(JSON.stringify(COMMITTEE_VECTORS.proof)),
-    [`/v1/requests/${REQUEST.id}/history`]: wrapBehavior(respondWith(JSON.stringify(answer))),
+    [`/v1/requests/${REQUEST.id}/history`]: wrapBehavior(respondWith(JSON.stringify(history))),
   };
 }
 

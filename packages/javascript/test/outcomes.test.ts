@@ -5,7 +5,6 @@ import { test } from "node:test";
 
 import { Client } from "vidalia-client";
 
-import { isUnchangedSince } from "../src/freshness.js";
 import {
   NOW_MS,
   PROOF,
@@ -14,7 +13,7 @@ import {
   createClient,
   failOnce,
   refuseRequest,
-  reportSignedHistory,
+  reportHistory,
   reportTime,
   respondNever,
 } from "./mock-client.js";
@@ -25,16 +24,11 @@ import {
   routeByPath,
   startOperators,
 } from "./mock-operators.js";
-import { COMMITTEE_VECTORS, getDocument } from "./vectors.js";
+import { getDocument } from "./vectors.js";
+import { VirtualClock } from "./virtual-time.js";
 
 const REQUEST_PATH = `/v1/requests/${REQUEST.id}`;
 const acknowledgeRequest = acknowledgeWith(getDocument("committed").text);
-
-function reportHistory(firstTimestampMs: number): Behavior {
-  return respondWith(
-    `{"result":null,"first_timestamp_ms":${firstTimestampMs},"last_timestamp_ms":${2 * NOW_MS}}`,
-  );
-}
 
 test("report an unknown outcome after errors of whole calls", async (context) => {
   for (const code of ["malformed_request", "too_large", "invalid_signature"]) {
@@ -52,34 +46,10 @@ test("refuse an oversized request without a call", async (context) => {
 test("submit past the refusals of a removed and a faulty operator", async (context) => {
   const refusal = refuseRequest("malformed_request");
   const honest = [1, 2, 3].map(() => failOnce(acknowledgeRequest));
-  const client = await createClient(context, [refusal, refusal, ...honest]);
+  const client = await createClient(context, [refusal, refusal, ...honest], 20_000, 0, {
+    members: [1, 2, 3, 4],
+  });
   assert.equal((await client.submitRequest(REQUEST)).result.outcome, "committed");
-});
-
-test("count no removed operator toward an expiry", async (context) => {
-  for (const [memberCount, expected] of [
-    [5, "expired"],
-    [4, "UnavailableError"],
-  ] as const) {
-    const reportMembers: Behavior = () => [
-      200,
-      JSON.stringify({ operators: client.registry.operators.slice(0, memberCount) }),
-    ];
-    const operators = [false, false, false, true, true].map((isDenying, index) =>
-      routeByPath({
-        "/v1/info": reportMembers,
-        ...reportSignedHistory(COMMITTEE_VECTORS.expired[index - 1], (behavior) =>
-          isDenying ? behavior : refuseWith("not_ready"),
-        ),
-      }),
-    );
-    const client: Client = await createClient(context, operators, 3_000);
-    const actual = client.findRequest(REQUEST).then(
-      ({ outcome }) => outcome,
-      (error: unknown) => (error as Error).name,
-    );
-    assert.equal(await actual, expected);
-  }
 });
 
 test("fetch an acknowledgment past pruned operators", async (context) => {
@@ -89,33 +59,31 @@ test("fetch an acknowledgment past pruned operators", async (context) => {
 });
 
 test("report a pruned request as unavailable", async (context) => {
-  const operator = routeByPath({ [`${REQUEST_PATH}/history`]: reportHistory(2 * NOW_MS) });
+  const operator = routeByPath(reportHistory({ first_timestamp_ms: 2 * NOW_MS }));
   const client = await createClient(context, [operator]);
   await assert.rejects(client.fetchAcknowledgment(REQUEST.id), { name: "UnavailableError" });
 });
 
-test(
-  "look up the expired requests of a page within one timeout",
-  { timeout: 8_000 },
-  async (context) => {
-    const requests = Array.from({ length: 100 }, (_, index) => ({
-      id: index.toString(16).padStart(64, "0"),
-      encoding: REQUEST.encoding,
-    }));
-    const refusal = { status: "refused", error: { code: "invalid_expiry", message: "" } };
-    const operator = routeByPath({
-      ...Object.fromEntries(requests.map(({ id }) => [`/v1/requests/${id}/history`, respondNever])),
-      "/v1/requests/batch": respondWith(JSON.stringify({ results: Array(101).fill(refusal) })),
-      [REQUEST_PATH]: acknowledgeRequest,
-    });
-    const client = await createClient(context, [operator], 4_000);
-    const results = await client.submitRequests([...requests, REQUEST]);
-    assert.deepEqual(
-      results.map((result) => (result instanceof Error ? result.name : result.result.outcome)),
-      [...requests.map(() => "UnknownOutcomeError"), "committed"],
-    );
-  },
-);
+test("look up the expired requests of a page within one timeout", async (context) => {
+  const requests = Array.from({ length: 100 }, (_, index) => ({
+    id: index.toString(16).padStart(64, "0"),
+    encoding: REQUEST.encoding,
+  }));
+  const refusal = { status: "refused", error: { code: "invalid_expiry", message: "" } };
+  const operator = routeByPath({
+    "/v1/requests/batch": respondWith(JSON.stringify({ results: Array(101).fill(refusal) })),
+    [REQUEST_PATH]: acknowledgeRequest,
+  });
+  const client = await createClient(context, [operator], 4_000);
+  const clock = new VirtualClock(context);
+  clock.expireExchanges(({ path }) => String(path).endsWith("/history"));
+  const results = await client.submitRequests([...requests, REQUEST]);
+  assert.deepEqual(
+    results.map((result) => (result instanceof Error ? result.name : result.result.outcome)),
+    [...requests.map(() => "UnknownOutcomeError"), "committed"],
+  );
+  assert.equal(clock.elapsedMs, 4_000);
+});
 
 test("fetch a named period past restarted operators", async (context) => {
   const [restarted, others] = [
@@ -161,39 +129,4 @@ test("refuse the old proof of a faulty operator with a slow clock", async (conte
   const honest = routeByPath({ [path]: refuseWith("not_ready"), ...reportTime(NOW_MS + 30_000) });
   const client = await createClient(context, [faulty, honest, honest, honest], 3_000);
   await assert.rejects(client.fetchProof({ receipt: 2 }), { name: "UnavailableError" });
-});
-
-test("identify members under other URLs by their ids", async (context) => {
-  for (const [firstMember, expected] of [
-    [0, /^expired$/],
-    [1, /differs from/],
-  ] as const) {
-    const members = [0, 1, 2, 3].map((index) => ({
-      id: firstMember + index,
-      api_url: `https://${index}.example`,
-    }));
-    const behaviors = members.map((_, index) =>
-      routeByPath({
-        "/v1/info": respondWith(JSON.stringify({ operators: members })),
-        ...reportSignedHistory(COMMITTEE_VECTORS.expired[index], (behavior) =>
-          index < 2 ? behavior : refuseWith("not_ready"),
-        ),
-      }),
-    );
-    const registry = await startOperators(context, behaviors);
-    const operators = registry.operators.map((operator, id) => ({ ...operator, id }));
-    const client = new Client({ ...registry, operators }, { timeoutMs: 3_000 });
-    assert.match(
-      await client.findRequest(REQUEST).then(({ outcome }) => outcome, String),
-      expected,
-    );
-  }
-});
-
-test("allow one change for the clock lead of a leader", () => {
-  const cases = [[], [0n], [500n], [0n, 500n], [501n], [1n, 2n]];
-  assert.deepEqual(
-    cases.map((timesMs) => isUnchangedSince(timesMs, 0, 500)),
-    [true, true, true, true, false, false],
-  );
 });

@@ -1,127 +1,149 @@
-/** The versions that concurrent releases sign, in virtual time. */
+/** A release signs only the version that its receipt had when the call began. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
-import type { DeviceClock } from "../src/clock.js";
-import type { DocumentReader } from "../src/document-reader.js";
-import { UnavailableError } from "../src/errors.js";
-import { type Exchange, type OperatorPool, UnconfirmedError } from "../src/failover/driver.js";
-import type { Acknowledgment } from "../src/formats.js";
-import { PledgeReader } from "../src/pledges.js";
-import type { Roster } from "../src/roster.js";
-import type { Verifier } from "../src/verifier.js";
-import { fetchMaxVersions } from "../src/versions.js";
+import { AccountKey, type SignedRequest } from "vidalia-client";
 
-test("keep proved versions of concurrent releases without a quorum", async (context) => {
-  let elapsedMs = 0;
-  context.mock.method(performance, "now", () => elapsedMs);
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  const ids = Array.from({ length: 1_000 }, (_, index) => BigInt(index));
+import { type Age, VersionQuery } from "../src/prior-versions.js";
+import { REQUEST, createClient, respondNever } from "./mock-client.js";
+import type { Behavior, RegistryOptions } from "./mock-operators.js";
+import { COMMITTEE, VirtualClock } from "./virtual-time.js";
 
-  async function countProvedVersions(timeoutMs: number, hasQuorum: boolean): Promise<number> {
-    async function runExchange(exchange: Exchange<unknown>): Promise<unknown> {
-      if (exchange.path === "/v1/checkpoints/latest") return { period: 900_000_000n };
-      if (String(exchange.path).startsWith("/v1/proofs/batch"))
-        return new Map(ids.map((id) => [id, { version: 1 }]));
-      assert.equal(exchange.path, "/v1/receipts");
-      if (hasQuorum) return new Map(ids.map((id) => [id, 1]));
-      const remainingMs = (exchange.deadlineMs ?? Infinity) - elapsedMs;
-      const waitMs = Math.min(exchange.timeoutMs ?? timeoutMs, remainingMs);
-      await new Promise((resolve) => setTimeout(resolve, waitMs));
-      throw new UnavailableError("the versions are unconfirmed");
+const KEY = AccountKey.parseFile(REQUEST.key_file);
+const UNPLEDGED_VERSION = 2 ** 32 - 1;
+const OLD_AGE_MS = 64_000;
+
+/** Receipt 6 is never dated. */
+function buildOperator(version: number, ageMs: number, isExact = true): Behavior {
+  return async (url, body) => {
+    const { receipts = [5] } = JSON.parse(body || "{}") as { receipts?: number[] };
+    if (url === "/v1/receipts/ages") {
+      const buildAge = (id: number) => ({
+        version,
+        age_ms: id === 6 ? 0 : ageMs,
+        is_exact: id !== 6 && isExact,
+      });
+      return [200, JSON.stringify({ ages: receipts.map(buildAge) })];
     }
-    const pool = { timeoutMs, runExchange } as unknown as OperatorPool;
-    const unused = [] as unknown as [Verifier, DeviceClock, DocumentReader, Roster];
-    const reader = new PledgeReader(pool, ...unused);
-    const ranges = ids.map((id) => reader.fetchRange({ id, account: 1, startedAtMs: elapsedMs }));
-    for (let stepCount = 0; stepCount < 100; stepCount++) {
-      await setImmediate();
-      elapsedMs += 100;
-      context.mock.timers.tick(100);
-    }
-    return (await Promise.all(ranges)).filter(({ version }) => version === 1).length;
-  }
+    // Any later call is sent at least this long after the start.
+    await setTimeout(5);
+    const record = { id: Number(url.split("/").at(-1)), version };
+    return [
+      200,
+      JSON.stringify(body ? { receipts: receipts.map((id) => ({ id, version })) } : record),
+    ];
+  };
+}
 
-  assert.equal(await countProvedVersions(5_000, true), ids.length);
-  assert.equal(await countProvedVersions(20_000, false), ids.length);
-  assert.equal(await countProvedVersions(5_000, false), ids.length);
+const [OLD, REPLACED] = [buildOperator(1, OLD_AGE_MS), buildOperator(3, 0)];
+const [BACKDATED, RESTARTED] = [buildOperator(3, OLD_AGE_MS), buildOperator(3, 0, false)];
+
+/** Each write ends before its submission, with an error that has the version in the request. */
+function createSigningClient(
+  context: TestContext,
+  behaviors: Behavior[],
+  options: RegistryOptions & { timeoutMs?: number } = {},
+) {
+  const recordRequest = ({ encoding }: SignedRequest) => {
+    throw new Error(`version ${Buffer.from(encoding.slice(-8), "hex").readUInt32LE()}`);
+  };
+  return createClient(context, behaviors, 20_000, 0, { ...options, recordRequest });
+}
+
+for (const [name, behaviors, options, expected] of [
+  ["unchanged pledge", [OLD, OLD, OLD, OLD], {}, 1],
+  ["false version", [BACKDATED, OLD, OLD, OLD], { listed: [0] }, 1],
+  ["backdated pledge", [BACKDATED, REPLACED, REPLACED, REPLACED], {}, UNPLEDGED_VERSION],
+  ["replayed record", [OLD, BACKDATED, BACKDATED, BACKDATED], { listed: [0] }, 3],
+  ["missing quorum", [OLD, OLD, respondNever, respondNever], {}, 1],
+] as const)
+  test(`sign the version from before the call: ${name}`, async (context) => {
+    const client = await createSigningClient(context, [...behaviors], options);
+    await assert.rejects(client.releaseReceipt(KEY, 5), { message: `version ${expected}` });
+  });
+
+test("sign nothing if only one member dates the pledge", async (context) => {
+  const clients = await Promise.all([
+    createSigningClient(context, Array<Behavior>(4).fill(BACKDATED), {
+      signers: [0, 0, 0, 0],
+      timeoutMs: 4_000,
+    }),
+    createSigningClient(context, [BACKDATED, RESTARTED, RESTARTED, RESTARTED], {
+      timeoutMs: 4_000,
+    }),
+  ]);
+  await Promise.all(
+    clients.map((client) => assert.rejects(client.releaseReceipt(KEY, 5), /nothing changed/)),
+  );
 });
 
-test("ignore the version that one operator overstates", async () => {
-  for (const [versions, expected] of [
-    [[2 ** 32 - 1, 1, 1, 1], 1],
-    [[0, 0, 1, 1], 1],
-    [[0, 1, 0], 1],
-    [[1, 1], undefined],
-  ] as const) {
-    function runExchange(exchange: Exchange<unknown>): Promise<unknown> {
-      for (const [index, version] of versions.entries()) {
-        try {
-          return Promise.resolve(
-            exchange.acceptResponse({ receipts: [{ id: 5, version }] }, String(index)),
-          );
-        } catch (error) {
-          assert.ok(error instanceof UnconfirmedError);
-        }
-      }
-      return Promise.reject(new UnavailableError("the versions are unconfirmed"));
-    }
-    const pool = {
-      timeoutMs: 1,
-      quorum: 3,
-      agreementCount: 2,
-      runExchange,
-    } as unknown as OperatorPool;
-    const maxVersions = await fetchMaxVersions(pool, [5n], Infinity).catch(() => undefined);
-    assert.equal(maxVersions?.get(5n), expected);
-  }
+test("sign a named version without a read", async (context) => {
+  const client = await createSigningClient(context, [respondNever]);
+  await assert.rejects(client.releaseReceipt(KEY, 5, { version: 0 }), { message: "version 0" });
+  await assert.rejects(client.releaseReceipt(KEY, 5, { period: 0 } as never), {
+    code: "malformed",
+  });
 });
 
-test("report no change if an operator states the version that no pledge has", async () => {
-  const failRead = () => Promise.reject(new UnavailableError("no operator answered"));
-  const parts = [
-    { timeoutMs: 1_000 },
-    {},
-    { fetchOperatorTime: failRead },
-    { fetchBatchProof: failRead },
-    {},
+test("ask again for an undated receipt while an operator is down", async (context) => {
+  const buildDelayedOperator = (): Behavior => {
+    const firstAges = [buildOperator(1, 0, false)];
+    return (url, body) => ((url === "/v1/receipts/ages" ? firstAges.pop() : OLD) ?? OLD)(url, body);
+  };
+  const client = await createSigningClient(context, [
+    ...[1, 2, 3].map(buildDelayedOperator),
+    () => [502, ""],
+  ]);
+  await assert.rejects(client.releaseReceipt(KEY, 5), { message: "version 1" });
+});
+
+test("decide the other receipts of a page with undated ones", async (context) => {
+  const client = await createSigningClient(context, [OLD], { timeoutMs: 9_000 });
+  // The first 16 calls take every worker, so that the others share a page.
+  const ids = [
+    ...Array<number>(16).fill(5),
+    ...Array.from({ length: 40 }, (_, index) => 5 + (index % 2)),
   ];
-  const reader = new PledgeReader(
-    ...(parts as unknown as ConstructorParameters<typeof PledgeReader>),
-  );
-  const [version, conflict] = [2 ** 32 - 1, { block: { record: { timestamp_ms: 0n } } }];
-  const call = { id: 1n, account: 1, startedAtMs: 0, version, maxVersion: version };
-  await assert.rejects(
-    reader.findUnchangedVersion(call, conflict as Acknowledgment),
-    /nothing changed/,
-  );
+  const checkRelease = (id: number) =>
+    assert.rejects(client.releaseReceipt(KEY, id), id === 5 ? /version 1$/ : /nothing changed/);
+  await Promise.all(ids.map(checkRelease));
 });
 
-test("prove the versions of concurrent releases on a slow link", async (context) => {
-  let [elapsedMs, linkFreeAtMs] = [0, 0];
-  context.mock.method(performance, "now", () => elapsedMs);
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  const [timeoutMs, receiptDownloadMs] = [20_000, 100];
-  async function runExchange(exchange: Exchange<unknown>): Promise<unknown> {
-    if (exchange.path === "/v1/checkpoints/latest") return { period: 900_000_000n };
-    if (exchange.path === "/v1/receipts") throw new UnavailableError("no quorum answered");
-    const { receipts } = exchange.buildBody?.("") as { receipts: number[] };
-    linkFreeAtMs = Math.max(linkFreeAtMs, elapsedMs) + receiptDownloadMs * receipts.length;
-    const durationMs = linkFreeAtMs - elapsedMs;
-    await new Promise((resolve) => setTimeout(resolve, durationMs));
-    if (durationMs > (exchange.timeoutMs ?? timeoutMs)) throw new UnavailableError("timeout");
-    return new Map(receipts.map((id) => [BigInt(id), { version: 1 }]));
-  }
-  const unused = [] as unknown as [Verifier, DeviceClock, DocumentReader, Roster];
-  const reader = new PledgeReader({ timeoutMs, runExchange } as unknown as OperatorPool, ...unused);
-  const ranges = Array.from({ length: 250 }, (_, index) =>
-    reader.fetchRange({ id: BigInt(index), account: 1, startedAtMs: 0 }),
-  );
-  for (; elapsedMs < 70_000; elapsedMs += 100) {
-    await setImmediate();
-    context.mock.timers.tick(100);
-  }
-  assert.equal((await Promise.all(ranges)).filter(({ version }) => version === 1).length, 250);
+/** Each member gets its call after 125 ms, and its response arrives after 250 ms. */
+function decideVersion(query: VersionQuery, ages: (Age | null)[]): number | string | undefined {
+  for (const [member, age] of ages.entries())
+    query.addReport({ apiUrl: "", source: `${member}`, sentAtMs: 125, receivedAtMs: 250 }, age);
+  query.tryDecide(COMMITTEE);
+  return query.isDecided ? query.priorVersion : "undecided";
+}
+
+function repeatAge(count: number, version: number, ageMs: number, isExact = true): Age[] {
+  return Array<Age>(count).fill({ version, ageMs, isExact });
+}
+
+test("classify ages at their limits", (context) => {
+  new VirtualClock(context);
+  context.mock.method(Date, "now", () => 0);
+  for (const [ages, expected] of [
+    [repeatAge(3, 1, 250, false), 1],
+    [repeatAge(4, 1, 249), "undecided"],
+    [repeatAge(4, 1, 125), "undecided"],
+    [repeatAge(3, 1, 124), undefined],
+    [repeatAge(4, 1, 124, false), "undecided"],
+    [[null, null, null], undefined],
+    [[...repeatAge(1, UNPLEDGED_VERSION, 250), ...repeatAge(2, 1, 250)], "undecided"],
+    [[...repeatAge(1, UNPLEDGED_VERSION, 250), ...repeatAge(3, 1, 250)], 1],
+    [[...repeatAge(2, 0, 250), ...repeatAge(1, 1, 250)], "undecided"],
+    [[...repeatAge(2, 0, 250), ...repeatAge(2, 1, 250)], 1],
+  ] as const)
+    assert.equal(decideVersion(new VersionQuery(5n), [...ages]), expected, JSON.stringify(ages));
+});
+
+test("count a suspension of the device", (context) => {
+  new VirtualClock(context);
+  const [query, startedAtMs] = [new VersionQuery(5n), Date.now()];
+  context.mock.method(Date, "now", () => startedAtMs + 30_000);
+  assert.equal(decideVersion(query, repeatAge(4, 3, 20_000)), "undecided");
 });

@@ -1,37 +1,63 @@
 /** The duration of a live read, and the operators that it needs. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 
 import { DeviceClock } from "../src/clock.js";
 import { UnavailableError } from "../src/errors.js";
-import { type Exchange, OperatorPool } from "../src/failover/driver.js";
+import type { Exchange } from "../src/failover/driver.js";
 import { FreshReader } from "../src/freshness.js";
+import { OperatorPool } from "../src/operator-pool.js";
+import { Verifier } from "../src/verifier.js";
 import { NOW_MS, PROOF, createClient, respondNever } from "./mock-client.js";
-import { refuseWith, respondWith, routeByPath, startServer } from "./mock-operators.js";
+import {
+  type Behavior,
+  COMMITTEE_PATH,
+  refuseWith,
+  respondWith,
+  routeByPath,
+  startOperators,
+} from "./mock-operators.js";
+import { COMMITTEE, VirtualClock } from "./virtual-time.js";
 
-/** Returns a pool of 4 operators whose exchanges pass their timeout to `recordWait`, and fail. */
-function createSilentPool(timeoutMs: number, recordWait: (waitMs: number) => void): OperatorPool {
+/** Returns a pool of 4 operators whose exchanges call `recordExchange`, and fail. */
+function createSilentPool(timeoutMs: number, recordExchange: () => void): OperatorPool {
   return {
     timeoutMs,
-    agreementCount: 2,
-    async runExchange(exchange: Exchange<unknown>): Promise<never> {
+    listed: COMMITTEE,
+    computeDeadlineMs: () => performance.now() + timeoutMs,
+    fetchCommittee: () => Promise.resolve(COMMITTEE),
+    async runExchange(): Promise<never> {
       await Promise.resolve();
-      recordWait(exchange.timeoutMs ?? timeoutMs);
+      recordExchange();
       throw new UnavailableError("no operator answered");
     },
   } as unknown as OperatorPool;
 }
 
+/** Each call of the result creates another pool of the same operators. */
+async function startPoolFactory(context: TestContext, behaviors: Behavior[]) {
+  const registry = await startOperators(context, behaviors);
+  const verifier = new Verifier(registry.group_public_key);
+  return () =>
+    new OperatorPool(
+      registry,
+      verifier,
+      20_000,
+      () => {},
+      () => NOW_MS,
+    );
+}
+
 for (const timeoutMs of [1_000, 5_000, 20_000])
-  test(`count the clock measurements toward a timeout of ${timeoutMs} ms`, async (context) => {
-    let elapsedMs = 0;
-    context.mock.method(performance, "now", () => elapsedMs);
-    const pool = createSilentPool(timeoutMs, (waitMs) => (elapsedMs += waitMs));
-    const reader = new FreshReader(pool, new DeviceClock(pool, Date.now));
-    await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
-    assert.equal(elapsedMs, timeoutMs);
-  });
+  for (const silentPath of [COMMITTEE_PATH, "/v1/status"])
+    test(`count the read of ${silentPath} toward a timeout of ${timeoutMs} ms`, async (context) => {
+      const client = await createClient(context, Array<Behavior>(4).fill(respondNever), timeoutMs);
+      const clock = new VirtualClock(context);
+      clock.expireExchanges(({ path }) => path === silentPath);
+      await assert.rejects(client.fetchProof({ receipt: 2 }), UnavailableError);
+      assert.equal(clock.elapsedMs, timeoutMs);
+    });
 
 test("measure the clock once although no operator answers", async () => {
   let exchangeCount = 0;
@@ -51,17 +77,17 @@ test("accept no live proof if only one operator states the time", async (context
 });
 
 test("forget a known period after a reset of the registry's time", async (context) => {
-  const apiUrl = await startServer(context, respondWith(`{"unix_ms":${NOW_MS}}`));
-  const pool = new OperatorPool([apiUrl], 20_000, () => {}, []);
+  const createPool = await startPoolFactory(context, [respondWith(`{"unix_ms":${NOW_MS}}`)]);
+  const pool = createPool();
   const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS));
   reader.recordPeriod(900_001_800n);
   assert.equal(await reader.readCheckpoint({}, (_, select) => select(900_000_000n)), 900_000_000n);
 });
 
 test("read the checkpoint again after finding that the clock is slow", async (context) => {
-  const apiUrl = await startServer(context, respondWith(`{"unix_ms":${NOW_MS}}`));
+  const createPool = await startPoolFactory(context, [respondWith(`{"unix_ms":${NOW_MS}}`)]);
   for (const oldPeriod of [899_999_990n, 899_999_000n]) {
-    const pool = new OperatorPool([apiUrl], 20_000, () => {}, []);
+    const pool = createPool();
     const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 3_600_000));
     const periods = [oldPeriod, oldPeriod];
     const period = await reader.readCheckpoint({}, (_, select) =>
@@ -76,9 +102,9 @@ test("wait for the sole holder of history after a quorum lacks it", async (conte
   context.mock.method(performance, "now", () => 1_000);
   const pruned = refuseWith("period_expired");
   const behaviors = [pruned, pruned, pruned, respondWith("true")];
-  const apiUrls = await Promise.all(behaviors.map((behavior) => startServer(context, behavior)));
+  const createPool = await startPoolFactory(context, behaviors);
   for (let index = 0; index < 40; index++) {
-    const pool = new OperatorPool(apiUrls, 20_000, () => {}, []);
+    const pool = createPool();
     assert.ok(
       await pool.runExchange({ path: "/title", needsOptionalData: true, acceptResponse: Boolean }),
     );
@@ -144,7 +170,7 @@ test("accept a current proof although the reported time is delayed", async (cont
   const pool = createSilentPool(20_000, () => {});
   context.mock.method(pool, "runExchange", async (exchange: Exchange<unknown>) => {
     await Promise.resolve();
-    if (exchange.path !== "/v1/status") return exchange.acceptResponse({}, "");
+    if (exchange.path !== "/v1/status") return exchange.acceptResponse({}, {} as never);
     if (elapsedMs === 0) return 60_000 - (elapsedMs = 10_000);
     throw new UnavailableError("no operator answered");
   });

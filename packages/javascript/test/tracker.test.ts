@@ -14,7 +14,7 @@ import { HISTORY_VECTORS, getDocument, readVectorFile } from "./vectors.js";
 const ACCOUNT_PROOF = getDocument("account").text;
 const END_CURSOR =
   BigInt((JSON.parse(ACCOUNT_PROOF) as { state: { height: number } }).state.height + 1) << 20n;
-const PROOF_ROUTE = { "/v1/accounts/1/proof": respondWith(ACCOUNT_PROOF) };
+const PROOF_ROUTE = { "/v1/accounts/1/proof": respondWith(ACCOUNT_PROOF), ...reportTime(NOW_MS) };
 
 function getFeedPage(name: string): { changes: object[] } {
   const cases = readVectorFile("feeds.json") as { name: string; page: { changes: object[] } }[];
@@ -80,7 +80,6 @@ function buildFeedOperator(
   };
   return routeByPath({
     ...PROOF_ROUTE,
-    ...reportTime(NOW_MS),
     ...routes,
     "/v1/changes": listChanges,
   });
@@ -175,47 +174,24 @@ test("read one more page for each lender", async (context) => {
   assert.deepEqual([applied.length, [...cursors], tracker.gaps.size], [40, [0, 1, 3], 0]);
 });
 
-test("omit a period that operators do not accept", async (context) => {
-  const operator = buildFeedOperator((query) =>
-    query.has("cursor_period") ? "malformed_request" : undefined,
-  );
-  const tracker = new AccountTracker(1, 0n, [], 5n);
-  await (await createClient(context, [operator])).pollAccountChanges(tracker);
-  assert.equal(tracker.cursor, END_CURSOR);
-});
-
-test("count history holders of both releases", async (context) => {
-  const earlier = buildFeedOperator((query) =>
-    query.has("cursor_period") ? "malformed_request" : undefined,
-  );
-  const current = buildFeedOperator(() => undefined);
-  const pruned = buildFeedOperator(() => "period_expired");
-  const tracker = new AccountTracker(1, 0n, [], 5n);
-  await (
-    await createClient(context, [earlier, current, pruned, pruned])
-  ).pollAccountChanges(tracker);
-  assert.equal(tracker.cursor, END_CURSOR);
-});
-
 test("report a suspension and its end once", async (context) => {
-  let proof = getDocument("suspended_collateral").text;
-  const listRecords = () =>
-    (JSON.parse(proof) as { pages: [{ receipts: Receipt[] }] }).pages[0].receipts;
-  const routes = {
+  let sites = [1, 9];
+  const { receipt } = JSON.parse(PROOF) as { receipt: Receipt };
+  const records = [1, 0, 1].map((site, index) => ({ ...receipt, id: BigInt(index), site }));
+  const routes: Record<string, Behavior> = {
     "/v1/checkpoints/latest": respondWith(getDocument("checkpoint").text),
-    "/v1/proofs/batch": (url: string) =>
-      (proof ? respondWith(proof) : refuseWith("not_found"))(url),
+    "/v1/sites/suspended": (url) =>
+      sites.length > 0 ? [200, JSON.stringify({ sites })] : refuseWith("malformed_request")(url),
   };
   const client = await createClient(context, [buildFeedOperator(() => undefined, routes)]);
   const pollSites = async () => (await client.pollAccount(tracker)).site_changes;
-  let tracker = new AccountTracker(1, 0n, listRecords());
+  let tracker = new AccountTracker(1, 0n, records);
   assert.deepEqual(await client.pollAccountChanges(tracker), []);
-  assert.deepEqual(await pollSites(), [{ site: 1, is_active: false, receipts: [3n] }]);
+  assert.deepEqual(await pollSites(), [{ site: 1, is_active: false, receipts: [0n, 2n] }]);
   assert.deepEqual([await pollSites(), tracker.suspendedSites], [[], new Set([1])]);
-  proof = getDocument("pledged_part").text;
-  tracker = new AccountTracker(1, 0n, listRecords(), null, [0, 1]);
-  assert.deepEqual(await pollSites(), [{ site: 0, is_active: true, receipts: [4n] }]);
-  [tracker, proof] = [new AccountTracker(1, 0n, listRecords()), ""];
-  await assert.rejects(pollSites(), { code: "not_found" });
+  [tracker, sites] = [new AccountTracker(1, 0n, records, null, tracker.suspendedSites), [9]];
+  assert.deepEqual(await pollSites(), [{ site: 1, is_active: true, receipts: [0n, 2n] }]);
+  [tracker, sites] = [new AccountTracker(1, 0n, records), []];
+  await assert.rejects(pollSites(), { code: "malformed_request" });
   assert.equal(tracker.cursor, 0n);
 });

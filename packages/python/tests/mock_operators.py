@@ -2,14 +2,17 @@
 
 import gzip
 import json
+import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Event, Thread
+from typing import Any
 
 import pytest
 
-from vectors import COMMITTEE_VECTORS, TEXTS, VECTORS
+from mock_committee import PERIOD, build_committee_proof, sign_answer
+from vectors import TEXTS, VECTORS
 from vidalia import Client, SignedRequest
 
 Reply = tuple[int, str] | None
@@ -30,6 +33,10 @@ PROOF_PATH = "/v1/receipts/2/proof"
 REQUEST = SignedRequest(
     *(bytes.fromhex(VECTORS["requests"][0][name]) for name in ["id", "encoding"])
 )
+HISTORY_PATH = f"/v1/requests/{REQUEST.id.hex()}/history"
+COMMITTEE_PATH = "/v1/committee/proof"
+EXPIRED_HISTORY = {"result": None, "first_timestamp_ms": 0, "last_timestamp_ms": 2 * NOW_MS}
+"""The answer that `REQUEST` has expired."""
 
 
 def build_refusal(code: str) -> Reply:
@@ -53,16 +60,8 @@ def report_time(unix_ms: int) -> Routes:
     return {"/v1/status": [(200, json.dumps({"unix_ms": unix_ms}))]}
 
 
-def report_members(api_urls: Sequence[str]) -> Routes:
-    return {"/v1/info": [(200, json.dumps(build_registry(list(api_urls))))]}
-
-
-def report_signed_history(answer: object, *earlier_replies: Reply) -> Routes:
-    """Returns the routes that prove the committee, and give `answer` for `REQUEST`."""
-    return {
-        "/v1/committee/proof": [(200, json.dumps(COMMITTEE_VECTORS["proof"]))],
-        f"/v1/requests/{REQUEST.id.hex()}/history": [*earlier_replies, (200, json.dumps(answer))],
-    }
+def report_history(answer: object, *earlier_replies: Reply) -> Routes:
+    return {HISTORY_PATH: [*earlier_replies, (200, json.dumps(answer))]}
 
 
 def select_script(behavior: Behavior, url: str, body: bytes) -> Script:
@@ -76,13 +75,20 @@ def select_script(behavior: Behavior, url: str, body: bytes) -> Script:
     return behavior.get(path, [build_refusal("not_found")])
 
 
-def start_operator(stack: ExitStack, behavior: Behavior) -> str:
+def start_operator(
+    stack: ExitStack, behavior: Behavior, signer: int | None, default_routes: Routes
+) -> str:
+    """`signer` is the id of the identity key. `default_routes` yield only to other `Routes`."""
     shutdown = Event()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             content = self.rfile.read(int(self.headers.get("content-length", 0)))
-            script = select_script(behavior, self.path, content)
+            url = re.sub("[?&]answer_nonce=[0-9a-f]{32}$", "", self.path)
+            is_default = url in default_routes and not (
+                isinstance(behavior, dict) and url in behavior
+            )
+            script = select_script(default_routes if is_default else behavior, url, content)
             reply = script.pop(0) if len(script) > 1 else script[0]
             if reply is None:
                 shutdown.wait()
@@ -92,8 +98,11 @@ def start_operator(stack: ExitStack, behavior: Behavior) -> str:
                 self.send_header("content-encoding", "gzip")
                 self.end_headers()
                 is_batch = "/requests/batch" in self.path and reply[0] < 400
-                body = f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]
-                self.wfile.write(gzip.compress(body.encode()))
+                body = (f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]).encode()
+                if signer is not None and url != self.path and body.endswith(b"}"):
+                    call = f"{self.command} {self.path} J".encode() + content
+                    body = sign_answer(signer, call, reply[0], body)
+                self.wfile.write(gzip.compress(body))
 
         do_POST = do_GET  # noqa: N815
 
@@ -114,24 +123,49 @@ def build_registry(api_urls: list[str]) -> dict[str, object]:
     }
 
 
+def start_registry(
+    stack: ExitStack,
+    behaviors: Sequence[Behavior],
+    *,
+    signers: Sequence[int | None] | None = None,
+    members: Sequence[int] | None = None,
+    listed: Sequence[int] | None = None,
+    committee_period: int = PERIOD,
+) -> dict[str, object]:
+    """By default each operator signs with the key of its index, is a member and is listed."""
+    indexes, routes = range(len(behaviors)), Routes()
+    api_urls = [
+        start_operator(stack, behavior, signer, routes)
+        for behavior, signer in zip(behaviors, signers or indexes, strict=True)
+    ]
+    member_urls = {index: api_urls[index] for index in members or indexes}
+    routes[COMMITTEE_PATH] = [(200, build_committee_proof(member_urls, committee_period))]
+    return build_registry([api_urls[index] for index in listed or indexes])
+
+
 @pytest.fixture(name="create_client")
 def provide_client_factory() -> Iterator[ClientFactory]:
     with ExitStack() as stack:
 
-        def start_registry(
-            *scripts: Behavior,
+        def create_client(
+            *behaviors: Behavior,
             mirrors: tuple[Behavior, ...] = (),
             timeout_s: float = 20,
             clock_error_ms: int = 0,
+            record_request: Callable[[SignedRequest], object] | None = None,
+            **options: Any,  # noqa: ANN401
         ) -> Client:
-            registry = build_registry([start_operator(stack, script) for script in scripts])
-            registry["mirrors"] = [{"api_url": start_operator(stack, item)} for item in mirrors]
+            """`options` are those of `start_registry`."""
+            registry = start_registry(stack, behaviors, **options)
+            registry["mirrors"] = [
+                {"api_url": start_operator(stack, mirror, None, {})} for mirror in mirrors
+            ]
             client = Client(
-                registry, timeout_s=timeout_s, get_time_ms=lambda: NOW_MS + clock_error_ms
+                registry,
+                timeout_s=timeout_s,
+                get_time_ms=lambda: NOW_MS + clock_error_ms,
+                record_request=record_request,
             )
-            for routes in scripts:
-                if isinstance(routes, dict) and "/v1/info" not in routes:
-                    routes.update(report_members(client.registry.api_urls))
             return stack.enter_context(client)
 
-        yield start_registry
+        yield create_client

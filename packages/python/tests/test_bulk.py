@@ -16,15 +16,13 @@ from mock_operators import (
     ClientFactory,
     Reply,
     Responder,
-    Routes,
     build_refusal,
-    build_registry,
     report_time,
     select_script,
-    start_operator,
+    start_registry,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import HISTORY_VECTORS
+from vectors import HISTORY_VECTORS, TEXTS
 from vidalia import (
     AccountKey,
     Client,
@@ -35,30 +33,35 @@ from vidalia import (
     VerifyError,
 )
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
+from virtual_time import VirtualClock
 
-SIGNING_ROUTES: Routes = {
-    "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
-    **report_time(NOW_MS),
-}
+SIGNING_ROUTES = report_time(NOW_MS)
 
 
 def refuse_requests(body: bytes) -> Reply:
-    """Gives each request of a batch a final status, which needs no signature."""
+    """Gives each request of a batch a final status."""
     status = '{"status":"refused","error":{"code":"invalid_signature","message":""}}'
     return 200, ",".join(status for _ in json.loads(body)["requests"])
 
 
-def test_count_wait_for_shared_call_toward_timeout(create_client: ClientFactory) -> None:
-    client = create_client([None], timeout_s=3)
+def test_count_wait_for_shared_call_toward_timeout(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, clock = create_client([None], timeout_s=3), VirtualClock(monkeypatch)
 
-    def measure_submission(_: int) -> float:
-        started_at = time.monotonic()
+    def pass_timeout() -> None:
+        clock.elapsed_ms = 3_250
+
+    # Each caller waits here once it has its deadline. No further time passes afterwards.
+    callers = Barrier(200, pass_timeout)
+    monkeypatch.setattr("vidalia.batcher.wait", lambda *_, timeout: callers.wait(60))
+
+    def submit_request(_: int) -> None:
         with pytest.raises(UnknownOutcomeError):
             client.submit_request(REQUEST)
-        return time.monotonic() - started_at
 
     with ThreadPoolExecutor(200) as executor:
-        assert max(executor.map(measure_submission, range(200))) < 5
+        list(executor.map(submit_request, range(200)))
 
 
 def test_send_first_requests_while_slow_signer_works(create_client: ClientFactory) -> None:
@@ -133,11 +136,11 @@ def test_submit_concurrent_single_requests_through_slow_uplink(
                 has_body_timeout.set()
                 return build_refusal("malformed_request")
             uplink.submit(time.sleep, min(length, segment_bytes) / bytes_per_s).result()
-        return refuse_requests(body)
+        status = f'{{"status":"acknowledged","acknowledgment":{TEXTS["committed"]}}}'
+        return 200, ",".join(status for _ in json.loads(body)["requests"])
 
     def submit_request(index: int) -> None:
-        with pytest.raises(RefusedError):
-            client.submit_request(SignedRequest(index.to_bytes(32), REQUEST.encoding.ljust(500)))
+        client.submit_request(SignedRequest(REQUEST.id, index.to_bytes(500)))
 
     client = create_client(receive_slowly)
     with ThreadPoolExecutor(1) as uplink, ThreadPoolExecutor(request_count) as executor:
@@ -223,7 +226,7 @@ def test_record_pages_concurrently_and_size_them_by_recorder() -> None:
         return refuse_requests(body)
 
     with ExitStack() as stack:
-        registry = build_registry([start_operator(stack, answer_call)])
+        registry = start_registry(stack, [answer_call])
         Client(registry, record_request=record_slowly).submit_requests(requests)
     assert max(page_lengths) <= 50
 
@@ -240,7 +243,7 @@ def test_record_up_to_one_full_page_on_thread_of_caller() -> None:
     requests = [SignedRequest(index.to_bytes(32), REQUEST.encoding) for index in range(400)]
     threads: list[int] = []
     with ExitStack() as stack:
-        registry = build_registry([start_operator(stack, lambda _, body: refuse_requests(body))])
+        registry = start_registry(stack, [lambda _, body: refuse_requests(body)])
         client = Client(registry, record_request=lambda _: threads.append(get_ident()))
         client.submit_requests(requests)
     assert threads == [get_ident()] * 400

@@ -11,7 +11,10 @@ from typing import Any
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from mock_committee import REGISTRY_ID
 from mock_operators import (
+    COMMITTEE_PATH,
+    EXPIRED_HISTORY,
     NOT_READY,
     NOW_MS,
     PROOF,
@@ -25,7 +28,7 @@ from mock_operators import (
     build_refusal,
     build_refused_status,
     build_registry,
-    report_signed_history,
+    report_history,
     report_time,
 )
 from mock_operators import provide_client_factory as provide_client_factory
@@ -94,7 +97,6 @@ def test_share_calls_among_many_threads(create_client: ClientFactory) -> None:
 
 def test_return_signing_error_as_result_of_its_entry(create_client: ClientFactory) -> None:
     routes: Routes = {
-        "/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))],
         "/v1/requests/batch": [build_refused_status("too_large")],
     }
     entries = [[Transfer(VersionedReceipt(1, 0), to)] for to in [-1, 2, 2**32]]
@@ -141,8 +143,7 @@ def test_name_offset_of_fast_clock(create_client: ClientFactory) -> None:
 
 @pytest.mark.parametrize("clock_error_ms", [-25_000, 0, 45_000])
 def test_date_request_by_agreed_time(create_client: ClientFactory, clock_error_ms: int) -> None:
-    info = {"/v1/info": [(200, json.dumps({"registry_id": "01" * 32}))]}
-    operators = [{**info, **report_time(NOW_MS + error_ms)} for error_ms in [3_600_000, 0, 0, 0]]
+    operators = [report_time(NOW_MS + error_ms) for error_ms in [3_600_000, 0, 0, 0]]
     client = create_client(*operators, clock_error_ms=clock_error_ms)
     encoding = client.sign_operations(AccountKey(1, bytes(32)), []).encoding
     assert int.from_bytes(encoding[102:110], "little") == NOW_MS + 20_000
@@ -151,9 +152,7 @@ def test_date_request_by_agreed_time(create_client: ClientFactory, clock_error_m
 def test_ignore_minority_that_confirms_wrong_clock(create_client: ClientFactory) -> None:
     asked_indexes: list[int] = []
 
-    def answer_call(index: int, url: str, _body: bytes) -> tuple[int, str]:
-        if url == "/v1/info":
-            return 200, json.dumps({"registry_id": "01" * 32})
+    def answer_call(index: int, _url: str, _body: bytes) -> tuple[int, str]:
         # The first operator that is asked for the time is the faulty one.
         asked_indexes.append(index)
         return 200, json.dumps({"unix_ms": NOW_MS - 60_000 * (index == asked_indexes[0])})
@@ -164,10 +163,9 @@ def test_ignore_minority_that_confirms_wrong_clock(create_client: ClientFactory)
 
 
 def test_sign_same_bytes_through_external_signer(create_client: ClientFactory) -> None:
-    seed, registry_id = bytes(range(32)), b"\1" * 32
+    seed, registry_id = bytes(range(32)), REGISTRY_ID
     key, sign_message = AccountKey(5, seed), Ed25519PrivateKey.from_private_bytes(seed).sign
-    info: Routes = {"/v1/info": [(200, json.dumps({"registry_id": registry_id.hex()}))]}
-    client = create_client(info | report_time(NOW_MS))
+    client = create_client(report_time(NOW_MS))
     signer = SimpleNamespace(account=5, public_key=key.public_key, sign_message=sign_message)
     request = client.sign_operations(signer, [])
     nonce = int.from_bytes(request.encoding[110:114], "little")
@@ -188,22 +186,22 @@ def test_refuse_none_as_expected_account(create_client: ClientFactory, role: str
 
 
 def test_resolve_request_that_has_left_result_window(create_client: ClientFactory) -> None:
-    def create_with(answers: list[dict[str, object]]) -> Client:
+    def create_with(answer: object) -> Client:
         refusal: Routes = {"/v1/requests/batch": [build_refused_status("invalid_expiry")]}
-        times = {"first_timestamp_ms": 2 * NOW_MS, "last_timestamp_ms": 2 * NOW_MS}
-        pruned = refusal | report_signed_history({"result": None, **times})
-        complete = (refusal | report_signed_history(answer, NOT_READY) for answer in answers[2:4])
+        pruned = refusal | report_history(EXPIRED_HISTORY | {"first_timestamp_ms": 2 * NOW_MS})
+        complete = (refusal | report_history(answer, NOT_READY) for _ in range(2))
         return create_client(pruned, pruned, *complete)
 
-    executed = create_with(COMMITTEE_VECTORS["executed"]).find_request(REQUEST.id)
+    result = {"outcome": "committed", "height": 9, "timestamp_ms": 1}
+    result |= {"first_receipt": None, "first_account": None}
+    executed = create_with(EXPIRED_HISTORY | {"result": result}).find_request(REQUEST.id)
     assert (executed.outcome, executed.result and executed.result.height) == ("committed", 9)
-    client = create_with(COMMITTEE_VECTORS["expired"])
+    client = create_with(EXPIRED_HISTORY)
     assert client.find_request(REQUEST).outcome == "expired"
     assert client.find_request(REQUEST.id).outcome == "unknown"
     with pytest.raises(RefusedError):
         client.submit_request(REQUEST)
-    answer = COMMITTEE_VECTORS["expired"][0]
-    min_ms, max_ms = answer["first_timestamp_ms"] + 60_000, answer["last_timestamp_ms"]
+    min_ms, max_ms = 60_000, 2 * NOW_MS
     expiries_ms = [min_ms - 1, min_ms, max_ms, max_ms + 1]
     outcomes = [client.find_request(REQUEST.id, expiry_ms).outcome for expiry_ms in expiries_ms]
     assert outcomes == ["unknown", "expired", "expired", "unknown"]
@@ -255,22 +253,26 @@ def test_report_refusal_only_from_more_operators_than_can_be_faulty(
 
 def test_report_status_of_error_page_of_proxy(create_client: ClientFactory) -> None:
     with pytest.raises(UnavailableError, match="HTTP status 502"):
-        create_client([(502, "<html>Bad Gateway</html>")], timeout_s=0.5).fetch_registry_id()
+        create_client([(502, "<html>Bad Gateway</html>")], timeout_s=0.5).fetch_checkpoint(1)
 
 
-def test_take_registry_id_from_more_operators_than_can_be_faulty(
-    create_client: ClientFactory,
-) -> None:
-    honest, false = ((200, json.dumps({"registry_id": byte * 32})) for byte in ["01", "02"])
-    client = create_client([false], *([NOT_READY, honest] for _ in range(3)))
-    assert client.fetch_registry_id() == b"\1" * 32
+def test_take_registry_id_from_proof(create_client: ClientFactory) -> None:
+    proof = json.dumps(COMMITTEE_VECTORS["proof"])
+    forged = {COMMITTEE_PATH: [(200, proof.replace(REGISTRY_ID.hex(), "02" * 32))]}
+    client = create_client(forged, forged, forged, {COMMITTEE_PATH: [NOT_READY, (200, proof)]})
+    assert client.fetch_registry_id() == REGISTRY_ID
 
 
 def test_resolve_each_request_of_batch_by_itself(create_client: ClientFactory) -> None:
     committed = f'{{"status":"acknowledged","acknowledgment":{TEXTS["committed"]}}}'
     refused = '{"status":"refused","error":{"code":"too_large","message":""}}'
-    # The last status is an authentic acknowledgment of another request.
-    client = create_client([(200, f"{committed},{refused},{committed}")], timeout_s=0.8)
+
+    def answer_call(_: str, body: bytes) -> Reply:
+        # The last request gets an authentic acknowledgment of another request.
+        requests = json.loads(body)["requests"]
+        return 200, ",".join(refused if request == "01" else committed for request in requests)
+
+    client = create_client(answer_call, timeout_s=2)
     others = [SignedRequest(byte * 32, byte) for byte in [b"\1", b"\2"]]
     names = [type(result).__name__ for result in client.submit_requests([REQUEST, *others])]
     assert names == ["Acknowledgment", "RefusedError", "UnknownOutcomeError"]

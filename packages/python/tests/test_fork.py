@@ -63,5 +63,5 @@ def test_wait_for_no_lock_of_parent_and_keep_known_period(client: Client) -> Non
         return client._reader.known_period
 
     client._reader.record_period(7)
-    with client._pool._pool_lock, client.verifier._group_key._lock:
+    with client._pool.listed._pool_lock, client.verifier._group_key._lock:
         assert run_in_child(use_client) == 7

@@ -1,14 +1,13 @@
 """A client reports a refusal or an expiry only if it is certain."""
 
 import json
-import re
 import time
-from contextlib import ExitStack
 from threading import Lock
 
 import pytest
 
 from mock_operators import (
+    HISTORY_PATH,
     NOT_READY,
     NOW_MS,
     PROOF,
@@ -20,28 +19,17 @@ from mock_operators import (
     build_acknowledgment,
     build_refusal,
     build_refused_status,
-    build_registry,
-    report_members,
-    report_signed_history,
     report_time,
-    start_operator,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import COMMITTEE_VECTORS, TEXTS, VECTORS
+from vectors import TEXTS
 from vidalia import (
-    Client,
     RefusedError,
     SignedRequest,
     UnavailableError,
     UnknownOutcomeError,
-    Verifier,
-    VerifyError,
 )
-from vidalia.committee import verify_committee_proof
-from vidalia.freshness import is_unchanged_since
-
-HISTORY_PATH = f"/v1/requests/{REQUEST.id.hex()}/history"
-EXPIRED_ANSWERS = COMMITTEE_VECTORS["expired"]
+from virtual_time import VirtualClock
 
 
 def build_history(first_timestamp_ms: int) -> Reply:
@@ -66,23 +54,8 @@ def test_refuse_oversized_request_without_call(create_client: ClientFactory) -> 
 def test_submit_past_refusals_of_removed_and_faulty_operator(create_client: ClientFactory) -> None:
     false = ([build_refused_status("malformed_request")] for _ in range(2))
     honest = ([NOT_READY, build_acknowledgment(TEXTS["committed"])] for _ in range(3))
-    assert create_client(*false, *honest).submit_request(REQUEST).result.outcome == "committed"
-
-
-@pytest.mark.parametrize(("member_count", "expected"), [(5, "expired"), (4, "unavailable")])
-def test_count_no_removed_operator_toward_expiry(
-    create_client: ClientFactory, member_count: int, expected: str
-) -> None:
-    operators: list[Routes] = [{HISTORY_PATH: [NOT_READY]} for _ in range(3)]
-    operators += map(report_signed_history, EXPIRED_ANSWERS[:2])
-    client = create_client(*operators, timeout_s=3)
-    for routes in operators:
-        routes.update(report_members(client.registry.api_urls[:member_count]))
-    try:
-        actual: str = client.find_request(REQUEST).outcome
-    except UnavailableError:
-        actual = "unavailable"
-    assert actual == expected
+    client = create_client(*false, *honest, members=range(1, 5))
+    assert client.submit_request(REQUEST).result.outcome == "committed"
 
 
 def test_fetch_acknowledgment_past_pruned_operators(create_client: ClientFactory) -> None:
@@ -98,16 +71,18 @@ def test_report_pruned_request_as_unavailable(create_client: ClientFactory) -> N
         client.fetch_acknowledgment(REQUEST.id)
 
 
-def test_look_up_expired_requests_of_page_within_one_timeout(create_client: ClientFactory) -> None:
+def test_look_up_expired_requests_of_page_within_one_timeout(
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
     requests = [SignedRequest(bytes([byte]) * 32, bytes([byte])) for byte in range(100)]
     refusal = '{"status":"refused","error":{"code":"invalid_expiry","message":""}}'
-    routes: Routes = {f"/v1/requests/{request.id.hex()}/history": [None] for request in requests}
-    routes["/v1/requests/batch"] = [(200, ",".join([refusal] * 101))]
+    routes: Routes = {"/v1/requests/batch": [(200, ",".join([refusal] * 101))]}
     routes[f"/v1/requests/{REQUEST.id.hex()}"] = [build_acknowledgment(TEXTS["committed"])]
-    client, started_at = create_client(routes, timeout_s=4), time.monotonic()
+    client, clock = create_client(routes, timeout_s=4), VirtualClock(monkeypatch)
+    clock.expire_exchanges(lambda exchange: str(exchange.path).endswith("/history"))
     names = [type(result).__name__ for result in client.submit_requests([*requests, REQUEST])]
     assert names == ["UnknownOutcomeError"] * 100 + ["Acknowledgment"]
-    assert time.monotonic() - started_at < 8
+    assert clock.elapsed_ms == 4_000
 
 
 def test_fetch_named_period_past_restarted_operators(create_client: ClientFactory) -> None:
@@ -141,35 +116,6 @@ def test_refuse_old_proof_of_faulty_operator_with_slow_clock(create_client: Clie
         client.fetch_proof(2)
 
 
-@pytest.mark.parametrize(("first_member", "expected"), [(0, "expired"), (1, "differs from")])
-def test_identify_members_under_other_urls_by_id(first_member: int, expected: str) -> None:
-    members = [
-        {"id": first_member + index, "api_url": f"https://{index}.example"} for index in range(4)
-    ]
-    info: Routes = {"/v1/info": [(200, json.dumps({"operators": members}))]}
-    behaviors = [report_signed_history(answer) for answer in EXPIRED_ANSWERS[:2]]
-    behaviors += [{HISTORY_PATH: [NOT_READY]}] * 2
-    with ExitStack() as stack:
-        operators = [
-            {"id": index, "api_url": start_operator(stack, info | routes)}
-            for index, routes in enumerate(behaviors)
-        ]
-        client = Client({**build_registry([]), "operators": operators}, timeout_s=3)
-        try:
-            actual: str = client.find_request(REQUEST).outcome
-        except UnavailableError as error:
-            actual = str(error)
-    assert expected in actual
-
-
-@pytest.mark.parametrize(
-    ("offsets_ms", "expected"),
-    [([], True), ([0], True), ([500], True), ([0, 500], True), ([501], False), ([1, 2], False)],
-)
-def test_allow_one_change_for_clock_lead_of_leader(offsets_ms: list[int], expected: bool) -> None:
-    assert is_unchanged_since([NOW_MS + offset for offset in offsets_ms], NOW_MS, 500) == expected
-
-
 def test_wait_for_sole_holder_of_history(
     create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -182,35 +128,6 @@ def test_wait_for_sole_holder_of_history(
     assert client.fetch_acknowledgment(REQUEST.id).result.outcome == "committed"
 
 
-@pytest.mark.parametrize(
-    "answer",
-    [
-        EXPIRED_ANSWERS[0],
-        EXPIRED_ANSWERS[4],
-        COMMITTEE_VECTORS["executed"][1] | {"result": None},
-        EXPIRED_ANSWERS[1] | {"identity_key": None, "signature": None},
-    ],
-    ids=["same member", "no member", "other outcome", "unsigned"],
-)
-def test_report_no_expiry_with_signature_of_one_member(
-    create_client: ClientFactory, answer: object
-) -> None:
-    answers = [EXPIRED_ANSWERS[0], answer, answer, answer]
-    client = create_client(*map(report_signed_history, answers), timeout_s=2)
-    with pytest.raises(UnavailableError):
-        client.find_request(REQUEST)
-
-
-def test_refuse_committee_proof_with_changed_hex_string() -> None:
-    verifier, text = Verifier(VECTORS["group_key"]), json.dumps(COMMITTEE_VECTORS["proof"])
-    assert len(verify_committee_proof(verifier, json.loads(text)).identity_keys) == 4
-    for match in re.finditer(r'(?<=")[0-9a-f]{64}', text):
-        index = match.start()
-        changed = text[:index] + ("1" if text[index] == "0" else "0") + text[index + 1 :]
-        with pytest.raises(VerifyError):
-            verify_committee_proof(verifier, json.loads(changed))
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_look_up_expired_requests_of_all_pages_within_one_timeout(
     create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
@@ -218,11 +135,11 @@ def test_look_up_expired_requests_of_all_pages_within_one_timeout(
     monkeypatch.setattr("vidalia.client.MAX_PAGE_REQUESTS", 1)
     requests = [SignedRequest(bytes([byte]) * 32, bytes([byte])) for byte in range(5)]
     refusal = '{"status":"refused","error":{"code":"invalid_expiry","message":""}}'
-    routes: Routes = {f"/v1/requests/{request.id.hex()}/history": [None] for request in requests}
-    routes["/v1/requests/batch"] = [(200, ",".join([refusal] * 5))]
-    client, started_at = create_client(routes, timeout_s=5), time.monotonic()
+    client = create_client({"/v1/requests/batch": [(200, ",".join([refusal] * 5))]}, timeout_s=5)
+    clock = VirtualClock(monkeypatch)
+    clock.expire_exchanges(lambda exchange: str(exchange.path).endswith("/history"))
     assert all(isinstance(item, UnknownOutcomeError) for item in client.submit_requests(requests))
-    if time.monotonic() - started_at > 9:
+    if clock.elapsed_ms > 5_000:
         pytest.fail("known issue: each page of lookups takes its own timeout")
 
 

@@ -2,7 +2,6 @@
 
 import json
 import time
-from contextlib import suppress
 
 import pytest
 
@@ -21,32 +20,20 @@ from mock_operators import (
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import TEXTS
 from vidalia import AccountKey, Client, UnavailableError
-from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
-
-
-def measure_failed_read_s(client: Client) -> float:
-    """Returns the virtual duration of `fetch_proof` if every exchange lasts until its timeout."""
-    elapsed_s = 0.0
-
-    def expire_exchange(pool: OperatorPool, exchange: Exchange[object]) -> None:
-        nonlocal elapsed_s
-        elapsed_s += exchange.timeout_s or pool.timeout_s
-        raise UnavailableError("no operator answered")
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(time, "monotonic", lambda: elapsed_s)
-        patch.setattr(OperatorPool, "run_exchange", expire_exchange)
-        with pytest.raises(UnavailableError):
-            client.fetch_proof(2)
-    return elapsed_s
+from vidalia.failover.driver import Call, Exchange
+from virtual_time import VirtualClock, answer_as_members, replace_exchanges
 
 
 @pytest.mark.parametrize("timeout_s", [1, 5, 11, 20])
+@pytest.mark.parametrize("silent_path", ["/v1/committee/proof", "/v1/status"])
 def test_count_clock_measurements_toward_timeout(
-    create_client: ClientFactory, timeout_s: int
+    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch, timeout_s: int, silent_path: str
 ) -> None:
-    client = create_client(*[[None]] * 4, timeout_s=timeout_s)
-    assert measure_failed_read_s(client) == timeout_s
+    client, clock = create_client(*[[None]] * 4, timeout_s=timeout_s), VirtualClock(monkeypatch)
+    clock.expire_exchanges(lambda exchange: exchange.path == silent_path)
+    with pytest.raises(UnavailableError):
+        client.fetch_proof(2)
+    assert clock.elapsed_ms == 1_000 * timeout_s
 
 
 def test_accept_no_live_proof_if_only_one_operator_answers(create_client: ClientFactory) -> None:
@@ -72,11 +59,11 @@ def test_wait_whole_timeout_for_operators_that_keep_the_data(create_client: Clie
 def test_measure_clock_once_although_no_operator_answers(monkeypatch: pytest.MonkeyPatch) -> None:
     paths: list[object] = []
 
-    def fail_exchange(_pool: OperatorPool, exchange: Exchange[object]) -> None:
+    def fail_exchange(exchange: Exchange[object]) -> None:
         paths.append(exchange.path)
         raise UnavailableError("no operator answered")
 
-    monkeypatch.setattr(OperatorPool, "run_exchange", fail_exchange)
+    replace_exchanges(monkeypatch, fail_exchange)
     client = Client({**build_registry(["http://operator.invalid"]), "registry_id": "01" * 32})
     for _ in range(2):
         client.sign_operations(AccountKey(1, bytes(32)), [])
@@ -102,18 +89,17 @@ def test_read_checkpoint_again_after_finding_slow_clock(create_client: ClientFac
 def test_allow_for_delay_of_reported_time(monkeypatch: pytest.MonkeyPatch) -> None:
     elapsed_ms, reads = 0, list[Exchange[object]]()
 
-    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+    def run_exchange(exchange: Exchange[object]) -> object:
         nonlocal elapsed_ms
         if exchange.path == "/v1/status":
             elapsed_ms += 10_000
-            for api_url in pool.api_urls:
-                with suppress(UnconfirmedError):
-                    return exchange.accept_response({"unix_ms": NOW_MS}, api_url)
+            return answer_as_members(exchange, {"unix_ms": NOW_MS})
         reads.append(exchange)
         raise UnavailableError("no operator answered")
 
     monkeypatch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
-    monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: elapsed_ms * 1_000_000)
+    replace_exchanges(monkeypatch, run_exchange)
     registry = build_registry([f"http://{index}.invalid" for index in range(4)])
     with pytest.raises(UnavailableError):
         Client(registry, get_time_ms=lambda: NOW_MS - 60_000 + elapsed_ms).fetch_proof(2)
@@ -133,13 +119,11 @@ def measure_period_ends_ms(outage_ms: int, clock_error_ms: int) -> list[int]:
     """Returns the time from the start of each of two live reads to the end of its period."""
     elapsed_ms, started_at_ms, end_times_ms = 0, 0, list[int]()
 
-    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+    def run_exchange(exchange: Exchange[object]) -> object:
         nonlocal elapsed_ms
         elapsed_ms = outage_ms
         if exchange.path == "/v1/status":
-            for api_url in pool.api_urls:
-                with suppress(UnconfirmedError):
-                    return exchange.accept_response({"unix_ms": NOW_MS + elapsed_ms}, api_url)
+            return answer_as_members(exchange, {"unix_ms": NOW_MS + elapsed_ms})
         assert exchange.period
         end_times_ms.append(2_000 * (exchange.period + 1) - NOW_MS - started_at_ms)
         raise UnavailableError("no operator answered")
@@ -147,7 +131,7 @@ def measure_period_ends_ms(outage_ms: int, clock_error_ms: int) -> list[int]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(time, "monotonic", lambda: elapsed_ms / 1_000)
         patch.setattr(time, "monotonic_ns", lambda: elapsed_ms * 1_000_000)
-        patch.setattr(OperatorPool, "run_exchange", run_exchange)
+        replace_exchanges(patch, run_exchange)
         registry = build_registry([f"http://{index}.invalid" for index in range(4)])
         client = Client(registry, get_time_ms=lambda: NOW_MS + clock_error_ms + elapsed_ms)
         for _ in range(2):
@@ -169,18 +153,16 @@ def test_add_no_past_outage_to_live_read() -> None:
 def test_accept_current_proof_despite_delayed_time(monkeypatch: pytest.MonkeyPatch) -> None:
     elapsed_ms = 0
 
-    def run_exchange(pool: OperatorPool, exchange: Exchange[object]) -> object:
+    def run_exchange(exchange: Exchange[object]) -> object:
         nonlocal elapsed_ms
         if exchange.path != "/v1/status":
-            return exchange.accept_response(json.loads(PROOF), "")
+            return exchange.accept_response(json.loads(PROOF), Call(""))
         if elapsed_ms == 0:
             elapsed_ms = 10_000
-            for api_url in pool.api_urls:
-                with suppress(UnconfirmedError):
-                    return exchange.accept_response({"unix_ms": NOW_MS - elapsed_ms}, api_url)
+            return answer_as_members(exchange, {"unix_ms": NOW_MS - elapsed_ms})
         raise UnavailableError("no operator answered")
 
-    monkeypatch.setattr(OperatorPool, "run_exchange", run_exchange)
+    replace_exchanges(monkeypatch, run_exchange)
     registry = build_registry([f"http://{index}.invalid" for index in range(4)])
     client = Client(registry, get_time_ms=lambda: NOW_MS - 70_000 + elapsed_ms)
     assert client.fetch_proof(2).checkpoint.period == NOW_MS // 2_000

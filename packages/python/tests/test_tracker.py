@@ -18,12 +18,11 @@ from mock_operators import (
     Responder,
     Routes,
     build_refusal,
-    report_members,
     report_time,
     select_script,
 )
 from mock_operators import provide_client_factory as provide_client_factory
-from vectors import FEED_CASES, HISTORY_VECTORS, TEXTS
+from vectors import FEED_CASES, TEXTS
 from vidalia import AccountTracker, Receipt, RefusedError, SiteChange, UnavailableError
 from vidalia.codec import parse_struct
 
@@ -40,7 +39,7 @@ def test_return_change_once_from_overlapping_polls(create_client: ClientFactory)
 
     def answer_call(url: str, body: bytes) -> Reply:
         if not url.startswith("/v1/changes"):
-            return select_script(PROOF_ROUTES | report_members([]), url, body)[0]
+            return select_script(PROOF_ROUTES, url, body)[0]
         if "wait_ms" in url:
             long_polls.wait()
         digest = json.dumps({"digest": sha256(page.encode()).hexdigest()})
@@ -64,7 +63,7 @@ def build_feed_operator(refuse_query: Callable[[dict[str, list[str]]], str | Non
 
     def answer_call(url: str, body: bytes) -> Reply:
         if not url.startswith("/v1/changes"):
-            return select_script(PROOF_ROUTES | report_members([]), url, body)[0]
+            return select_script(PROOF_ROUTES, url, body)[0]
         query = {"last_height": ["0"]} | parse_qs(url.partition("?")[2])
         if code := refuse_query(query):
             return build_refusal(code)
@@ -149,7 +148,7 @@ def test_read_one_more_page_for_each_lender(create_client: ClientFactory) -> Non
 
     def answer_call(url: str, body: bytes) -> Reply:
         if not url.startswith("/v1/changes"):
-            return select_script(PROOF_ROUTES | report_members([]), url, body)[0]
+            return select_script(PROOF_ROUTES, url, body)[0]
         query = parse_qs(url.partition("?")[2], keep_blank_values=True)
         cursors.add(cursor := int(query["cursor"][0]))
         signers = ["1", *query["released_by"][0].split(",")]
@@ -163,58 +162,26 @@ def test_read_one_more_page_for_each_lender(create_client: ClientFactory) -> Non
     assert (cursors, tracker.gaps) == ({0, 1, 3}, set())
 
 
-def test_omit_period_that_operators_do_not_accept(create_client: ClientFactory) -> None:
-    operator = build_feed_operator(
-        lambda query: "malformed_request" if "cursor_period" in query else None
-    )
-    tracker = AccountTracker(1, 0, [], 5)
-    create_client(operator).poll_account_changes(tracker)
-    assert tracker.cursor == END_CURSOR
-
-
-def test_count_history_holders_of_both_releases(create_client: ClientFactory) -> None:
-    earlier = build_feed_operator(
-        lambda query: "malformed_request" if "cursor_period" in query else None
-    )
-    current, pruned = (
-        build_feed_operator(lambda _: None),
-        build_feed_operator(lambda _: "period_expired"),
-    )
-    tracker = AccountTracker(1, 0, [], 5)
-
-    def add_members(operator: Responder) -> Responder:
-        return lambda url, body: members[url][0] if url in members else operator(url, body)
-
-    client = create_client(*map(add_members, [earlier, current, pruned, pruned]))
-    members: Routes = report_members(client.registry.api_urls)
-    client.poll_account_changes(tracker)
-    assert tracker.cursor == END_CURSOR
-
-
 def test_report_suspension_and_its_end_once(create_client: ClientFactory) -> None:
-    feed_operator, documents = build_feed_operator(lambda _: None), HISTORY_VECTORS["documents"]
-    proofs = {3: documents["suspended_collateral"]["text"], 4: documents["pledged_part"]["text"]}
-    suspended, active = (
-        parse_struct(Receipt, json.loads(text)["pages"][0]["receipts"][0], "receipt")
-        for text in proofs.values()
-    )
+    feed_operator, suspended_sites = build_feed_operator(lambda _: None), [1, 9]
+    record = parse_struct(Receipt, json.loads(PROOF)["receipt"], "receipt")
 
     def answer_call(url: str, body: bytes) -> Reply:
-        if url.startswith("/v1/proofs/batch"):
-            text = proofs.get(json.loads(body)["receipts"][0])
-            return (200, text) if text else build_refusal("not_found")
+        if url.startswith("/v1/sites/suspended?period=900000000"):
+            text = json.dumps({"sites": suspended_sites})
+            return (200, text) if suspended_sites else build_refusal("malformed_request")
         return (200, TEXTS["checkpoint"]) if "/checkpoints" in url else feed_operator(url, body)
 
-    client, tracker = create_client(answer_call), AccountTracker(1, 0, [suspended])
+    records = [replace(record, id=index, site=site) for index, site in enumerate([1, 0, 1])]
+    client, tracker = create_client(answer_call), AccountTracker(1, 0, records)
     assert client.poll_account_changes(tracker) == []
-    assert client.poll_account(tracker).site_changes == [SiteChange(1, False, (3,))]
-    assert (client.poll_account(tracker).site_changes, tracker.suspended_sites) == (
-        [],
-        frozenset([1]),
-    )
-    tracker = AccountTracker(1, 0, [active], suspended_sites=[0, 1])
-    assert client.poll_account(tracker).site_changes == [SiteChange(0, True, (4,))]
-    tracker = AccountTracker(1, 0, [replace(active, id=9)])
+    assert client.poll_account(tracker).site_changes == [SiteChange(1, False, (0, 2))]
+    assert (client.poll_account(tracker).site_changes, list(tracker.suspended_sites)) == ([], [1])
+    suspended_sites.remove(1)
+    tracker = AccountTracker(1, 0, records, suspended_sites=tracker.suspended_sites)
+    assert client.poll_account(tracker).site_changes == [SiteChange(1, True, (0, 2))]
+    suspended_sites.clear()
+    tracker = AccountTracker(1, 0, records)
     with pytest.raises(RefusedError):
         client.poll_account(tracker)
     assert tracker.cursor == 0

@@ -52,7 +52,7 @@ def test_close_abandoned_call_of_slow_response(
     client = Client(build_registry([start_server(send_slowly)]), timeout_s=1)
     if is_long_poll:
         monkeypatch.setattr("vidalia.failover.driver.WAIT_MS", 0)
-        client._pool.wait_for_any_response("/v1/changes")
+        client._pool.listed.wait_for_any_response("/v1/changes")
     else:
         with pytest.raises(UnavailableError):
             client.fetch_checkpoint(CHECKPOINT_PERIOD)
@@ -75,10 +75,10 @@ def fail_read(client: Client) -> None:
 
 def test_send_no_cookie(start_server: ServerFactory) -> None:
     calls: list[bytes] = []
-    client = Client(build_registry([start_server(build_recorder(calls))]))
-    fail_read(client)
-    fail_read(client)
-    assert [b"cookie" in call for call in calls] == [False, False]
+    client = Client(build_registry([start_server(build_recorder(calls))]), timeout_s=0.5)
+    while len(calls) < 2:
+        fail_read(client)
+    assert not any(b"cookie" in call for call in calls)
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,11 @@
 /** Runs the failover policy with HTTP calls and timers. */
 
+import { type AnswerSignature, appendNonce, splitSignature } from "../answer-signature.js";
+import { type Committee, findMember } from "../committee.js";
 import { RefusedError, UnavailableError } from "../errors.js";
-import { formatJson } from "../json.js";
+import { parseResponseJson } from "../json.js";
 import { Semaphore } from "../semaphore.js";
-import { OperatorError, fetchJson } from "../transport.js";
+import { OperatorError, type RawResponse, fetchResponse, findError } from "../transport.js";
 import { Attempts, type CallResult, WRITE_WAIT_MS } from "./policy.js";
 import { Pool, type Traffic } from "./pool.js";
 
@@ -26,6 +28,23 @@ const PENDING_CODES = ["not_signed", "internal"];
 const LOCAL_CODES = ["period_expired", "disabled"];
 /** Wait for the other operators after a quorum lacks history that one of them could prove. */
 const HOLDER_WAIT_MS = 1_000;
+/** `setTimeout` fires at once for a longer delay. */
+export const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** The origin of a response. Times are those of `performance.now`. */
+export interface Call {
+  readonly apiUrl: string;
+  readonly sentAtMs: number;
+  readonly receivedAtMs: number;
+  readonly signature?: AnswerSignature;
+  readonly committee?: Committee;
+  /** The member of `committee` that has signed the response. */
+  readonly member?: string;
+  /** `member`, or else `apiUrl`. */
+  readonly source: string;
+}
+
+type Reply = RawResponse & Call;
 
 export interface Exchange<T> {
   readonly path: string | (() => string);
@@ -34,6 +53,10 @@ export interface Exchange<T> {
   readonly period?: number;
   /** Whether more operators than can be faulty must answer. */
   readonly needsAgreement?: boolean;
+  /** Requires a member's signature on each refusal, and with `needsAgreement` on each answer. */
+  readonly committee?: Committee;
+  /** Requests signatures without a `committee`. No refusal then counts. */
+  readonly needsNonce?: boolean;
   /** Whether the answer needs history or an index that only some operators keep. */
   readonly needsOptionalData?: boolean;
   /** Whether the client verifies the answer, so that a mirror may give it. */
@@ -54,7 +77,7 @@ export interface Exchange<T> {
   /** Replaces `parseJson`. */
   readonly parseBody?: (content: Uint8Array) => unknown;
   /** Returns the result that `response` establishes, or throws. */
-  acceptResponse(response: unknown, apiUrl: string): T;
+  acceptResponse(response: unknown, call: Call): T;
 }
 
 /** An unproved answer that too few operators have given so far. */
@@ -63,20 +86,77 @@ export class UnconfirmedError extends Error {}
 /** The operator has no answer yet. */
 export class PendingError extends Error {}
 
-/** Counts distinct operators per unproved answer. */
+/** More listed operators than can be faulty have refused a call that had no nonce. */
+export class UnsignedRefusalError extends Error {
+  constructor(readonly deadlineMs: number) {
+    super();
+  }
+}
+
+/** Counts distinct sources per unproved answer. */
 export class Tally {
   readonly #answers = new Map<string, string>();
 
-  /** Records `answer`. Returns the number of operators that gave it. */
-  addAnswer(apiUrl: string, answer: string): number {
-    this.#answers.set(apiUrl, answer);
-    return this.countOperators(answer);
+  /** Records `answer`. Returns the number of sources that gave it. */
+  addAnswer(source: string, answer: string): number {
+    this.#answers.set(source, answer);
+    return this.countSources(answer);
   }
 
-  /** Returns the number of operators that gave any of `answers`. */
-  countOperators(...answers: string[]): number {
+  /** Returns the number of sources that gave any of `answers`. */
+  countSources(...answers: string[]): number {
     return [...this.#answers.values()].filter((answer) => answers.includes(answer)).length;
   }
+}
+
+/** The permanent errors of one exchange. */
+class Refusals {
+  readonly #codes = new Tally();
+  readonly #messages = new Map<string, string>();
+
+  constructor(
+    private readonly exchange: Exchange<unknown>,
+    private readonly listedAgreementCount: number,
+  ) {}
+
+  /** Throws if the exchange ends. Otherwise returns its deadline, which may be earlier. */
+  addRefusal(source: string, { code, message }: OperatorError, deadlineMs: number): number {
+    const { committee, needsOptionalData } = this.exchange;
+    this.#codes.addAnswer(source, code);
+    const refusalCount = this.#codes.countSources(...this.#messages.set(code, message).keys());
+    if (!committee) {
+      if (refusalCount >= this.listedAgreementCount) throw new UnsignedRefusalError(deadlineMs);
+      return deadlineMs;
+    }
+    // An operator that has pruned a request does not find it.
+    const localCodes = needsOptionalData ? [...LOCAL_CODES, "not_found"] : LOCAL_CODES;
+    const isLocal = localCodes.includes(code);
+    if (isLocal && this.#codes.countSources(...localCodes) < committee.quorum) return deadlineMs;
+    const error = this.findAgreedError(isLocal ? localCodes : [code]);
+    if (!error) return deadlineMs;
+    const mayHaveOtherHolder =
+      needsOptionalData &&
+      LOCAL_CODES.includes(error.code) &&
+      refusalCount < committee.identityKeys.length;
+    if (!mayHaveOtherHolder) throw error;
+    return Math.min(deadlineMs, getMonotonicMs() + HOLDER_WAIT_MS);
+  }
+
+  /** Returns the first of `codes` that an honest member has signed. */
+  findAgreedError(codes: readonly string[]): RefusedError | undefined {
+    const expectedCount = this.exchange.committee?.agreementCount ?? Infinity;
+    const code = codes.find((item) => this.#codes.countSources(item) >= expectedCount);
+    return code === undefined ? undefined : new RefusedError(code, this.#messages.get(code) ?? "");
+  }
+}
+
+/** Returns when `task` ends in any way, or else after `timeoutMs`. */
+export async function waitForTask(task: Promise<unknown>, timeoutMs: number): Promise<void> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const delayMs = Math.min(timeoutMs, MAX_TIMER_MS);
+  const timeout = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));
+  await Promise.race([Promise.allSettled([task]), timeout]);
+  clearTimeout(timer);
 }
 
 export function getMonotonicMs(): number {
@@ -88,14 +168,13 @@ function cancelCalls(controllers: Set<AbortController>, delayMs: number): void {
   controllers.clear();
 }
 
-/** The operators of a registry. */
-export class OperatorPool {
+/** Exchanges with one list of operators. */
+export class FailoverDriver {
   readonly #pool: Pool;
   #succeededAtMs = 0;
   readonly #permits: Partial<Record<Traffic, Semaphore>> = {};
-  /** The least number of operators that includes an honest one. */
+  /** The least number of these operators that includes an honest one, if all are members. */
   readonly agreementCount: number;
-  readonly quorum: number;
 
   constructor(
     readonly apiUrls: readonly string[],
@@ -110,31 +189,12 @@ export class OperatorPool {
       mirrorUrls.length,
     );
     this.agreementCount = this.#pool.agreementCount;
-    this.quorum = apiUrls.length + 1 - this.agreementCount;
   }
 
-  /** Returns `select` of the response to `path` once enough operators agree on it. */
-  fetchAgreedValue<T>(
-    path: string,
-    select: (response: unknown) => T,
-    getRequiredCount: (value: T) => number = () => this.agreementCount,
-    deadlineMs?: number,
-  ): Promise<T> {
-    const tally = new Tally();
-    const acceptResponse = (response: unknown, apiUrl: string) => {
-      const value = select(response);
-      const [actual, expected] = [
-        tally.addAnswer(apiUrl, formatJson(value)),
-        getRequiredCount(value),
-      ];
-      if (actual < expected)
-        throw new UnconfirmedError(`${actual} operators agree, expected ${expected}`);
-      return value;
-    };
-    return this.runExchange({ path, needsAgreement: true, deadlineMs, acceptResponse });
-  }
-
-  /** Returns the first accepted result. Throws `RefusedError` or `UnavailableError`. */
+  /**
+   * Returns the first accepted result. Throws `UnavailableError`, and `RefusedError` or without a
+   * committee `UnsignedRefusalError`.
+   */
   runExchange<T>(exchange: Exchange<T>): Promise<T> {
     const readyAtMs = getMonotonicMs() + Math.min(Math.max(exchange.readyInMs ?? 0, 0), WAIT_MS);
     const permits = (this.#permits[exchange.traffic ?? "read"] ??= new Semaphore(MAX_EXCHANGES));
@@ -147,10 +207,12 @@ export class OperatorPool {
   async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
     const { traffic = "read", needsAgreement = false, timeoutMs = this.timeoutMs } = exchange;
     let { deadlineMs = readyAtMs + timeoutMs } = exchange;
-    const messages = new Map<string, string>();
     const attempts = new Attempts(this.#pool, { ...exchange, traffic, needsAgreement, readyAtMs });
-    const [refusals, controllers] = [new Tally(), new Set<AbortController>()];
-    const replies: [operator: number, apiUrl: string, response: Promise<unknown>][] = [];
+    const [refusals, controllers] = [
+      new Refusals(exchange, this.agreementCount),
+      new Set<AbortController>(),
+    ];
+    const replies: [operator: number, apiUrl: string, response: Promise<Reply>][] = [];
     let [lastError, wakeUp] = ["no response", () => {}];
     try {
       while (getMonotonicMs() < deadlineMs && !exchange.signal?.aborted) {
@@ -172,26 +234,23 @@ export class OperatorPool {
           clearTimeout(timer);
         }
         for (const [operator, apiUrl, response] of replies.splice(0)) {
+          let source = apiUrl;
           try {
-            const value = exchange.acceptResponse(await response, apiUrl);
+            const reply = await response;
+            source = reply.source;
+            const value = exchange.acceptResponse(parseReply(exchange, reply), reply);
             this.#succeededAtMs = getMonotonicMs();
             attempts.finishCall(this.#succeededAtMs, operator, "accepted");
             return value;
           } catch (error) {
-            const result = classifyError(error, traffic);
+            if (error instanceof UnsignedRefusalError) throw error;
+            let result = classifyError(error, traffic);
+            // A mirror does not count toward an agreement.
+            if (result === "unconfirmed" && operator >= this.apiUrls.length) result = "pending";
             attempts.finishCall(getMonotonicMs(), operator, result);
             lastError = `${apiUrl}: ${(error as Error).message}`;
-            if (!(error instanceof OperatorError) || result !== "unconfirmed") continue;
-            refusals.addAnswer(apiUrl, error.code);
-            messages.set(error.code, error.message);
-            const code = this.#findAgreedRefusal(exchange, refusals, error.code);
-            if (code === undefined) continue;
-            const mayHaveOtherHolder =
-              exchange.needsOptionalData &&
-              LOCAL_CODES.includes(code) &&
-              refusals.countOperators(...messages.keys()) < this.apiUrls.length;
-            if (!mayHaveOtherHolder) throw new RefusedError(code, messages.get(code) ?? "");
-            deadlineMs = Math.min(deadlineMs, getMonotonicMs() + HOLDER_WAIT_MS);
+            if (error instanceof OperatorError && result === "unconfirmed")
+              deadlineMs = refusals.addRefusal(source, error, deadlineMs);
           }
         }
       }
@@ -199,33 +258,20 @@ export class OperatorPool {
       cancelCalls(controllers, traffic === "read" ? SURPLUS_READ_MS : 0);
       attempts.closeCalls(getMonotonicMs());
     }
-    const code = LOCAL_CODES.find((item) => refusals.countOperators(item) >= this.agreementCount);
-    if (code !== undefined) throw new RefusedError(code, messages.get(code) ?? "");
-    throw new UnavailableError(`no valid answer in ${timeoutMs} ms; last error: ${lastError}`);
-  }
-
-  /** Returns the code that `refusals`, whose latest is `code`, establish. */
-  #findAgreedRefusal(
-    exchange: Exchange<unknown>,
-    refusals: Tally,
-    code: string,
-  ): string | undefined {
-    // An operator that has pruned a request does not find it.
-    const localCodes = exchange.needsOptionalData ? [...LOCAL_CODES, "not_found"] : LOCAL_CODES;
-    const isLocal = localCodes.includes(code);
-    if (isLocal && refusals.countOperators(...localCodes) < this.quorum) return undefined;
-    const codes = isLocal ? localCodes : [code];
-    return codes.find((item) => refusals.countOperators(item) >= this.agreementCount);
+    throw (
+      refusals.findAgreedError(LOCAL_CODES) ??
+      new UnavailableError(`no valid answer before the timeout; last error: ${lastError}`)
+    );
   }
 
   /** The call's controller is in `controllers` while the call is open. */
   async #sendCall(
-    { path, traffic, buildBody, bodyBytes = 0, recordHead, parseBody }: Exchange<unknown>,
+    { path, committee, needsNonce, buildBody, bodyBytes = 0, recordHead }: Exchange<unknown>,
     attempts: Attempts,
     operator: number,
     apiUrl: string,
     controllers: Set<AbortController>,
-  ): Promise<unknown> {
+  ): Promise<Reply> {
     const controller = new AbortController();
     const startTimer = (uploadMs = 0) =>
       setTimeout(() => controller.abort(), READ_TIMEOUT_MS + uploadMs);
@@ -238,9 +284,14 @@ export class OperatorPool {
     const isMirror = operator >= this.apiUrls.length;
     controllers.add(controller);
     try {
-      const url = apiUrl + (typeof path === "string" ? path : path());
-      return await fetchJson(url, controller.signal, buildBody?.(apiUrl), {
-        parseBody,
+      const [hasNonce, payload] = [
+        committee ?? needsNonce,
+        buildBody && JSON.stringify(buildBody(apiUrl)),
+      ];
+      let target = typeof path === "string" ? path : path();
+      if (hasNonce) target = appendNonce(target);
+      const sentAtMs = performance.now();
+      const response = await fetchResponse(apiUrl + target, controller.signal, payload, {
         recordHead: (dateMs) => {
           if (!controllers.has(controller)) return;
           restartTimer();
@@ -254,16 +305,42 @@ export class OperatorPool {
           attempts.recordTransfer(getMonotonicMs(), operator);
         },
       });
-    } catch (error) {
-      // A mirror does not count toward an agreement.
-      if (isMirror && classifyError(error, traffic) === "unconfirmed")
-        throw new PendingError((error as Error).message);
-      throw error;
+      const [content, signature] = hasNonce
+        ? splitSignature(target, payload, response.status, response.content)
+        : [response.content];
+      // A response that arrives after the end of its exchange needs no verification.
+      const member =
+        committee && controllers.has(controller) ? findMember(committee, signature) : undefined;
+      return {
+        ...response,
+        content,
+        apiUrl,
+        sentAtMs,
+        signature,
+        committee,
+        member,
+        source: member ?? apiUrl,
+      };
     } finally {
       clearTimeout(timer);
       controllers.delete(controller);
     }
   }
+}
+
+/** Returns the parsed body of a successful response, or throws. */
+function parseReply(exchange: Exchange<unknown>, { status, content, member }: Reply): unknown {
+  const isUnsigned = (exchange.committee ?? exchange.needsNonce) && !member;
+  const error = findError(status, content);
+  if (
+    isUnsigned &&
+    error instanceof OperatorError &&
+    classifyError(error, exchange.traffic) === "unconfirmed"
+  )
+    throw new Error(`unsigned ${error.code}: ${error.message}`);
+  if (error) throw error;
+  if (isUnsigned && exchange.needsAgreement) throw new Error("expected the signature of a member");
+  return (exchange.parseBody ?? parseResponseJson)(content);
 }
 
 function classifyError(error: unknown, traffic?: Traffic): CallResult {

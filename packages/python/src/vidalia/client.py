@@ -19,15 +19,17 @@ from vidalia.codec import (
     JsonInput,
     raise_malformed,
 )
+from vidalia.committee import COMMITTEE_PATH, verify_committee_proof
 from vidalia.document_reader import DocumentReader
 from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
-from vidalia.failover.driver import OperatorPool, PendingError, get_monotonic_ms
+from vidalia.failover.driver import Exchange, PendingError
 from vidalia.feed import (
     DEFAULT_PAGE_LENGTH,
     advance_tracker,
     build_feed_path,
     fetch_page_since,
+    fetch_suspended_sites,
     get_tracker_lock,
     wait_for_change,
 )
@@ -39,17 +41,16 @@ from vidalia.formats import (
     ReceiptProof,
     SiteProof,
 )
-from vidalia.freshness import MAX_CLOCK_LEAD_MS, FreshReader, ProofRoute, is_unchanged_since
+from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
-from vidalia.json_text import get_field
 from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
+from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
-from vidalia.pledges import PledgeCall, PledgeReader
 from vidalia.portfolio import check_collateral
+from vidalia.prior_versions import PriorVersionReader, VersionQuery
 from vidalia.registry import parse_registry
-from vidalia.roster import Roster
 from vidalia.signing import (
     AccountSigner,
     RejectedError,
@@ -59,12 +60,20 @@ from vidalia.signing import (
 )
 from vidalia.submission import OutageDetector, PageResult, Submission
 from vidalia.title import Title
-from vidalia.tracker import AccountTracker, AccountUpdate, ChangePage, Reconciliation
+from vidalia.tracker import (
+    AccountTracker,
+    AccountUpdate,
+    ChangePage,
+    Reconciliation,
+    list_suspended_sites,
+)
 from vidalia.verifier import Verifier
 from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
+_UNPLEDGED_VERSION = 2**32 - 1
+"""No pledge gives a receipt this version, so the ledger rejects a release that names it."""
 
 SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeError
 """What `Client.submit_request` returns or raises."""
@@ -102,7 +111,7 @@ class Client:
 
     def _create_readers(self, timeout_s: float) -> None:
         self._pool = OperatorPool(
-            self.registry.api_urls, self.registry.mirror_urls, timeout_s, self._record_date
+            self.registry, self.verifier, timeout_s, self._record_date, self._get_corrected_time_ms
         )
         self._clock = DeviceClock(self._pool, self.verifier.get_time_ms)
         self._reader = FreshReader(self._pool, self._clock)
@@ -116,11 +125,8 @@ class Client:
             timeout_s,
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
-        self._roster = Roster(self._pool, self.registry.operator_ids)
-        self._pledges = PledgeReader(
-            self._pool, self.verifier, self._clock, self._documents, self._roster
-        )
-        self._finder = RequestFinder(self._pool, self._roster, self.verifier)
+        self._prior_versions = PriorVersionReader(self._pool)
+        self._finder = RequestFinder(self._pool, self.verifier)
 
     def __enter__(self) -> Self:
         return self
@@ -202,7 +208,7 @@ class Client:
         """
         path = build_feed_path(cursor, limit, account, released_by)
         proof = self.fetch_account_proof(0, period=period)
-        return fetch_page_since(self._pool, self._roster, path, (cursor, cursor_period), proof)
+        return fetch_page_since(self._pool, path, (cursor, cursor_period), proof)
 
     def poll_account(self, tracker: AccountTracker) -> AccountUpdate:
         """Waits up to 5 s for a change, and then advances `tracker` to a current checkpoint.
@@ -214,12 +220,10 @@ class Client:
         proof = self.fetch_account_proof(tracker.account)
         with get_tracker_lock(tracker):
             advanced = copy.copy(tracker)
-            changes = advance_tracker(self._pool, self._roster, advanced, proof)
-            ids_by_site = {receipt.site: receipt.id for receipt in advanced.receipts.values()}
+            changes = advance_tracker(self._pool, advanced, proof)
             # A long feed outlasts the time for which operators keep the period of `proof`.
-            period = self.fetch_checkpoint().period
-            sites = self.fetch_batch_proof(list(ids_by_site.values()), period=period)
-            update = AccountUpdate(changes, advanced.apply_sites(sites))
+            sites = fetch_suspended_sites(self._pool, self.fetch_checkpoint().period)
+            update = AccountUpdate(changes, advanced.apply_suspensions(sites))
             vars(tracker).update(vars(advanced))
             return update
 
@@ -228,7 +232,7 @@ class Client:
         wait_for_change(self._pool, tracker)
         proof = self.fetch_account_proof(tracker.account)
         with get_tracker_lock(tracker):
-            return advance_tracker(self._pool, self._roster, tracker, proof)
+            return advance_tracker(self._pool, tracker, proof)
 
     def reconcile_account(self, tracker: AccountTracker) -> Reconciliation:
         """Advances `tracker` to a current portfolio proof, compares them, and restarts it there.
@@ -252,12 +256,12 @@ class Client:
             proof = self.fetch_account_proof(tracker.account)
             if get_first_cursor(proof.state.height + 1) < tracker.cursor:
                 # This only checks the cursor.
-                advance_tracker(self._pool, self._roster, tracker, proof)
+                advance_tracker(self._pool, tracker, proof)
                 proof = self._reader.read_proof(route, verify_proof, None)
             portfolio = self._documents.fetch_portfolio(proof)
-            changes = advance_tracker(self._pool, self._roster, tracker, proof)
+            changes = advance_tracker(self._pool, tracker, proof)
             mismatches = tracker.reconcile_portfolio(portfolio)
-            site_changes = tracker.apply_sites(portfolio.receipts)
+            site_changes = tracker.apply_suspensions(list_suspended_sites(portfolio))
             return Reconciliation(portfolio, changes, mismatches, site_changes)
 
     def fetch_site_proof(
@@ -331,12 +335,12 @@ class Client:
         return lookup
 
     def fetch_registry_id(self) -> bytes:
-        """Returns the registry file's id, or else one that more operators state than can lie."""
+        """Returns the registry file's id, or else a proved one."""
         if self._registry_id is None:
-            self._registry_id = self._pool.fetch_agreed_value(
-                "/v1/info",
-                lambda info: HASH_CODEC.parse_value(get_field(info, "registry_id"), "registry_id"),
+            exchange = Exchange(
+                COMMITTEE_PATH, lambda proof, _: verify_committee_proof(self.verifier, proof)
             )
+            self._registry_id = self._pool.run_exchange(exchange).registry_id
         return self._registry_id
 
     def sign_operations(self, key: AccountSigner, operations: Sequence[Operation]) -> SignedRequest:
@@ -427,33 +431,34 @@ class Client:
     ) -> Acknowledgment:
         """Submits the operation that `build_operation` returns for the version of `receipt`.
 
-        The version is first one operator's unproved statement. After a conflict it signs once more,
-        with the proved version, unless the receipt has changed since the call began. A release or
-        an enforcement is signed only for a version that provably existed then.
+        A release or an enforcement is signed only for the version that the receipt had when the
+        call began. Any other operation takes one operator's version, and after a conflict that one.
         """
 
         def submit_operation(operation: Operation) -> Acknowledgment:
             return self.submit_request(self.sign_operations(key, [operation]))
 
-        started_at_ms = get_monotonic_ms()
-        version = self._versions.fetch_version(U64_CODEC.parse_value(receipt, "receipt"))
-        operation = build_operation(VersionedReceipt(receipt, version))
-        find_version = partial(self._find_unchanged_version, receipt, started_at_ms)
+        query = VersionQuery(U64_CODEC.parse_value(receipt, "receipt"))
+        stated_version = self._versions.fetch_version(query.receipt)
+        operation = build_operation(VersionedReceipt(receipt, stated_version))
         if isinstance(operation, Release | Enforce):
-            call = PledgeCall(receipt, key.account, started_at_ms)
-            versions = self._pledges.fetch_range(call)
-            if versions.version != version:
-                operation = build_operation(VersionedReceipt(receipt, versions.version))
-            find_version = partial(self._pledges.find_unchanged_version, call, versions)
+            version = self._prior_versions.fetch_prior_version(query)
+            if version != stated_version:
+                version = _UNPLEDGED_VERSION if version is None else version
+                operation = build_operation(VersionedReceipt(receipt, version))
+            return submit_operation(operation)
         try:
             return submit_operation(operation)
         except RejectedError as error:
-            if error.acknowledgment.result.outcome != "version_conflict":
+            version = None
+            if error.acknowledgment.result.outcome == "version_conflict":
+                with suppress(RefusedError, UnavailableError):
+                    version = self._prior_versions.fetch_prior_version(query)
+            if version is None:
                 raise
-            proved = find_version(error.acknowledgment)
-            if proved is None:
+            if (corrected := build_operation(VersionedReceipt(receipt, version))) == operation:
                 raise
-        return submit_operation(build_operation(VersionedReceipt(receipt, proved)))
+        return submit_operation(corrected)
 
     def transfer_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Transfer(versioned, to))
@@ -461,8 +466,14 @@ class Client:
     def pledge_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Pledge(versioned, to))
 
-    def release_receipt(self, key: AccountSigner, receipt: int) -> Acknowledgment:
-        return self.write_receipt(key, receipt, Release)
+    def release_receipt(
+        self, key: AccountSigner, receipt: int, *, version: int | None = None
+    ) -> Acknowledgment:
+        """Ends the pledge that has `version`, or else the one that existed when the call began."""
+        if version is None:
+            return self.write_receipt(key, receipt, Release)
+        release = Release(VersionedReceipt(receipt, version))
+        return self.submit_request(self.sign_operations(key, [release]))
 
     def _submit_entries(
         self,
@@ -498,29 +509,6 @@ class Client:
         chunks = split_into_chunks(answers, MAX_PAGE_REQUESTS)
         results = (result for chunk in chunks for result in self._build_results(chunk))
         return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
-
-    def _find_unchanged_version(
-        self, receipt: int, monotonic_ms: int, conflict: Acknowledgment
-    ) -> int | None:
-        """Returns the version after `conflict`, if it is proved to predate `monotonic_ms`."""
-        # Unlike the operators' time, this one includes a constant lead of the leader's clock.
-        leader_ms = conflict.block.record.timestamp_ms - (get_monotonic_ms() - monotonic_ms)
-        with suppress(RefusedError, UnavailableError):
-            unix_ms = max(self._clock.fetch_operator_time(monotonic_ms), leader_ms)
-            period = get_period(conflict.block.record.timestamp_ms)
-            version = self.fetch_proof(receipt, period=period).receipt.version
-            max_sole_time_ms: float = unix_ms
-            with suppress(RefusedError, UnavailableError):  # Unlike a title, this needs no history.
-                earlier = self.fetch_proof(receipt, period=get_period(unix_ms) - 1)
-                if earlier.receipt.version == version:
-                    return version
-                # After one change, that proof dates the previous request, which may be pruned.
-                if earlier.receipt.version == version - 1:
-                    max_sole_time_ms = float("inf")
-            times_ms = self._documents.fetch_change_times(receipt, period, max_sole_time_ms)
-            if is_unchanged_since(times_ms, unix_ms, MAX_CLOCK_LEAD_MS):
-                return version
-        return None
 
     def _build_results(
         self, answers: Sequence[tuple[SignedRequest, PageResult]]
@@ -558,3 +546,6 @@ class Client:
 
     def _record_date(self, unix_ms: int) -> None:
         self._clock.record_operator_time(unix_ms)
+
+    def _get_corrected_time_ms(self) -> int:
+        return self._clock.get_time_ms() + self._clock.offset_ms

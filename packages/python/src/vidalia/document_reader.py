@@ -1,6 +1,5 @@
 """Fetches request, title, batch and portfolio proofs, which can take several responses."""
 
-import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -8,7 +7,6 @@ from functools import partial
 
 from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
 from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_equal
-from vidalia.failover.driver import OperatorPool
 from vidalia.formats import AccountProof
 from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history_formats import (
@@ -21,6 +19,7 @@ from vidalia.history_formats import (
 )
 from vidalia.json_text import get_field
 from vidalia.operations import VersionedReceipt
+from vidalia.operator_pool import OperatorPool
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.portfolio import check_ascending, check_counts, check_portfolio
 from vidalia.title import Title, check_title, check_title_page, rebase_entries
@@ -99,31 +98,6 @@ class DocumentReader:
                 is_period_used = True
         requests = tuple(entry for entries in reversed(pages) for entry in entries)
         return check_title(replace(page, current=current, requests=requests))
-
-    def fetch_change_times(
-        self, receipt: int, period: int, max_sole_time_ms: float = math.inf
-    ) -> list[int]:
-        """Returns the block times of the last requests of the title at `period`, oldest first.
-
-        They include the request before the last if the last is later than `max_sole_time_ms`.
-        """
-        page, reached = self._fetch_title_page(receipt, period)
-        requests = page.requests
-        if (
-            reached
-            and len(requests) == 1
-            and requests[0].request.block.timestamp_ms > max_sole_time_ms
-        ):
-            height = requests[0].request.block.height
-            earlier = self._fetch_title_page(reached.id, period, reached.version, height)[0]
-            requests = earlier.requests + requests
-        return [entry.request.block.timestamp_ms for entry in requests]
-
-    def fetch_height(self, period: int) -> int:
-        """Returns the proved height at `period`. Account 0 exists before any receipt."""
-        verify_proof = partial(self._verifier.verify_account_proof, account=0)
-        proof = self._reader.read_proof(ProofRoute("/v1/accounts/0/proof"), verify_proof, period)
-        return proof.state.height
 
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})

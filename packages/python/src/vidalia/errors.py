@@ -40,7 +40,7 @@ class VerifyError(VidaliaError):
 
 
 class RefusedError(VidaliaError):
-    """An API error that more operators returned than can be faulty. It is not proved."""
+    """An API error that more members signed than can be faulty. It is not proved."""
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")

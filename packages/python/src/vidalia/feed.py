@@ -9,11 +9,11 @@ from weakref import WeakKeyDictionary
 from vidalia.changes import Change, get_cursor_height, get_first_cursor, parse_change
 from vidalia.codec import HASH_CODEC, U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
 from vidalia.errors import RefusedError
-from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError
+from vidalia.failover.driver import Call, Exchange, UnconfirmedError
 from vidalia.fork import ProcessLock
 from vidalia.formats import AccountProof
 from vidalia.json_text import get_field, parse_response_json
-from vidalia.roster import Roster
+from vidalia.operator_pool import OperatorPool
 from vidalia.tracker import AccountTracker, ChangePage
 from vidalia.transport import WAIT_MS
 
@@ -52,15 +52,13 @@ def parse_change_page(value: object) -> ChangePage:
     )
 
 
-def fetch_change_page(
-    pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
-) -> ChangePage:
+def fetch_change_page(pool: OperatorPool, path: str, cursor: int, last_height: int) -> ChangePage:
     """Returns the page at `path`, which starts at `cursor`."""
     first_height, end_height = get_cursor_height(cursor), last_height
     while True:
         span = end_height - first_height
         try:
-            page = _fetch_agreed_page(pool, roster, path, cursor, end_height)
+            page = _fetch_agreed_page(pool, path, cursor, end_height)
         except RefusedError as error:
             # An operator without the index scans only a limited range for an account.
             if span <= (0 if error.code == "disabled" else _MAX_SCANNED_HEIGHTS):
@@ -72,7 +70,6 @@ def fetch_change_page(
 
 def fetch_page_since(
     pool: OperatorPool,
-    roster: Roster,
     path: str,
     start: tuple[int, int | None],
     proof: AccountProof,
@@ -81,20 +78,18 @@ def fetch_page_since(
     (cursor, period), height, suffix = start, proof.state.height, ""
     if period is not None:
         suffix = f"&cursor_period={U64_CODEC.parse_value(period, 'cursor_period')}"
-    page = fetch_change_page(pool, roster, path + suffix, cursor, height)
+    page = fetch_change_page(pool, path + suffix, cursor, height)
     return replace(page, cursor_period=proof.checkpoint.period)
 
 
-def _fetch_agreed_page(
-    pool: OperatorPool, roster: Roster, path: str, cursor: int, last_height: int
-) -> ChangePage:
+def _fetch_agreed_page(pool: OperatorPool, path: str, cursor: int, last_height: int) -> ChangePage:
     path += f"&last_height={last_height}"
-    digest = roster.fetch_agreed_value(
+    digest = pool.fetch_agreed_value(
         f"{path}&digest=true",
         lambda response: HASH_CODEC.parse_value(get_field(response, "digest"), "digest"),
     )
 
-    def accept_response(content: object, _: str) -> ChangePage:
+    def accept_response(content: object, _: Call) -> ChangePage:
         if not isinstance(content, bytes) or sha256(content).digest() != digest:
             raise UnconfirmedError(f"expected a page with digest {digest.hex()}")
         page = parse_change_page(parse_response_json(content))
@@ -111,7 +106,17 @@ def _fetch_agreed_page(
 def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     """A long poll. It decides only when to read, so any answer or failure ends it."""
     path = _build_tracker_path(tracker, 1, tracker.list_pledgees())
-    pool.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
+    pool.listed.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
+
+
+def fetch_suspended_sites(pool: OperatorPool, period: int) -> frozenset[int]:
+    def parse_sites(response: object) -> frozenset[int]:
+        if not isinstance(sites := get_field(response, "sites"), list):
+            raise_malformed("sites", "an array")
+        return frozenset(U32_CODEC.parse_value(site, "site") for site in sites)
+
+    path = f"/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}"
+    return pool.fetch_agreed_value(path, parse_sites)
 
 
 def get_tracker_lock(tracker: AccountTracker) -> ProcessLock:
@@ -120,21 +125,19 @@ def get_tracker_lock(tracker: AccountTracker) -> ProcessLock:
 
 
 def advance_tracker(
-    pool: OperatorPool, roster: Roster, tracker: AccountTracker, proof: AccountProof
+    pool: OperatorPool, tracker: AccountTracker, proof: AccountProof
 ) -> list[Change]:
     """Applies and returns the changes up to `proof`. An error leaves `tracker` unchanged."""
     last_height, pledgees = proof.state.height, tracker.list_pledgees()
     if get_cursor_height(tracker.cursor) > last_height + 1:
         # The operators refuse such a cursor if it is of lost blocks.
         path = _build_tracker_path(tracker, 1, pledgees)
-        fetch_page_since(pool, roster, path, (tracker.cursor, tracker.cursor_period), proof)
+        fetch_page_since(pool, path, (tracker.cursor, tracker.cursor_period), proof)
     advanced, changes = copy.copy(tracker), []
     advanced.receipts, advanced.gaps = dict(tracker.receipts), set(tracker.gaps)
     while advanced.cursor < get_first_cursor(last_height + 1):
         path = _build_tracker_path(advanced, DEFAULT_PAGE_LENGTH, pledgees)
-        page = fetch_page_since(
-            pool, roster, path, (advanced.cursor, advanced.cursor_period), proof
-        )
+        page = fetch_page_since(pool, path, (advanced.cursor, advanced.cursor_period), proof)
         changes += advanced.apply_page(page, pledgees)
         # Former pledgees stay if all fit, so that another pledge to one does not end a page.
         pledgees = sorted({*pledgees, *advanced.list_pledgees()})

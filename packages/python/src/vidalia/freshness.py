@@ -1,7 +1,7 @@
 """The period that a read requires, and what a wrong clock does to it."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import reduce
 from threading import Event, Lock, Timer
@@ -17,20 +17,21 @@ from vidalia.expectation import (
     get_age_ms,
     get_period,
 )
-from vidalia.failover.driver import Exchange, OperatorPool, PendingError
+from vidalia.failover.driver import Call, Exchange, PendingError
 from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field
+from vidalia.operator_pool import OperatorPool
 from vidalia.time_floor import TimeFloor
 from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
 
-MAX_CLOCK_LEAD_MS = 500
+_MAX_CLOCK_LEAD_MS = 500
 """A committed block's timestamp is at most this far ahead of a correct clock."""
 _MAX_LATEST_AGE_PERIODS = 3
 """While periods are signed on time, the latest checkpoint is at most this many periods old."""
-MAX_LIVE_READ_S = 5
+_MAX_LIVE_READ_S = 5
 """With a correct clock and periods that are signed on time, a live read ends within this time."""
 
 
@@ -50,15 +51,6 @@ class ProofRoute:
 _LATEST_CHECKPOINT = ProofRoute(
     "/v1/checkpoints/latest", checkpoint_fields=(), traffic="checkpoint"
 )
-
-
-def is_unchanged_since(change_times_ms: Sequence[int], unix_ms: int, max_lead_ms: int) -> bool:
-    """Returns whether the last of the ascending block times counts as before `unix_ms`.
-
-    A leader may date one change `max_lead_ms` too late. Losing and regaining a holding takes two.
-    """
-    *_, previous_ms, last_ms = 0, 0, *change_times_ms
-    return previous_ms <= unix_ms and last_ms <= unix_ms + max_lead_ms
 
 
 class FreshReader:
@@ -115,11 +107,9 @@ class FreshReader:
         started_at, lead_ms = time.monotonic(), 0
         if after is None:
             device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
-            if self._pool.agreement_count > 1:  # A list of under 4 operators tolerates no fault.
-                elapsed_s = time.monotonic() - started_at
-                lead_ms = self._floor.check_lead(self._pool.timeout_s - elapsed_s)
+            lead_ms = self._floor.check_lead(self._pool.timeout_s - (time.monotonic() - started_at))
             floor_ms = device_ms + lead_ms + self._floor.delay_ms
-            timestamp_ms = max(later_ms, floor_ms) + MAX_CLOCK_LEAD_MS
+            timestamp_ms = max(later_ms, floor_ms) + _MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
@@ -146,7 +136,12 @@ class FreshReader:
             now_ms = self._clock.get_time_ms() + max(offset_ms, 0)
             return -get_age_ms(self.known_period, now_ms) > MAX_CHECKPOINT_AGE_MS
 
-        if is_future(0) and is_future(self._clock.check_offset()) and self._clock.is_measured:
+        if (
+            is_future(0)
+            and is_future(self._clock.check_offset())
+            and self._clock.try_confirm_offset()
+            and is_future(self._clock.offset_ms)
+        ):
             with self._known_period_lock:
                 self.known_period = 0
         return self.known_period
@@ -192,7 +187,7 @@ class FreshReader:
         lead_ms: int = 0,
         measurement_s: float = 0,
     ) -> T:
-        def accept_response(response: object, _: str) -> tuple[T, int]:
+        def accept_response(response: object, _: Call) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
             period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
             # A server that returns a stale checkpoint must not end the exchange.
@@ -233,7 +228,7 @@ class FreshReader:
             if -self._clock.check_offset() >= 1_000 * timeout_s:
                 cancellation.set()
 
-        timer = Timer(min(MAX_LIVE_READ_S, timeout_s / 2), cancel_excessive_wait)
+        timer = Timer(min(_MAX_LIVE_READ_S, timeout_s / 2), cancel_excessive_wait)
         timer.daemon = True
         timer.start()
         # The timeout starts with the call or at the end of the period, whichever is later.

@@ -1,35 +1,26 @@
 """The outcome of a request: its acknowledgment, or else what the operators' history states."""
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, fields
 from typing import Literal, TypeVar
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
 from vidalia.codec import (
-    HASH_CODEC,
     U32,
     U64,
-    HexCodec,
-    encode_struct,
     parse_struct,
     require_object,
 )
-from vidalia.committee import CommitteeReader, ProvedCommittee
-from vidalia.errors import RefusedError, UnavailableError, VerifyError
+from vidalia.errors import RefusedError, UnavailableError
 from vidalia.executor import ThreadExecutor
 from vidalia.failover.driver import (
+    Call,
     Exchange,
-    OperatorPool,
     PendingError,
-    UnconfirmedError,
     get_monotonic_ms,
 )
 from vidalia.formats import Acknowledgment, Outcome
 from vidalia.json_text import get_field
-from vidalia.roster import Roster
+from vidalia.operator_pool import OperatorPool
 from vidalia.verifier import Verifier
 
 T = TypeVar("T")
@@ -40,8 +31,6 @@ _ACKNOWLEDGMENT_TIME_SHARE = 0.75
 
 _MAX_EXPIRY_MS = 60_000
 """Longest time between a block's timestamp and the expiry of a request that it executes."""
-_HISTORY_PREFIX = b"\x0evidalia/his/v1"
-"""The length and the name of the namespace in which a member signs its answer."""
 
 
 @dataclass(frozen=True)
@@ -58,7 +47,7 @@ class RequestLookup:
     outcome: Outcome | Literal["expired", "unknown"]
     """`expired`: it never executed and never will. `unknown`: it may have, or may still."""
     acknowledgment: Acknowledgment | None = None
-    """The proof of `outcome`. Without one, more operators state `outcome` than can be faulty."""
+    """The proof of `outcome`. Without one, more members sign `outcome` than can be faulty."""
     result: PastResult | None = None
     """What the history has about an executed request that has no `acknowledgment`."""
 
@@ -86,19 +75,6 @@ def _classify_history(response: object, expires_at_ms: int | None) -> RequestLoo
     return RequestLookup("expired" if is_searched else "unknown")
 
 
-def _find_signer(committee: ProvedCommittee, request_id: bytes, response: object) -> bytes | None:
-    """Returns the key of the member that has signed `response` for `request_id`, if one has."""
-    history = encode_struct(_parse_history(response))
-    message = _HISTORY_PREFIX + committee.registry_id + request_id + history
-    try:
-        key = HASH_CODEC.parse_value(get_field(response, "identity_key"), "identity_key")
-        signature = HexCodec(64).parse_value(get_field(response, "signature"), "signature")
-        VerifyKey(key).verify(message, signature)
-    except (BadSignatureError, VerifyError):
-        return None  # An operator of an earlier release does not sign, which is no failure.
-    return key if key in committee.identity_keys else None
-
-
 def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
     if count <= 1:
         return list(map(run_item, range(count)))
@@ -107,9 +83,8 @@ def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
 
 
 class RequestFinder:
-    def __init__(self, pool: OperatorPool, roster: Roster, verifier: Verifier) -> None:
-        self._pool, self._roster, self._verifier = pool, roster, verifier
-        self._committee = CommitteeReader(pool, verifier)
+    def __init__(self, pool: OperatorPool, verifier: Verifier) -> None:
+        self._pool, self._verifier = pool, verifier
 
     def find_requests(
         self, requests: Sequence[tuple[bytes, int | None]]
@@ -131,7 +106,7 @@ class RequestFinder:
         )
 
     def _find_acknowledgment(self, request_id: bytes, deadline_ms: int) -> RequestLookup | None:
-        def accept_response(response: object, _: str) -> RequestLookup:
+        def accept_response(response: object, _: Call) -> RequestLookup:
             if get_field(response, "status") == "pending":
                 raise PendingError("the request is pending")
             document = require_object(get_field(response, "acknowledgment"))
@@ -150,45 +125,14 @@ class RequestFinder:
         self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
     ) -> RequestLookup | UnavailableError:
         try:
-            return self._fetch_signed_lookup(request_id, expires_at_ms, deadline_ms)
+            return self._pool.fetch_agreed_value(
+                f"/v1/requests/{request_id.hex()}/history",
+                lambda response: _classify_history(response, expires_at_ms),
+                # Faulty operators and one that has pruned must not hide what others know.
+                lambda lookup: lookup.outcome == "unknown",
+                deadline_ms,
+            )
         except RefusedError:
             return RequestLookup("unknown")
         except UnavailableError as error:
             return error
-
-    def _fetch_signed_lookup(
-        self, request_id: bytes, expires_at_ms: int | None, deadline_ms: int
-    ) -> RequestLookup:
-        path, responses = f"/v1/requests/{request_id.hex()}/history", list[object]()
-
-        def classify_response(response: object) -> RequestLookup:
-            if (lookup := _classify_history(response, expires_at_ms)).outcome != "unknown":
-                responses.append(response)
-            return lookup
-
-        # Faulty operators and one that has pruned must not hide what others know.
-        lookup = self._roster.fetch_agreed_value(
-            path, classify_response, lambda lookup: lookup.outcome == "unknown", deadline_ms
-        )
-        if lookup.outcome == "unknown":
-            return lookup
-        committee, signers = self._committee.fetch_committee(deadline_ms), set[bytes]()
-        expected_count = (len(committee.identity_keys) - 1) // 3 + 1
-
-        def accept_response(response: object, _: str = "") -> RequestLookup:
-            is_equal = _classify_history(response, expires_at_ms) == lookup
-            if is_equal and (signer := _find_signer(committee, request_id, response)):
-                signers.add(signer)
-            if len(signers) >= expected_count:
-                return lookup
-            raise UnconfirmedError(
-                f"{len(signers)} members have signed the outcome, expected {expected_count}; "
-                "check that the registry file lists every member"
-            )
-
-        for response in responses:
-            with suppress(UnconfirmedError):
-                return accept_response(response)
-        return self._pool.run_exchange(
-            Exchange(path, accept_response, needs_agreement=True, deadline_ms=deadline_ms)
-        )

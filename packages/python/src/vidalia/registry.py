@@ -17,8 +17,6 @@ class Registry:
     api_urls: tuple[str, ...]
     mirror_urls: tuple[str, ...] = ()
     """Untrusted caches, which the client prefers for checkpoints and proofs."""
-    operator_ids: frozenset[int] = frozenset()
-    """Those that the file states."""
 
 
 def _parse_api_url(operator: object) -> str:
@@ -56,5 +54,4 @@ def parse_registry(document: JsonInput) -> Registry:
         None if registry_id is None else HASH_CODEC.parse_value(registry_id, "registry_id"),
         api_urls,
         mirror_urls,
-        frozenset(entry["id"] for entry in entries if isinstance(entry.get("id"), int)),
     )

@@ -8,17 +8,18 @@ from vidalia.codec import raise_malformed
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.driver import (
     TRANSIENT_CODES,
+    Call,
     Exchange,
-    OperatorPool,
     PendingError,
     Tally,
     UnconfirmedError,
-    get_monotonic_ms,
+    UnsignedRefusalError,
 )
 from vidalia.failover.policy import WRITE_WAIT_MS
 from vidalia.fork import ProcessLock
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field, parse_bulk_json
+from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import PageSizer
 from vidalia.signing import SignedRequest
 from vidalia.transport import OperatorError
@@ -43,7 +44,9 @@ class Submission:
         self._pool, self._verifier, self._requests = pool, verifier, requests
         self._results: dict[SignedRequest, PageResult] = {}
         self._last: Acknowledgment | None = None
-        self._refusals: dict[SignedRequest, Tally] = {}
+        self._refusals: dict[tuple[SignedRequest, bool], Tally] = {}
+        """Of each request, with and without signatures."""
+        self._deadline_ms = 0
         self._sent_requests: dict[str, list[SignedRequest]] = {}
         self._sizer = sizer
         self._call_starts: dict[str, tuple[int, float]] = {}
@@ -57,6 +60,7 @@ class Submission:
                 message = f"expected at most {_MAX_REQUEST_BYTES} bytes, got {byte_count}"
                 self._results[request] = RefusedError("too_large", message)
         byte_count = sum(len(request.encoding) for request in self._requests)
+        self._deadline_ms = deadline_ms or self._pool.compute_deadline_ms()
         exchange = Exchange(
             f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}",
             self._accept_body,
@@ -65,7 +69,7 @@ class Submission:
             parse_body=bytes,
             # A hedge during the upload would only share the uplink with it.
             ready_in_s=self._sizer.estimate_excess_upload_s(byte_count),
-            deadline_ms=deadline_ms or get_monotonic_ms() + int(1_000 * self._pool.timeout_s),
+            deadline_ms=self._deadline_ms,
             record_head=self._record_head,
         )
         try:
@@ -87,30 +91,30 @@ class Submission:
         byte_count, started_at = self._call_starts[api_url]
         self._uploads[api_url] = byte_count, time.monotonic() - started_at
 
-    def _accept_body(self, body: object, api_url: str) -> None:
+    def _accept_body(self, body: object, call: Call) -> None:
         with _VERIFICATION_LOCK:
             try:
                 response = parse_bulk_json(cast(bytes, body))
             except (ValueError, RecursionError):
                 raise_malformed("response", "JSON")
-            self._accept_response(response, api_url)
-            self._sizer.record_upload(*self._uploads[api_url])
+            self._accept_response(response, call)
+            self._sizer.record_upload(*self._uploads[call.api_url])
 
-    def _accept_response(self, response: object, api_url: str) -> None:
-        requests, statuses = self._sent_requests[api_url], get_field(response, "results")
+    def _accept_response(self, response: object, call: Call) -> None:
+        requests, statuses = self._sent_requests[call.api_url], get_field(response, "results")
         if not isinstance(statuses, list) or len(statuses) != len(requests):
             raise_malformed("results", f"{len(requests)} statuses")
         reasons = [
             reason
             for request, status in zip(requests, statuses, strict=True)
             if request not in self._results
-            and (reason := self._accept_status(request, status, api_url))
+            and (reason := self._accept_status(request, status, call))
         ]
         if reasons:
             raise max(reasons, key=lambda reason: isinstance(reason, OperatorError))
 
     def _accept_status(
-        self, request: SignedRequest, status: object, api_url: str
+        self, request: SignedRequest, status: object, call: Call
     ) -> VidaliaError | None:
         """Returns why `request` stays open. Raises at a forgery: each could cost a pairing."""
         if isinstance(document := get_field(status, "acknowledgment"), dict):
@@ -128,12 +132,17 @@ class Submission:
             return OperatorError(code, message)
         if code not in _REFUSAL_CODES:
             raise_malformed("results", "the status of each request")
-        tally = self._refusals.setdefault(request, Tally())
-        # `invalid_expiry` only starts a lookup. Every honest operator gives any other refusal.
-        pool = self._pool
-        required_count = pool.agreement_count if code == "invalid_expiry" else pool.quorum
-        if tally.add_answer(api_url, code) < required_count:
+        if call.committee and call.member is None:
+            raise OperatorError(None, f"unsigned {code}: {message}")
+        tally = self._refusals.setdefault((request, call.member is None), Tally())
+        if (
+            tally.add_answer(call.source, code)
+            < (call.committee or self._pool.listed).agreement_count
+        ):
             return UnconfirmedError(f"{code}: {message}")
+        # `invalid_expiry` only starts a lookup, so it needs no signature.
+        if call.member is None and code != "invalid_expiry":
+            raise UnsignedRefusalError(self._deadline_ms)
         self._results[request] = RefusedError(code, message)
         return None
 

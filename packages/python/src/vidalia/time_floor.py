@@ -1,14 +1,15 @@
 """The time of an honest operator, measured so that no faulty operator can lower it."""
 
 import math
-import time
 from collections.abc import Callable
 from threading import Lock
 
 from vidalia.codec import U64_CODEC
+from vidalia.committee import Committee
 from vidalia.errors import RefusedError, UnavailableError
-from vidalia.failover.driver import Exchange, OperatorPool, UnconfirmedError, get_monotonic_ms
+from vidalia.failover.driver import Call, Exchange, UnconfirmedError, get_monotonic_ms
 from vidalia.json_text import get_field
+from vidalia.operator_pool import OperatorPool
 
 _LIFETIME_MS = 60_000
 MAX_DRIFT_MS = 500
@@ -32,43 +33,50 @@ class TimeFloor:
 
         Raises `UnavailableError` if too few operators answer within `timeout_s`.
         """
-        started_at_ms, deadline = get_monotonic_ms(), time.monotonic() + timeout_s
+        started_at_ms = get_monotonic_ms()
         if not self._lock.acquire(timeout=max(timeout_s, 0)):
             raise UnavailableError(_UNCONFIRMED_MESSAGE)
         try:
-            now_ms = get_monotonic_ms()
-            origin_ms = self._get_time_ms() - now_ms
-            is_valid = (
-                started_at_ms < self._expires_at_ms
-                and abs(origin_ms - self._origin_ms) <= MAX_DRIFT_MS
-            )
+            drift_ms = self._get_time_ms() - get_monotonic_ms() - self._origin_ms
             # Concurrent calls share one measurement.
-            if not is_valid:
-                self._lead_ms = self._fetch_lead(deadline - time.monotonic())
-                delay_ms = self._get_time_ms() - (origin_ms + now_ms)
-                self.delay_ms = int(min(max(delay_ms, 0), 1_000 * timeout_s))
-                is_slow = self.delay_ms > _SLOW_MEASUREMENT_MS
-                lifetime_ms = _SLOW_MEASUREMENT_MS if is_slow else _LIFETIME_MS
-                self._origin_ms, self._expires_at_ms = origin_ms, now_ms + lifetime_ms
+            if started_at_ms >= self._expires_at_ms or abs(drift_ms) > MAX_DRIFT_MS:
+                self._update_lead(started_at_ms + int(1_000 * timeout_s))
             return self._lead_ms
         except (RefusedError, UnavailableError) as error:
             raise UnavailableError(f"{_UNCONFIRMED_MESSAGE}: {error}") from None
         finally:
             self._lock.release()
 
-    def _fetch_lead(self, timeout_s: float) -> int:
-        pool, samples = self._pool, dict[str, int]()
+    def _update_lead(self, deadline_ms: int) -> None:
+        committee = self._pool.fetch_committee(deadline_ms)
+        started_at_ms, device_ms = get_monotonic_ms(), self._get_time_ms()
+        self._lead_ms = self._fetch_lead(committee, deadline_ms)
+        self.delay_ms = max(min(self._get_time_ms() - device_ms, deadline_ms - started_at_ms), 0)
+        lifetime_ms = _SLOW_MEASUREMENT_MS if self.delay_ms > _SLOW_MEASUREMENT_MS else _LIFETIME_MS
+        self._origin_ms, self._expires_at_ms = (
+            device_ms - started_at_ms,
+            started_at_ms + lifetime_ms,
+        )
 
-        def accept_response(status: object, api_url: str) -> int:
+    def _fetch_lead(self, committee: Committee, deadline_ms: int) -> int:
+        samples = dict[str, int]()
+
+        def accept_response(status: object, call: Call) -> int:
             unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
-            samples[api_url] = unix_ms - self._get_time_ms()
-            leads_ms, count = sorted(samples.values()), pool.agreement_count
-            if len(leads_ms) >= pool.quorum:
+            samples[call.source] = unix_ms - self._get_time_ms()
+            leads_ms, count = sorted(samples.values()), committee.agreement_count
+            if len(leads_ms) >= committee.quorum:
                 return leads_ms[-count]
             if len(leads_ms) >= count and leads_ms[count - 1] <= _MAX_PLAUSIBLE_LEAD_MS:
                 return leads_ms[count - 1]
-            raise UnconfirmedError("the time is unconfirmed")
+            raise UnconfirmedError(f"only {len(leads_ms)} members have signed their time")
 
-        return pool.run_exchange(
-            Exchange("/v1/status", accept_response, needs_agreement=True, timeout_s=timeout_s)
+        return self._pool.run_exchange(
+            Exchange(
+                "/v1/status",
+                accept_response,
+                needs_agreement=True,
+                committee=committee,
+                deadline_ms=deadline_ms,
+            )
         )

@@ -1,5 +1,6 @@
 """A portfolio that follows the change feed, and its reconciliation with a later proof."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Self
@@ -7,7 +8,7 @@ from typing import Self
 from vidalia.changes import Change, get_first_cursor, list_changed_receipts
 from vidalia.codec import parse_struct
 from vidalia.formats import Receipt
-from vidalia.history_formats import BatchProof, PortfolioProof
+from vidalia.history_formats import PortfolioProof
 from vidalia.portfolio import is_in_portfolio, list_receipts
 
 
@@ -23,7 +24,7 @@ class ChangePage:
 
 @dataclass(frozen=True)
 class SiteChange:
-    """A proved suspension of `site`, which ends the collateral there, or its end."""
+    """A suspension of `site`, which ends the collateral there, or its end."""
 
     site: int
     is_active: bool
@@ -52,8 +53,8 @@ def get_feed_cursor(portfolio: PortfolioProof) -> int:
     return get_first_cursor(portfolio.receipts.state.height + 1)
 
 
-def _list_suspended_sites(proof: BatchProof) -> frozenset[int]:
-    sites = (site for page in proof.pages for site in page.sites)
+def list_suspended_sites(portfolio: PortfolioProof) -> frozenset[int]:
+    sites = (site for page in portfolio.receipts.pages for site in page.sites)
     return frozenset(site.id for site in sites if not site.limits.is_active)
 
 
@@ -92,7 +93,7 @@ class AccountTracker:
     def from_portfolio(cls, portfolio: PortfolioProof) -> Self:
         """Starts at the verified `portfolio`."""
         receipts, period = list_receipts(portfolio.receipts), portfolio.receipts.checkpoint.period
-        sites = _list_suspended_sites(portfolio.receipts)
+        sites = list_suspended_sites(portfolio)
         return cls(portfolio.account, get_feed_cursor(portfolio), receipts, period, sites)
 
     def list_pledgees(self) -> list[int]:
@@ -115,18 +116,16 @@ class AccountTracker:
                 break
         return applied
 
-    def apply_sites(self, proof: BatchProof) -> list[SiteChange]:
-        """Returns the changes of standing up to `proof`, which has every site of `receipts`."""
-        suspended_sites = _list_suspended_sites(proof)
-        ids_by_site = {site: list[int]() for site in suspended_sites ^ self.suspended_sites}
+    def apply_suspensions(self, suspended_sites: frozenset[int]) -> list[SiteChange]:
+        """Returns the sites of `receipts` whose standing `suspended_sites` changes."""
+        ids_by_site = defaultdict[int, list[int]](list)
         for receipt in self.receipts.values():
-            if receipt.site in ids_by_site:
-                ids_by_site[receipt.site].append(receipt.id)
-        self.suspended_sites = suspended_sites
+            ids_by_site[receipt.site].append(receipt.id)
+        changed_sites = ids_by_site.keys() & (suspended_sites ^ self.suspended_sites)
+        self.suspended_sites = suspended_sites.intersection(ids_by_site)
         return [
-            SiteChange(site, site not in suspended_sites, tuple(sorted(ids)))
-            for site, ids in sorted(ids_by_site.items())
-            if ids
+            SiteChange(site, site not in suspended_sites, tuple(sorted(ids_by_site[site])))
+            for site in sorted(changed_sites)
         ]
 
     def reconcile_portfolio(self, portfolio: PortfolioProof) -> list[int]:

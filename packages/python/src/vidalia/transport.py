@@ -1,8 +1,6 @@
 """One HTTP call to one operator."""
 
-import json
 import os
-import re
 import ssl
 import zlib
 from base64 import b64encode
@@ -11,7 +9,6 @@ from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from threading import Event, Lock
-from typing import NoReturn
 from urllib.request import getproxies, proxy_bypass
 
 import httpcore
@@ -94,29 +91,27 @@ class Transport:
                 )
             return self._pools[api_url]
 
-    def fetch_json(
+    def fetch_response(
         self,
         api_url: str,
         path: str,
-        body: object,
-        parse_body: Callable[[bytes], object],
+        payload: bytes | None,
         record_head: Callable[[], None],
         record_transfer: Callable[[], None],
         call_end: Event,
-    ) -> object:
-        """Returns the JSON response to a GET if `body` is None, or else to a POST of `body`.
+    ) -> tuple[int, bytes]:
+        """Returns the status and body of the response to a GET, or to a POST of the JSON `payload`.
 
         Once `call_end` is set, it fails at the next byte or socket timeout.
         """
         CALL_END.set(call_end)
         url = httpx.URL(api_url + path)
-        headers, payload = _build_headers(url), None
-        if body is not None:
+        headers = _build_headers(url)
+        if payload is not None:
             headers["content-type"] = "application/json"
-            payload = json.dumps(body, separators=(",", ":")).encode()
         timeout_s = _SOCKET_TIMEOUT_S + len(payload or b"") / _MIN_UPLOAD_BYTES_PER_S
         with self._get_pool(api_url).stream(
-            "GET" if body is None else "POST",
+            "GET" if payload is None else "POST",
             httpcore.URL(scheme=url.scheme, host=url.raw_host, port=url.port, target=url.raw_path),
             headers=headers,
             content=payload,
@@ -129,19 +124,7 @@ class Transport:
                 if api_url not in self._mirror_urls:
                     self._record_date(int(1_000 * date.timestamp()))
             is_compressed = response_headers.get("content-encoding") == "gzip"
-            content = _read_body(response, is_compressed, record_transfer)
-        if not httpx.codes.is_success(response.status):
-            try:
-                _raise_error(response.status, content)
-            except OperatorError as error:
-                # An earlier release refuses `cursor_period`, but counts toward agreement.
-                fallback_path = re.sub(r"&cursor_period=\d+", "", path)
-                if error.code != "malformed_request" or fallback_path == path:
-                    raise
-            return self.fetch_json(
-                api_url, fallback_path, body, parse_body, record_head, record_transfer, call_end
-            )
-        return parse_body(content)
+            return response.status, _read_body(response, is_compressed, record_transfer)
 
 
 def _read_body(
@@ -160,10 +143,10 @@ def _read_body(
     return bytes(content)
 
 
-def _raise_error(status: int, content: bytes) -> NoReturn:
+def parse_error(status: int, content: bytes) -> OperatorError:
     with suppress(VerifyError):  # The error page of a proxy is not JSON.
         value = parse_json(content)
         if isinstance(code := get_field(value, "code"), str):
             # `repr` escapes the control characters of the operator's text.
-            raise OperatorError(code, repr(get_field(value, "message")))
-    raise OperatorError(None, f"HTTP status {status}")
+            return OperatorError(code, repr(get_field(value, "message")))
+    return OperatorError(None, f"HTTP status {status}")

@@ -1,19 +1,23 @@
 """Runs the failover policy with HTTP calls, each on a daemon thread."""
 
+import json
 import secrets
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from http import HTTPStatus
 from queue import Empty, SimpleQueue
 from threading import Event, Lock, Semaphore, Thread
 from typing import Generic, TypeVar, get_args
 
+from vidalia.answer_signature import AnswerSignature, append_nonce, split_signature
+from vidalia.committee import Committee
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.policy import Attempts, CallResult, Plan
 from vidalia.failover.pool import Pool, Traffic
 from vidalia.json_text import parse_response_json
-from vidalia.transport import WAIT_MS, OperatorError, Transport
+from vidalia.transport import WAIT_MS, OperatorError, Transport, parse_error
 
 T = TypeVar("T")
 
@@ -38,27 +42,51 @@ class UnconfirmedError(VidaliaError):
     """An unproved answer that too few operators have given so far."""
 
 
+class UnsignedRefusalError(Exception):
+    """More listed operators than can be faulty have refused a call that had no nonce."""
+
+    def __init__(self, deadline_ms: int) -> None:
+        self.deadline_ms = deadline_ms
+
+
 class Tally:
-    """Counts distinct operators per unproved answer."""
+    """Counts distinct sources per unproved answer."""
 
     def __init__(self) -> None:
         self._answers: dict[str, object] = {}
 
-    def add_answer(self, api_url: str, answer: object) -> int:
-        """Records `answer`. Returns the number of operators that gave it."""
-        self._answers[api_url] = answer
-        return self.count_operators(answer)
+    def add_answer(self, source: str, answer: object) -> int:
+        """Records `answer`. Returns the number of sources that gave it."""
+        self._answers[source] = answer
+        return self.count_sources(answer)
 
-    def count_operators(self, *answers: object) -> int:
-        """Returns the number of operators that gave any of `answers`."""
+    def count_sources(self, *answers: object) -> int:
+        """Returns the number of sources that gave any of `answers`."""
         return sum(answer in answers for answer in self._answers.values())
+
+
+@dataclass(frozen=True)
+class Call:
+    """The origin of a response. Times are those of `time.monotonic`."""
+
+    api_url: str
+    sent_at_s: float = 0
+    received_at_s: float = 0
+    signature: AnswerSignature | None = None
+    committee: Committee | None = None
+    member: str | None = None
+    """The member of `committee` that has signed the response."""
+
+    @property
+    def source(self) -> str:
+        return self.member or self.api_url
 
 
 @dataclass(frozen=True)
 class Exchange(Generic[T]):
     path: str | Callable[[], str]
-    accept_response: Callable[[object, str], T]
-    """Returns the result that a response from an API URL establishes, or raises."""
+    accept_response: Callable[[object, Call], T]
+    """Returns the result that a response establishes, or raises."""
     build_body: Callable[[str], object] | None = None
     """Makes the call a POST."""
     traffic: Traffic = "read"
@@ -66,6 +94,10 @@ class Exchange(Generic[T]):
     """The period that the answer waits for."""
     needs_agreement: bool = False
     """Whether more operators than can be faulty must answer."""
+    committee: Committee | None = None
+    """Requires a member's signature on each refusal, and with `needs_agreement` on each answer."""
+    needs_nonce: bool = False
+    """Requests signatures without a `committee`. No refusal then counts."""
     ready_in_s: float = 0
     """Time until an answer can exist. The timeout starts then."""
     timeout_s: float | None = None
@@ -99,13 +131,74 @@ def _classify_error(error: VidaliaError, traffic: Traffic) -> CallResult:
     return "pending" if isinstance(error, PendingError) else "failed"
 
 
+def _parse_response(exchange: Exchange[T], call: Call, status: int, content: bytes) -> object:
+    """Returns the parsed body, or an `OperatorError`."""
+    is_unsigned = bool(exchange.committee or exchange.needs_nonce) and call.member is None
+    if HTTPStatus.OK <= status < HTTPStatus.MULTIPLE_CHOICES:
+        if is_unsigned and exchange.needs_agreement:
+            return OperatorError(None, "expected the signature of a member")
+        return exchange.parse_body(content)
+    error = parse_error(status, content)
+    if is_unsigned and _classify_error(error, exchange.traffic) == "unconfirmed":
+        return OperatorError(None, f"unsigned {error.code}: {error}")
+    return error
+
+
+class _Refusals:
+    """The permanent errors of one exchange."""
+
+    def __init__(self, exchange: Exchange[T], listed_agreement_count: int) -> None:
+        self._committee, self._needs_optional_data = (
+            exchange.committee,
+            exchange.needs_optional_data,
+        )
+        self._listed_agreement_count = listed_agreement_count
+        self._codes, self._messages = Tally(), dict[str, str]()
+
+    def add_refusal(self, source: str, code: str, message: str, deadline_ms: int) -> int:
+        """Raises if the exchange ends. Otherwise returns its deadline, which may be earlier."""
+        self._codes.add_answer(source, code)
+        self._messages[code] = message
+        refusal_count = self._codes.count_sources(*self._messages)
+        if self._committee is None:
+            if refusal_count >= self._listed_agreement_count:
+                raise UnsignedRefusalError(deadline_ms)
+            return deadline_ms
+        local_codes: tuple[str, ...] = _LOCAL_CODES
+        if self._needs_optional_data:
+            # An operator that has pruned a request does not find it.
+            local_codes = (*_LOCAL_CODES, "not_found")
+        if code in local_codes and self._codes.count_sources(*local_codes) < self._committee.quorum:
+            return deadline_ms
+        if not (error := self.find_agreed_error(local_codes if code in local_codes else (code,))):
+            return deadline_ms
+        may_have_other_holder = (
+            self._needs_optional_data
+            and error.code in _LOCAL_CODES
+            and refusal_count < len(self._committee.identity_keys)
+        )
+        if not may_have_other_holder:
+            raise error
+        return min(deadline_ms, get_monotonic_ms() + _HOLDER_WAIT_MS)
+
+    def find_agreed_error(self, codes: Sequence[str]) -> RefusedError | None:
+        """Returns the first of `codes` that an honest member has signed."""
+        for code in codes:
+            if (
+                self._committee
+                and self._codes.count_sources(code) >= self._committee.agreement_count
+            ):
+                return RefusedError(code, self._messages[code])
+        return None
+
+
 class _Calls:
     """The calls of one exchange. `lock` guards the pool of `attempts`."""
 
     def __init__(self, attempts: Attempts, lock: Lock, transport: Transport) -> None:
         self._attempts, self._lock, self._transport = attempts, lock, transport
         self._end = Event()
-        self.responses: SimpleQueue[tuple[int, object]] = SimpleQueue()
+        self.responses: SimpleQueue[tuple[int, Call, object]] = SimpleQueue()
 
     def update_policy(self, method: Callable[..., T], *arguments: object) -> T:
         with self._lock:
@@ -131,25 +224,34 @@ class _Calls:
             if exchange.record_head:
                 exchange.record_head(api_url)
 
+        call, committee, signature = Call(api_url), exchange.committee, None
         try:
-            response = self._transport.fetch_json(
+            payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+            has_nonce, sent_at_s = committee or exchange.needs_nonce, time.monotonic()
+            path = append_nonce(path) if has_nonce else path
+            status, content = self._transport.fetch_response(
                 api_url,
                 path,
-                body,
-                exchange.parse_body,
+                payload,
                 record_head,
                 lambda: self.update_policy(Attempts.record_transfer, operator),
                 self._end,
             )
+            received_at_s = time.monotonic()
+            if has_nonce:
+                content, signature = split_signature(path, payload, status, content)
+            member = committee.find_member(signature) if committee else None
+            call = Call(api_url, sent_at_s, received_at_s, signature, committee, member)
+            response = _parse_response(exchange, call, status, content)
         except OperatorError as error:
             response = error
         except Exception as error:  # Any failure is this operator's, and is reported as such.
             response = OperatorError(None, repr(error))
-        self.responses.put((operator, response))
+        self.responses.put((operator, call, response))
 
 
-class OperatorPool:
-    """The operators of a registry."""
+class FailoverDriver:
+    """Exchanges with one list of operators."""
 
     def __init__(
         self,
@@ -165,8 +267,7 @@ class OperatorPool:
         self._permits = {traffic: Semaphore(_MAX_EXCHANGES) for traffic in get_args(Traffic)}
         self._transport = Transport(record_date, mirror_urls)
         self.agreement_count = self._pool.agreement_count
-        """The least number of operators that includes an honest one."""
-        self.quorum = len(api_urls) + 1 - self.agreement_count
+        """The least number of these operators that includes an honest one, if all are members."""
 
     def close_connections(self) -> None:
         self._transport.close_connections()
@@ -178,38 +279,18 @@ class OperatorPool:
         def send_call() -> None:
             with suppress(Exception):
                 api_url = secrets.choice(self.api_urls)
-                self._transport.fetch_json(
-                    api_url, path, None, bytes, lambda: None, lambda: None, end
-                )
+                self._transport.fetch_response(api_url, path, None, lambda: None, lambda: None, end)
 
         thread = Thread(target=send_call, daemon=True)
         thread.start()
         thread.join(WAIT_MS / 1_000 + 1)
         end.set()
 
-    def fetch_agreed_value(
-        self,
-        path: str,
-        select: Callable[[object], T],
-        get_required_count: Callable[[T], int] | None = None,
-        deadline_ms: int | None = None,
-    ) -> T:
-        """Returns `select` of the response to `path` once enough operators agree on it."""
-        tally = Tally()
-
-        def accept_response(response: object, api_url: str) -> T:
-            value = select(response)
-            expected = get_required_count(value) if get_required_count else self.agreement_count
-            if (actual := tally.add_answer(api_url, value)) < expected:
-                raise UnconfirmedError(f"{actual} operators agree, expected {expected}")
-            return value
-
-        return self.run_exchange(
-            Exchange(path, accept_response, needs_agreement=True, deadline_ms=deadline_ms)
-        )
-
     def run_exchange(self, exchange: Exchange[T]) -> T:
-        """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
+        """Returns the first accepted result.
+
+        Raises `UnavailableError`, and `RefusedError` or without a committee `UnsignedRefusalError`.
+        """
         ready_at_ms = get_monotonic_ms() + min(max(int(1_000 * exchange.ready_in_s), 0), WAIT_MS)
         timeout_s = self.timeout_s if exchange.timeout_s is None else exchange.timeout_s
         plan = Plan(
@@ -228,22 +309,8 @@ class OperatorPool:
             finally:
                 calls.close_calls()
 
-    def _find_agreed_refusal(self, exchange: Exchange[T], refusals: Tally, code: str) -> str | None:
-        """Returns the code that `refusals`, whose latest is `code`, establish."""
-        local_codes: tuple[str, ...] = _LOCAL_CODES
-        if exchange.needs_optional_data:
-            # An operator that has pruned a request does not find it.
-            local_codes = (*_LOCAL_CODES, "not_found")
-        if code in local_codes and refusals.count_operators(*local_codes) < self.quorum:
-            return None
-        codes = local_codes if code in local_codes else (code,)
-        return next(
-            (item for item in codes if refusals.count_operators(item) >= self.agreement_count), None
-        )
-
     def _wait_for_result(self, calls: _Calls, exchange: Exchange[T], deadline_ms: int) -> T:
-        refusals, last_error = Tally(), "no response"
-        messages: dict[str, str] = {}
+        refusals, last_error = _Refusals(exchange, self.agreement_count), "no response"
         while (now_ms := get_monotonic_ms()) < deadline_ms:
             if exchange.cancellation and exchange.cancellation.is_set():
                 break
@@ -255,38 +322,29 @@ class OperatorPool:
                 arguments = (operator, api_url, path, body, exchange)
                 Thread(target=calls.send_call, args=arguments, daemon=True).start()
             try:
-                operator, response = calls.responses.get(
+                operator, call, response = calls.responses.get(
                     timeout=(min(wake_at_ms, deadline_ms) - now_ms) / 1_000
                 )
             except Empty:
                 continue
-            api_url = self._server_urls[operator]
             try:
                 if isinstance(response, OperatorError):
                     raise response
-                value = exchange.accept_response(response, api_url)
+                value = exchange.accept_response(response, call)
             except VidaliaError as error:
-                result, last_error = _classify_error(error, exchange.traffic), f"{api_url}: {error}"
+                result = _classify_error(error, exchange.traffic)
+                last_error = f"{call.api_url}: {error}"
                 if result == "unconfirmed" and operator >= len(self.api_urls):
                     result = "pending"  # A mirror does not count toward an agreement.
                 calls.update_policy(Attempts.finish_call, operator, result)
                 if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
-                    refusals.add_answer(api_url, error.code)
-                    messages[error.code] = str(error)
-                    if code := self._find_agreed_refusal(exchange, refusals, error.code):
-                        may_have_other_holder = (
-                            exchange.needs_optional_data
-                            and code in _LOCAL_CODES
-                            and refusals.count_operators(*messages) < len(self.api_urls)
-                        )
-                        if not may_have_other_holder:
-                            raise RefusedError(code, messages[code]) from None
-                        deadline_ms = min(deadline_ms, get_monotonic_ms() + _HOLDER_WAIT_MS)
+                    deadline_ms = refusals.add_refusal(
+                        call.source, error.code, str(error), deadline_ms
+                    )
             else:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
                 self._succeeded_at_ms = get_monotonic_ms()
                 return value
-        for code in _LOCAL_CODES:
-            if refusals.count_operators(code) >= self.agreement_count:
-                raise RefusedError(code, messages[code])
-        raise UnavailableError(f"no valid answer before the timeout; last error: {last_error}")
+        raise refusals.find_agreed_error(_LOCAL_CODES) or UnavailableError(
+            f"no valid answer before the timeout; last error: {last_error}"
+        )

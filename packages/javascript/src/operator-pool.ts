@@ -1,0 +1,138 @@
+/**
+ * The operators of a registry. An answer without a proof needs signatures of its proved members. One
+ * operator can list many URLs of its own in a registry file, but cannot sign for other members.
+ */
+
+import { COMMITTEE_PATH, type Committee, findMember, verifyCommitteeProof } from "./committee.js";
+import { UnavailableError } from "./errors.js";
+import { MAX_CHECKPOINT_AGE_MS, getAgeMs } from "./expectation.js";
+import {
+  type Call,
+  type Exchange,
+  FailoverDriver,
+  Tally,
+  UnconfirmedError,
+  UnsignedRefusalError,
+  getMonotonicMs,
+  waitForTask,
+} from "./failover/driver.js";
+import { formatJson } from "./json.js";
+import type { Registry } from "./registry.js";
+import type { Verifier } from "./verifier.js";
+
+const COMMITTEE_LIFETIME_MS = 60_000;
+const UNPROVED_MESSAGE = "no current proof of the committee";
+
+export class OperatorPool {
+  /** The operators and mirrors of the registry file. */
+  readonly listed: FailoverDriver;
+  #memberDriver: FailoverDriver | undefined;
+  #committee?: { value: Committee; expiresAtMs: number };
+  #committeeRead: Promise<Committee> | undefined;
+
+  constructor(
+    { operators, mirrors = [] }: Registry,
+    private readonly verifier: Verifier,
+    readonly timeoutMs: number,
+    recordDate: (unixMs: number) => void,
+    private readonly getCorrectedTimeMs: () => number,
+  ) {
+    const listUrls = (servers: typeof mirrors) => servers.map(({ api_url }) => api_url);
+    this.listed = new FailoverDriver(listUrls(operators), timeoutMs, recordDate, listUrls(mirrors));
+  }
+
+  computeDeadlineMs(maxTimeoutMs = Infinity): number {
+    return getMonotonicMs() + Math.min(maxTimeoutMs, this.timeoutMs);
+  }
+
+  /** Returns the first accepted result. Throws `RefusedError` or `UnavailableError`. */
+  async runExchange<T>(exchange: Exchange<T>): Promise<T> {
+    if (exchange.committee) return this.#selectDriver(exchange.committee).runExchange(exchange);
+    try {
+      return await this.listed.runExchange(exchange);
+    } catch (error) {
+      if (!(error instanceof UnsignedRefusalError)) throw error;
+      const { deadlineMs } = error;
+      const committee = await this.fetchCommittee(deadlineMs);
+      return this.runExchange({ ...exchange, committee, deadlineMs, prefersMirrors: false });
+    }
+  }
+
+  /** Returns `select` of the response to `path` once an honest member has signed it. */
+  async fetchAgreedValue<T>(
+    path: string,
+    select: (response: unknown) => T,
+    needsQuorum?: (value: T) => boolean,
+    deadlineMs?: number,
+  ): Promise<T> {
+    const committee = await this.fetchCommittee(deadlineMs ?? this.computeDeadlineMs());
+    const tally = new Tally();
+    const acceptResponse = (response: unknown, { source }: Call) => {
+      const value = select(response);
+      const expected = needsQuorum?.(value) ? committee.quorum : committee.agreementCount;
+      const actual = tally.addAnswer(source, formatJson(value));
+      if (actual >= expected) return value;
+      throw new UnconfirmedError(
+        `${actual} members have signed the answer, expected ${expected}; ` +
+          "check that the registry file lists every member",
+      );
+    };
+    return this.runExchange({ path, committee, needsAgreement: true, deadlineMs, acceptResponse });
+  }
+
+  /** Concurrent calls share one proof. Throws `UnavailableError`. */
+  async fetchCommittee(deadlineMs: number): Promise<Committee> {
+    while (!this.#committee || getMonotonicMs() >= this.#committee.expiresAtMs) {
+      if (!this.#committeeRead) return (this.#committeeRead = this.#updateCommittee(deadlineMs));
+      if (getMonotonicMs() >= deadlineMs) throw new UnavailableError(UNPROVED_MESSAGE);
+      await waitForTask(this.#committeeRead, deadlineMs - getMonotonicMs());
+    }
+    return this.#committee.value;
+  }
+
+  async #updateCommittee(deadlineMs: number): Promise<Committee> {
+    try {
+      const value = await this.#fetchCurrentCommittee(this.listed, deadlineMs);
+      this.#committee = { value, expiresAtMs: getMonotonicMs() + COMMITTEE_LIFETIME_MS };
+      return value;
+    } catch (error) {
+      throw new UnavailableError(`${UNPROVED_MESSAGE}: ${(error as Error).message}`);
+    } finally {
+      this.#committeeRead = undefined;
+    }
+  }
+
+  /** Returns the listed operators, or the members if the list is shorter than a quorum. */
+  #selectDriver({ apiUrls, quorum }: Committee): FailoverDriver {
+    if (this.listed.apiUrls.length >= quorum) return this.listed;
+    if (this.#memberDriver?.apiUrls.join() !== apiUrls.join())
+      this.#memberDriver = new FailoverDriver(apiUrls, this.timeoutMs, this.listed.recordDate, []);
+    return this.#memberDriver;
+  }
+
+  /** Former members keep their keys, so an old proof needs the signatures of a quorum. */
+  async #fetchCurrentCommittee(driver: FailoverDriver, deadlineMs: number): Promise<Committee> {
+    const [signers, apiUrls] = [new Tally(), new Set<string>()];
+    let newest: Committee | undefined;
+    const acceptResponse = (response: unknown, { apiUrl, signature }: Call) => {
+      const committee = verifyCommitteeProof(this.verifier, response);
+      const { period, identityKeys, quorum } = committee;
+      if (getAgeMs(period, this.getCorrectedTimeMs()) <= MAX_CHECKPOINT_AGE_MS) return committee;
+      const member = findMember(committee, signature);
+      if (member && signers.addAnswer(member, identityKeys.join()) >= quorum) return committee;
+      if (!newest || newest.period < period) newest = committee;
+      if (driver === this.listed && apiUrls.add(apiUrl).size >= driver.agreementCount) {
+        const memberDriver = this.#selectDriver(newest);
+        if (memberDriver !== driver) return memberDriver;
+      }
+      throw new UnconfirmedError(
+        `period ${period} is not current, and no quorum has signed its members`,
+      );
+    };
+    const path = COMMITTEE_PATH;
+    const result = await driver.runExchange({ path, needsNonce: true, deadlineMs, acceptResponse });
+    return result instanceof FailoverDriver
+      ? this.#fetchCurrentCommittee(result, deadlineMs)
+      : result;
+  }
+}
