@@ -4,13 +4,13 @@ import hashlib
 import json
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from contextlib import contextmanager
 from pathlib import Path
-from threading import Lock, Thread
+from threading import Lock
 
 import httpx
 
+from operator_proxy import forward_call, start_proxy
 from programs import JsonObject
 
 _ROUTES = ("/portfolio", "/proofs/batch", "/title", "/requests/", "/changes")
@@ -41,9 +41,9 @@ class ByzantineProxies:
     A fixed set would let a client that picks operators at random pass without meeting one.
     """
 
-    def __init__(self, fault_limit: int, routes: tuple[str, ...], http: httpx.Client) -> None:
+    def __init__(self, fault_limit: int, routes: tuple[str, ...]) -> None:
         self.forgery_counts: Counter[str] = Counter()
-        self._fault_limit, self._http, self._lock = fault_limit, http, Lock()
+        self._fault_limit, self._lock = fault_limit, Lock()
         self._faulty_urls: dict[str, set[str]] = {route: set() for route in routes}
 
     def _edit_content(self, api_url: str, path: str, content: bytes) -> bytes:
@@ -57,34 +57,14 @@ class ByzantineProxies:
                         return json.dumps(answer).encode()
         return content
 
-    def forward_call(self, api_url: str, call: BaseHTTPRequestHandler) -> None:
-        body = call.rfile.read(int(call.headers.get("content-length", 0)))
-        url = api_url + call.path.replace(_DIGEST_PARAMETER, "")
-        headers = {"content-type": call.headers.get("content-type", "application/json")}
-        response = self._http.request(call.command, url, content=body, headers=headers)
+    def answer_call(self, http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        response = forward_call(http, path.replace(_DIGEST_PARAMETER, ""), body)
         content = response.content
         if response.is_success and "json" in response.headers["content-type"]:
-            content = self._edit_content(api_url, call.path, content)
-            if _DIGEST_PARAMETER in call.path:
+            content = self._edit_content(str(http.base_url), path, content)
+            if _DIGEST_PARAMETER in path:
                 content = json.dumps({"digest": hashlib.sha256(content).hexdigest()}).encode()
-        call.send_response(response.status_code)
-        call.end_headers()
-        call.wfile.write(content)
-
-
-def _create_server(proxies: ByzantineProxies, api_url: str) -> ThreadingHTTPServer:
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            with suppress(OSError, httpx.HTTPError):  # A client abandons its hedged calls.
-                proxies.forward_call(api_url, self)
-
-        def do_POST(self) -> None:
-            self.do_GET()
-
-        def log_request(self, code: int | str = "", size: int | str = "") -> None:
-            pass
-
-    return ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        return httpx.Response(response.status_code, content=content)
 
 
 @contextmanager
@@ -92,13 +72,7 @@ def start_proxies(
     registry: JsonObject, registry_file: Path, fault_limit: int, routes: tuple[str, ...] = _ROUTES
 ) -> Iterator[ByzantineProxies]:
     """Writes `registry` to `registry_file`, with a proxy in place of each operator."""
-    with ExitStack() as stack:
-        http = stack.enter_context(httpx.Client(trust_env=False, timeout=60))
-        proxies, operators = ByzantineProxies(fault_limit, routes, http), []
-        for operator in registry["operators"]:
-            server = stack.enter_context(_create_server(proxies, operator["api_url"]))
-            Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
-            stack.callback(server.shutdown)
-            operators.append({"api_url": f"http://127.0.0.1:{server.server_port}"})
-        registry_file.write_text(json.dumps(registry | {"operators": operators}))
+    proxies = ByzantineProxies(fault_limit, routes)
+    with start_proxy(registry, proxies.answer_call) as proxied_registry:
+        registry_file.write_text(json.dumps(proxied_registry))
         yield proxies

@@ -13,7 +13,7 @@ import pytest
 
 from byzantine_proxies import start_proxies
 from devnet import ACCOUNT_COUNT, RECEIPT_COUNT, Devnet, start_devnet
-from operator_proxy import start_proxy
+from operator_proxy import build_refusal, forward_call, start_proxy
 from programs import (
     PACKAGES_DIRECTORY,
     Application,
@@ -224,9 +224,9 @@ def test_report_collateral_whose_title_is_pruned(
     devnet: Devnet, applications: dict[str, Application], language: str, receipt: int, bank: int
 ) -> None:
     def refuse_titles(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if "/title" in path:
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        return http.post(path, content=body) if body else http.get(path)
+        return (
+            build_refusal("period_expired") if "/title" in path else forward_call(http, path, body)
+        )
 
     application = applications[language]
     output_directory = application.directory / "pruned-report"

@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from devnet import Devnet
-from operator_proxy import start_proxy
+from operator_proxy import build_refusal, start_proxy
 from programs import Application, JsonObject
 from vidalia import AccountKey, Client
 
@@ -17,25 +17,25 @@ ACCOUNT, RECEIPT, TRANSFER_COUNT = 75, 875, 140
 
 @pytest.fixture(scope="module")
 def expiring_registry(devnet: Devnet) -> Iterator[JsonObject]:
-    """Its one operator serves only one page of a title for each period."""
+    """Its operators serve only one page of a title for each period."""
     registry, used_periods = devnet.read_registry(), set()
     key = AccountKey.parse_file(devnet.write_key_file(ACCOUNT).read_bytes())
     with Client(registry) as client:
         for _ in range(TRANSFER_COUNT):
             client.transfer_receipt(key, RECEIPT, ACCOUNT)
 
-    def forward_call(http: httpx.Client, path: str, _: bytes) -> httpx.Response:
+    def expire_periods(http: httpx.Client, path: str, _: bytes) -> httpx.Response:
         if "/title" not in path:
             return http.get(path)
         period = int(parse_qs(urlsplit(path).query).get("period", ["0"])[0])
         if period in used_periods:
             http.get(f"/v1/checkpoints/{period + 1}?wait_ms=30000")
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+            return build_refusal("period_expired")
         if (response := http.get(path)).is_success:
             used_periods.add(response.json()["current"]["checkpoint"]["period"])
         return response
 
-    with start_proxy(registry, forward_call) as proxied_registry:
+    with start_proxy(registry, expire_periods) as proxied_registry:
         yield proxied_registry
 
 

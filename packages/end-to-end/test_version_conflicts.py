@@ -1,23 +1,24 @@
-"""After a version conflict, a write is signed again only for the state at the start of the call."""
+"""A write is signed only for the state at the start of the call."""
 
 import json
 import re
 import time
+from collections.abc import Callable
 from pathlib import Path
 from textwrap import dedent
+from threading import Event, Lock
 
 import httpx
 import pytest
 
 from devnet import Devnet, start_devnet
-from operator_proxy import start_proxy
+from operator_proxy import build_refusal, forward_call, start_proxy
 from programs import Application, JsonObject
 from vidalia import (
     AccountKey,
     Client,
     Pledge,
     RejectedError,
-    Release,
     SignedRequest,
     Transfer,
     VersionedReceipt,
@@ -26,8 +27,6 @@ from vidalia import (
 
 BANK = 70
 UNDETECTED_CLOCK_ERROR_MS = 900
-MAX_RESPONSE_DELAY_S = 0.5
-"""On a loaded machine. A client cannot date a pledge that is younger than this delay."""
 
 
 def read_key(devnet: Devnet, account: int) -> AccountKey:
@@ -119,46 +118,51 @@ def test_sign_again_after_stale_read_with_fast_clock_in_javascript(
     assert applications["javascript"].run_source(source) == "committed 2\n"
 
 
-@pytest.mark.parametrize(("language", "receipt"), [("javascript", 876), ("python", 976)])
-def test_sign_again_when_block_times_lead_stated_time(
-    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+    """Refuses every proof but the committee's, and the feed."""
+    if re.search("/receipts/.*/(proof|title)|/proofs|/changes|/checkpoints", path):
+        return build_refusal("period_expired")
+    return forward_call(http, path, body)
+
+
+@pytest.mark.parametrize(("language", "account"), [("javascript", 83), ("python", 84)])
+def test_sign_again_after_stale_read_without_history(
+    devnet: Devnet, applications: dict[str, Application], language: str, account: int
 ) -> None:
-    key, submissions = read_key(devnet, 76), list[bytes]()
-    with Client(devnet.registry_file.read_bytes()) as client:
-        record = client.transfer_receipt(key, receipt, key.account).block.record
-        for period_count in (1, 2):
-            client.fetch_checkpoint(record.timestamp_ms // 2_000 + period_count)
-    time_errors_ms = [60_000]
+    receipt, stale_paths = 800 + account, list[str]()
+    for _ in range(2):
+        devnet.run_as_account(account, "transfer", "--receipt", receipt, "--to", account)
 
-    def state_old_version_and_time(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if body:
-            submissions.append(body)
-            return http.post(path, content=body)
-        response = http.get(path)
-        if path == f"/v1/receipts/{receipt}":
-            return httpx.Response(200, json=response.json() | {"version": 0})
-        if path == "/v1/status" and submissions and time_errors_ms:
-            unix_ms = response.json()["unix_ms"] - time_errors_ms.pop()
-            return httpx.Response(200, json={"unix_ms": unix_ms})
-        return response
+    def state_old_version(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if path != f"/v1/receipts/{receipt}":
+            return hide_history(http, path, body)
+        stale_paths.append(path)
+        return httpx.Response(200, json=http.get(path).json() | {"version": 0})
 
-    with start_proxy(devnet.read_registry(), state_old_version_and_time) as registry:
+    with start_proxy(devnet.read_registry(), state_old_version) as registry:
         registry_file = applications[language].directory / "proxied-registry.json"
         registry_file.write_text(json.dumps(registry))
-        arguments = [registry_file, devnet.write_key_file(key.account), receipt, 6]
+        arguments = [registry_file, devnet.write_key_file(account), receipt, 6]
         acknowledgment = applications[language].run_example("transfer", *arguments)
-    assert (acknowledgment["result"]["outcome"], time_errors_ms) == ("committed", [])
+    assert stale_paths
+    assert acknowledgment["result"]["outcome"] == "committed"
 
 
 def release_receipt(
-    application: Application, language: str, registry: JsonObject, key_text: str, receipt: int
+    application: Application,
+    language: str,
+    registry: JsonObject,
+    key_text: str,
+    receipt: int,
+    version: int | None = None,
 ) -> str:
     """Returns the outcome of a release by the installed package of `language`."""
+    options = json.dumps({} if version is None else {"version": version})
     sources = {
         "javascript": f"""
             import {{ AccountKey, Client }} from "vidalia-client";
             const {{ result }} = await new Client({json.dumps(registry)})
-              .releaseReceipt(AccountKey.parseFile({key_text}), {receipt})
+              .releaseReceipt(AccountKey.parseFile({key_text}), {receipt}, {options})
               .catch((error) => error.acknowledgment
                 ?? {{ result: {{ outcome: error.message }} }});
             console.log(result.outcome);
@@ -167,7 +171,7 @@ def release_receipt(
             from vidalia import AccountKey, Client, RejectedError, UnavailableError
             client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
             try:
-                print(client.release_receipt(key, {receipt}).result.outcome)
+                print(client.release_receipt(key, {receipt}, **{options}).result.outcome)
             except RejectedError as error:
                 print(error.acknowledgment.result.outcome)
             except UnavailableError as error:
@@ -177,104 +181,134 @@ def release_receipt(
     return application.run_source(sources[language]).strip()
 
 
+def commit_pledge(devnet: Devnet, receipt: int) -> None:
+    """Returns once every operator has executed the pledge."""
+    with Client(devnet.registry_file.read_bytes()) as client:
+        pledge = client.pledge_receipt(read_key(devnet, receipt % 100), receipt, BANK)
+    for api_url in client.registry.api_urls:
+        url = f"{api_url}/v1/requests/{pledge.result.request_id.hex()}?wait_ms=30000"
+        while httpx.get(url, trust_env=False, timeout=60).json().get("status") != "acknowledged":
+            time.sleep(0.01)
+
+
+def create_barrier(run_task: Callable[[], None]) -> Callable[[], None]:
+    """The first call of the result runs `run_task`, and every call returns after it."""
+    lock, tasks = Lock(), [run_task]
+
+    def pass_barrier() -> None:
+        with lock:
+            if tasks:
+                tasks.pop()()
+
+    return pass_barrier
+
+
 @pytest.mark.parametrize(
-    ("language", "receipt", "has_earlier_pledge"),
+    ("language", "receipt", "has_earlier_pledge", "first_held_path"),
     [
-        ("javascript", 677, True),
-        ("python", 777, True),
-        ("javascript", 877, False),
-        ("python", 977, False),
+        ("javascript", 677, True, "/v1/"),
+        ("python", 777, True, "/v1/"),
+        ("javascript", 877, False, "/v1/"),
+        ("python", 977, False, "/v1/"),
+        ("javascript", 479, False, "/v1/requests"),
+        ("python", 579, False, "/v1/requests"),
     ],
 )
-def test_keep_pledge_that_commits_during_first_read(
+def test_keep_backdated_pledge_that_commits_after_release_began(
     devnet: Devnet,
     applications: dict[str, Application],
     language: str,
     receipt: int,
     has_earlier_pledge: bool,
+    first_held_path: str,
 ) -> None:
-    borrower, bank = read_key(devnet, 77), read_key(devnet, BANK)
-    key_text, paths = devnet.write_key_file(BANK).read_text(), list[str]()
+    def replace_pledge() -> None:
+        if has_earlier_pledge:
+            other.release_receipt(read_key(devnet, BANK), receipt, version=1)
+        commit_pledge(devnet, receipt)
 
-    def pledge_during_first_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        paths.append(path)
-        if len(paths) == 1:
-            if has_earlier_pledge:
-                release = Release(VersionedReceipt(receipt, 1))
-                other.submit_request(other.sign_operations(bank, [release]))
-            other.pledge_receipt(borrower, receipt, BANK)
-            while http.get(f"/v1/receipts/{receipt}").json()["pledgee"] != BANK:
-                time.sleep(0.01)
+    def hold_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if path.startswith(first_held_path):
+            wait_for_pledge()
+        if path == "/v1/status":  # To a client, this equals a leader whose clock is behind.
+            return httpx.Response(200, json={"unix_ms": get_unix_ms() + 3_000})
         return forward_call(http, path, body)
 
+    key_text, wait_for_pledge = (
+        devnet.write_key_file(BANK).read_text(),
+        create_barrier(replace_pledge),
+    )
     with (
         Client(devnet.registry_file.read_bytes()) as other,
-        start_proxy(devnet.read_registry(), pledge_during_first_call) as registry,
+        start_proxy(devnet.read_registry(), hold_call) as registry,
     ):
         if has_earlier_pledge:
-            other.pledge_receipt(borrower, receipt, BANK)
+            commit_pledge(devnet, receipt)
         arguments = applications[language], language, registry, key_text, receipt
         assert release_receipt(*arguments) == "version_conflict"
         assert other.fetch_proof(receipt).receipt.pledgee == BANK
         assert release_receipt(*arguments) == "committed"
 
 
-def forward_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-    return http.post(path, content=body) if body else http.get(path)
-
-
-def truncate_title(path: str, response: httpx.Response) -> httpx.Response:
-    """Leaves only the last request of a title, like an operator that has pruned the others."""
-    if "/title" in path and response.is_success:
-        title = response.json() | {"test_genesis": None}
-        return httpx.Response(200, json=title | {"requests": title["requests"][-1:]})
-    return response
-
-
-def commit_pledge(devnet: Devnet, receipt: int) -> int:
-    """Returns the block time of a new pledge, once the operator behind a proxy has it."""
-    with Client(devnet.registry_file.read_bytes()) as client:
-        pledge = client.pledge_receipt(read_key(devnet, receipt % 100), receipt, BANK)
-        url = f"{client.registry.api_urls[0]}/v1/receipts/{receipt}"
-    while httpx.get(url, trust_env=False).json().get("pledgee") != BANK:
-        time.sleep(0.01)
-    return pledge.block.record.timestamp_ms
+@pytest.mark.parametrize(("language", "receipt"), [("javascript", 681), ("python", 781)])
+def test_release_own_new_pledge_at_once_without_history(
+    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
+) -> None:
+    key_text = devnet.write_key_file(81).read_text()
+    with start_proxy(devnet.read_registry(), hide_history) as registry:
+        sources = {
+            "javascript": f"""
+                import {{ AccountKey, Client }} from "vidalia-client";
+                const key = AccountKey.parseFile({key_text});
+                const client = new Client({json.dumps(registry)});
+                for (let index = 0; index < 10; index++) {{
+                  await client.pledgeReceipt(key, {receipt}, key.account);
+                  console.log((await client.releaseReceipt(key, {receipt})).result.outcome);
+                }}
+            """,
+            "python": dedent(f"""
+                from vidalia import AccountKey, Client
+                client, key = Client({json.dumps(registry)!r}), AccountKey.parse_file({key_text!r})
+                for _ in range(10):
+                    client.pledge_receipt(key, {receipt}, key.account)
+                    print(client.release_receipt(key, {receipt}).result.outcome)
+            """),
+        }
+        assert applications[language].run_source(sources[language]).split() == ["committed"] * 10
 
 
 def release_with_delays(
-    devnet: Devnet, application: Application, language: str, receipt: int, *, is_link_slow: bool
+    devnet: Devnet,
+    application: Application,
+    language: str,
+    receipt: int,
+    delayed_path: str,
+    version: int | None = None,
 ) -> str:
-    """Gives one call the expired period and the delays that a burst gives many.
-
-    Unless `is_link_slow`, the delays begin with the submission.
-    """
-    key_text, delay_s, has_submitted = devnet.write_key_file(BANK).read_text(), 0.0, False
+    """Delays the responses to `delayed_path` by more than the age of a new pledge."""
+    key_text, delay_s = devnet.write_key_file(BANK).read_text(), 0.0
 
     def delay_response(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        nonlocal delay_s, has_submitted
-        # The delay exceeds the age of the pledge at the start of the call, at any CPU speed.
-        delay_s = delay_s or (get_unix_ms() - pledged_at_ms) / 1_000 + 0.5
-        is_submission = path.startswith("/v1/requests")
-        has_submitted = has_submitted or is_submission
-        if "/proof" in path and not has_submitted:
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
+        nonlocal delay_s
+        delay_s = delay_s or time.monotonic() - pledged_at_s
         response = forward_call(http, path, body)
-        if is_submission or ((has_submitted or is_link_slow) and path == "/v1/status"):
+        if re.match(delayed_path, path):
             time.sleep(delay_s)
         return response
 
     with start_proxy(devnet.read_registry(), delay_response) as registry:
-        pledged_at_ms = commit_pledge(devnet, receipt)
-        time.sleep(MAX_RESPONSE_DELAY_S)
-        return release_receipt(application, language, registry, key_text, receipt)
+        pledged_at_s = time.monotonic()
+        commit_pledge(devnet, receipt)
+        return release_receipt(application, language, registry, key_text, receipt, version)
 
 
 @pytest.mark.parametrize(("language", "receipt"), [("javascript", 878), ("python", 978)])
 def test_release_new_pledge_despite_delayed_responses(
     devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
 ) -> None:
-    arguments = devnet, applications[language], language, receipt
-    assert release_with_delays(*arguments, is_link_slow=False) == "committed"
+    application, other_paths = applications[language], "(?!/v1/receipts/ages)"
+    assert release_with_delays(devnet, application, language, receipt, other_paths) == "committed"
+    assert release_with_delays(devnet, application, language, receipt, "/", 3) == "committed"
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
@@ -282,70 +316,12 @@ def test_release_new_pledge_despite_delayed_responses(
 def test_release_pledge_that_is_younger_than_every_delay(
     devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
 ) -> None:
-    arguments = devnet, applications[language], language, receipt
-    outcome = release_with_delays(*arguments, is_link_slow=True)
-    if outcome == "version_conflict" or outcome.endswith("check its holder"):
+    outcome = release_with_delays(devnet, applications[language], language, receipt, "/")
+    if outcome.startswith("nothing changed"):
         with Client(devnet.registry_file.read_bytes()) as client:
             assert client.fetch_proof(receipt, pledgee=BANK).receipt.version == 1
-        pytest.fail(f"known issue: {outcome} for the unchanged receipt {receipt}")
+        pytest.fail(f"known issue: {outcome}")
     assert outcome == "committed"
-
-
-@pytest.mark.parametrize(
-    ("language", "receipt", "refused_paths"),
-    [
-        ("javascript", 681, "/title.*&version=|/changes"),
-        ("python", 781, "/title.*&version=|/changes"),
-        ("javascript", 881, "/title"),
-        ("python", 981, "/title"),
-    ],
-)
-def test_release_new_pledge_with_pruned_or_absent_title(
-    devnet: Devnet,
-    applications: dict[str, Application],
-    language: str,
-    receipt: int,
-    refused_paths: str,
-) -> None:
-    has_submitted, proof_paths = False, dict[str, str]()
-
-    def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        nonlocal has_submitted
-        has_submitted = has_submitted or path.startswith("/v1/requests")
-        if re.search(refused_paths, path) or (
-            "/proofs" in path
-            and (not has_submitted or path != proof_paths.setdefault("current", path))
-        ):
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        return truncate_title(path, forward_call(http, path, body))
-
-    key_text = devnet.write_key_file(BANK).read_text()
-    devnet.run_as_account(81, "transfer", "--receipt", receipt, "--to", 81)
-    commit_pledge(devnet, receipt)
-    time.sleep(MAX_RESPONSE_DELAY_S)
-    with start_proxy(devnet.read_registry(), hide_history) as registry:
-        assert (
-            release_receipt(applications[language], language, registry, key_text, receipt)
-            == "committed"
-        )
-
-
-@pytest.mark.parametrize(("language", "receipt"), [("javascript", 479), ("python", 579)])
-def test_keep_later_pledge_whose_block_is_dated_before_release(
-    devnet: Devnet, applications: dict[str, Application], language: str, receipt: int
-) -> None:
-    key_text, pledge_times_ms = devnet.write_key_file(BANK).read_text(), list[int]()
-
-    def pledge_before_submission(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if path == "/v1/status":  # To a client, this equals a leader whose clock is behind.
-            return httpx.Response(200, json={"unix_ms": get_unix_ms() + 3_000})
-        if path.startswith("/v1/requests") and not pledge_times_ms:
-            pledge_times_ms.append(commit_pledge(devnet, receipt))
-        return forward_call(http, path, body)
-
-    with start_proxy(devnet.read_registry(), pledge_before_submission) as registry:
-        arguments = applications[language], language, registry, key_text, receipt
-        assert release_receipt(*arguments) == "version_conflict"
 
 
 @pytest.mark.parametrize(("language", "receipt"), [("javascript", 282), ("python", 382)])
@@ -354,16 +330,17 @@ def test_release_pledge_although_operator_replays_former_one(
 ) -> None:
     commit_pledge(devnet, receipt)
     with Client(devnet.registry_file.read_bytes()) as client:
-        period = client.fetch_proof(receipt).checkpoint.period + 2
-        client.fetch_checkpoint(period)
         client.release_receipt(read_key(devnet, BANK), receipt)
     commit_pledge(devnet, receipt)
-    time.sleep(MAX_RESPONSE_DELAY_S)
+    faulty_url = client.registry.api_urls[0]
 
     def replay_record(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
         if path == f"/v1/receipts/{receipt}":
             return httpx.Response(200, json=http.get(path).json() | {"version": 1})
-        return forward_call(http, path.replace("latest", str(period)), body)
+        if path == "/v1/receipts/ages" and http.base_url == faulty_url:
+            age = {"version": 1, "age_ms": 64_000, "is_exact": False}
+            return httpx.Response(200, json={"ages": [age]})
+        return forward_call(http, path, body)
 
     key_text = devnet.write_key_file(BANK).read_text()
     with start_proxy(devnet.read_registry(), replay_record) as registry:
@@ -397,82 +374,34 @@ def release_concurrently(
 
 
 @pytest.mark.parametrize("language", ["javascript", "python"])
+@pytest.mark.parametrize("reachable_count", [4, 2])
 def test_share_reads_of_concurrent_releases(
-    tmp_path: Path, applications: dict[str, Application], language: str
+    tmp_path: Path, applications: dict[str, Application], language: str, reachable_count: int
 ) -> None:
-    paths, count = list[str](), 500
+    count, account_count, have_all_begun = 500, 10, Event()
+    begun_ids, pages = set[int](), set[bytes]()
 
-    def record_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        paths.append(path)
-        time.sleep(0.3)  # Calls share a read only while others are open.
-        return forward_call(http, path, body)
-
-    with (
-        start_devnet(tmp_path, accounts=1) as devnet,
-        Client(devnet.registry_file.read_bytes()) as client,
-        start_proxy(devnet.read_registry(), record_call) as registry,
-    ):
-        key_text = devnet.write_key_file(0).read_text()
-        pledges = [[Pledge(VersionedReceipt(receipt, 0), 0)] for receipt in range(count)]
-        client.submit_operations(AccountKey.parse_file(key_text), pledges)
-        time.sleep(3 * MAX_RESPONSE_DELAY_S)
-        release_concurrently(applications[language], language, registry, [key_text], count)
-    assert paths.count("/v1/checkpoints/latest") < count / 2
-    assert sum("/title" in path for path in paths) < count / 2
-
-
-@pytest.mark.parametrize("language", ["javascript", "python"])
-@pytest.mark.parametrize("has_quorum", [True, False])
-def test_release_concurrently_without_feed(
-    tmp_path: Path, applications: dict[str, Application], language: str, has_quorum: bool
-) -> None:
-    """The feed needs a quorum, and is too slow for many lenders with few pledges each."""
-    count, account_count = 120, 10 if has_quorum else 1
-
-    def refuse_feed(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if path.startswith("/v1/changes") or (path == "/v1/status" and not has_quorum):
-            return httpx.Response(404, json={"code": "not_found", "message": ""})
-        if path == "/v1/checkpoints/latest":
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        time.sleep(1 if path.startswith("/v1/proofs") else 0)
-        return forward_call(http, path, body)
+    def hold_ages(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        if http.base_url not in client.registry.api_urls[:reachable_count]:
+            return httpx.Response(502)
+        if path == "/v1/receipts/ages":  # Calls share a read only while others are open.
+            pages.add(body)
+            have_all_begun.wait(60)
+        elif path.startswith("/v1/receipts"):
+            begun_ids.update(json.loads(body)["receipts"] if body else [int(path.split("/")[-1])])
+            if len(begun_ids) == count:
+                have_all_begun.set()
+        return hide_history(http, path, body)
 
     with (
         start_devnet(tmp_path, accounts=account_count) as devnet,
         Client(devnet.registry_file.read_bytes()) as client,
-        start_proxy(devnet.read_registry(), refuse_feed) as registry,
+        start_proxy(devnet.read_registry(), hold_ages) as registry,
     ):
         key_texts = [devnet.write_key_file(account).read_text() for account in range(account_count)]
         for account, key_text in enumerate(key_texts):
             ids = range(account, count, account_count)
             pledges = [[Pledge(VersionedReceipt(receipt, 0), account)] for receipt in ids]
             client.submit_operations(AccountKey.parse_file(key_text), pledges)
-        # Without the operators' time, this must exceed the delay of an acknowledgment.
-        time.sleep(6)
         release_concurrently(applications[language], language, registry, key_texts, count)
-
-
-@pytest.mark.parametrize(("language", "account"), [("javascript", 83), ("python", 84)])
-def test_sign_again_although_previous_request_is_pruned(
-    devnet: Devnet, applications: dict[str, Application], language: str, account: int
-) -> None:
-    receipt, proof_paths = 800 + account, dict[str, str]()
-    for _ in range(2):
-        devnet.run_as_account(account, "transfer", "--receipt", receipt, "--to", account)
-    time.sleep(MAX_RESPONSE_DELAY_S)
-
-    def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        is_earlier_proof = "/proof" in path and path != proof_paths.setdefault("current", path)
-        if is_earlier_proof or "&version=" in path:
-            return httpx.Response(410, json={"code": "period_expired", "message": ""})
-        response = forward_call(http, path, body)
-        if path == f"/v1/receipts/{receipt}":
-            return httpx.Response(200, json=response.json() | {"version": 0})
-        return truncate_title(path, response)
-
-    with start_proxy(devnet.read_registry(), hide_history) as registry:
-        registry_file = applications[language].directory / "proxied-registry.json"
-        registry_file.write_text(json.dumps(registry))
-        arguments = [registry_file, devnet.write_key_file(account), receipt, 6]
-        acknowledgment = applications[language].run_example("transfer", *arguments)
-    assert acknowledgment["result"]["outcome"] == "committed"
+    assert 0 < len(pages) < count / 2

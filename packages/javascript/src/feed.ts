@@ -119,7 +119,7 @@ export async function waitForChange(
   tracker: AccountTracker,
 ): Promise<void> {
   const apiUrl = apiUrls[Math.floor(Math.random() * apiUrls.length)] as string;
-  const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), cursorPeriod: null, limit: 1 })}&wait_ms=${WAIT_MS}`;
+  const url = `${apiUrl}${buildPath({ ...buildQuery(tracker), limit: 1 })}&wait_ms=${WAIT_MS}`;
   await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
 }
 

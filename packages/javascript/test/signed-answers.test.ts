@@ -171,6 +171,18 @@ test("bind a signature to its call, status, body and registry", () => {
     assert.ok(changed && !findMember(committee, changed));
 });
 
+test("verify the signed answers of the shared vectors", () => {
+  const committee = verifyCommitteeProof(new Verifier(VECTORS.group_key), COMMITTEE_VECTORS.proof);
+  const answers = COMMITTEE_VECTORS.answers.filter(({ is_binary }) => !is_binary);
+  assert.ok(answers.length > 0);
+  for (const { method, target, request_body, status, signed_body, ...expected } of answers) {
+    const payload = method === "POST" ? Buffer.from(request_body, "hex").toString() : undefined;
+    const [body, signature] = splitSignature(target, payload, status, Buffer.from(signed_body));
+    assert.equal(Buffer.from(body).toString(), expected.body);
+    assert.equal(findMember(committee, signature), expected.identity_key);
+  }
+});
+
 test("refuse a committee proof with any changed hex string", () => {
   const [verifier, text] = [
     new Verifier(VECTORS.group_key),

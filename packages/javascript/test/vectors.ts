@@ -55,8 +55,10 @@ export const HISTORY_VECTORS = readVectorFile("history.json") as typeof VECTORS;
 
 export const COMMITTEE_VECTORS = readVectorFile("committee.json") as {
   proof: object;
-  expired: object[];
-  executed: object[];
+  answers: (Record<
+    "method" | "target" | "request_body" | "body" | "signed_body" | "identity_key",
+    string
+  > & { status: number; is_binary: boolean })[];
 };
 
 export function getDocument(name: string): Document {

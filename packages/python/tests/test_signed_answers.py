@@ -178,6 +178,18 @@ def test_bind_signature_to_call_status_body_and_registry() -> None:
         assert committee.find_member(changed[1]) is None
 
 
+def test_verify_signed_answers_of_shared_vectors() -> None:
+    committee = verify_committee_proof(Verifier(VECTORS["group_key"]), COMMITTEE_VECTORS["proof"])
+    answers = [answer for answer in COMMITTEE_VECTORS["answers"] if not answer["is_binary"]]
+    assert answers
+    for answer in answers:
+        payload = bytes.fromhex(answer["request_body"]) if answer["method"] == "POST" else None
+        content = answer["signed_body"].encode()
+        body, signature = split_signature(answer["target"], payload, answer["status"], content)
+        assert body.decode() == answer["body"]
+        assert committee.find_member(signature) == answer["identity_key"]
+
+
 def test_refuse_committee_proof_with_changed_hex_string() -> None:
     verifier, text = Verifier(VECTORS["group_key"]), json.dumps(COMMITTEE_VECTORS["proof"])
     committee = verify_committee_proof(verifier, json.loads(text))

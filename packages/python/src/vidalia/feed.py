@@ -42,6 +42,12 @@ def _build_tracker_path(tracker: AccountTracker, limit: int, pledgees: list[int]
     return build_feed_path(tracker.cursor, limit, account, pledgees)
 
 
+def _format_cursor_period(period: int | None) -> str:
+    return (
+        "" if period is None else f"&cursor_period={U64_CODEC.parse_value(period, 'cursor_period')}"
+    )
+
+
 def parse_change_page(value: object) -> ChangePage:
     if not isinstance(changes := get_field(value, "changes"), list):
         raise_malformed("changes", "an array")
@@ -75,10 +81,8 @@ def fetch_page_since(
     proof: AccountProof,
 ) -> ChangePage:
     """Returns the page at `path` up to `proof`. `start` is its cursor with that cursor's period."""
-    (cursor, period), height, suffix = start, proof.state.height, ""
-    if period is not None:
-        suffix = f"&cursor_period={U64_CODEC.parse_value(period, 'cursor_period')}"
-    page = fetch_change_page(pool, path + suffix, cursor, height)
+    cursor, period = start
+    page = fetch_change_page(pool, path + _format_cursor_period(period), cursor, proof.state.height)
     return replace(page, cursor_period=proof.checkpoint.period)
 
 
@@ -106,6 +110,7 @@ def _fetch_agreed_page(pool: OperatorPool, path: str, cursor: int, last_height: 
 def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     """A long poll. It decides only when to read, so any answer or failure ends it."""
     path = _build_tracker_path(tracker, 1, tracker.list_pledgees())
+    path += _format_cursor_period(tracker.cursor_period)
     pool.listed.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
 
 
