@@ -31,8 +31,8 @@ def build_refusal(code: str) -> httpx.Response:
 def _read_identity_key(operator: JsonObject) -> SigningKey:
     config_file = Path(operator["config_file"])
     directory = config_file.parent / tomllib.loads(config_file.read_text())["secrets_directory"]
-    # The file ends with the seed of the identity key and the vote key.
-    return SigningKey((directory / "identity.secret").read_bytes()[-64:-32])
+    # The file ends with the seed of the identity key, the vote key and a 4-byte checksum.
+    return SigningKey((directory / "identity.secret").read_bytes()[-68:-36])
 
 
 def _start_server(

@@ -95,6 +95,8 @@ async function fetchAgreedPage(
   );
   return pool.runExchange({
     path,
+    // With the committee, the call reaches the members that signed the digest.
+    committee: await pool.fetchCommittee(pool.computeDeadlineMs()),
     needsOptionalData: true,
     parseBody(content) {
       if (hashParts(content) !== digest)

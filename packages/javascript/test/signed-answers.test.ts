@@ -142,14 +142,15 @@ test("forget no known period for the time of a forged list", async (context) => 
   await assert.rejects(client.fetchCheckpoint(), /expected period 900000000 or later/);
 });
 
-test("prove an account without the committee", async (context) => {
-  const answers = [refuseWith("not_found"), ...[1, 2, 3].map(() => failOnce(proveAccount))];
-  const behaviors = answers.map((answer) =>
-    routeByPath({ [COMMITTEE_PATH]: respondNever, "/v1/accounts/1/proof": answer }),
-  );
-  const client = await createClient(context, behaviors);
-  assert.equal((await client.fetchAccountProof(1, { period: PERIOD })).leaf.id, 1);
-});
+for (const codes of [["not_found"], ["period_expired", "period_expired"]])
+  test(`prove an account without the committee past ${codes.join()}`, async (context) => {
+    const behaviors = [0, 1, 2, 3].map((index) => {
+      const answer = codes[index] ? refuseWith(codes[index]) : failOnce(proveAccount);
+      return routeByPath({ [COMMITTEE_PATH]: respondNever, "/v1/accounts/1/proof": answer });
+    });
+    const client = await createClient(context, behaviors);
+    assert.equal((await client.fetchAccountProof(1, { period: PERIOD })).leaf.id, 1);
+  });
 
 test("bind a signature to its call, status, body and registry", () => {
   const committee = verifyCommitteeProof(

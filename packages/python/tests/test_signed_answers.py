@@ -151,13 +151,12 @@ def test_forget_no_known_period_for_time_of_forged_list(create_client: ClientFac
         client.fetch_checkpoint()
 
 
-def test_prove_receipt_without_committee(create_client: ClientFactory) -> None:
-    routes: Routes = {COMMITTEE_PATH: [None], "/v1/accounts/1/proof": [(200, TEXTS["account"])]}
-    late = (
-        routes | {"/v1/accounts/1/proof": [NOT_READY, (200, TEXTS["account"])]} for _ in range(3)
-    )
-    client = create_client(routes | {"/v1/accounts/1/proof": [build_refusal("not_found")]}, *late)
-    assert client.fetch_account_proof(1, period=PERIOD).leaf.id == 1
+@pytest.mark.parametrize("codes", [["not_found"], ["period_expired"] * 2])
+def test_prove_account_without_committee(create_client: ClientFactory, codes: list[str]) -> None:
+    scripts = [[build_refusal(code)] for code in codes]
+    scripts += ([NOT_READY, (200, TEXTS["account"])] for _ in range(4 - len(codes)))
+    routes = ({COMMITTEE_PATH: [None], "/v1/accounts/1/proof": script} for script in scripts)
+    assert create_client(*routes).fetch_account_proof(1, period=PERIOD).leaf.id == 1
 
 
 def test_bind_signature_to_call_status_body_and_registry() -> None:

@@ -109,44 +109,51 @@ export class Tally {
   }
 }
 
-/** The permanent errors of one exchange. */
+/** The permanent errors of one exchange, which may bring its deadline forward. */
 class Refusals {
+  deadlineMs: number;
   readonly #codes = new Tally();
   readonly #messages = new Map<string, string>();
 
   constructor(
     private readonly exchange: Exchange<unknown>,
-    private readonly listedAgreementCount: number,
-  ) {}
+    private readonly group: Committee | FailoverDriver,
+    private readonly fullDeadlineMs: number,
+  ) {
+    this.deadlineMs = fullDeadlineMs;
+  }
 
-  /** Throws if the exchange ends. Otherwise returns its deadline, which may be earlier. */
-  addRefusal(source: string, { code, message }: OperatorError, deadlineMs: number): number {
-    const { committee, needsOptionalData } = this.exchange;
+  /** Throws if that ends the exchange. */
+  addRefusal(source: string, { code, message }: OperatorError): void {
+    const [{ committee, needsOptionalData }, nowMs] = [this.exchange, getMonotonicMs()];
     this.#codes.addAnswer(source, code);
-    const refusalCount = this.#codes.countSources(...this.#messages.set(code, message).keys());
-    if (!committee) {
-      if (refusalCount >= this.listedAgreementCount) throw new UnsignedRefusalError(deadlineMs);
-      return deadlineMs;
-    }
+    this.#messages.set(code, message);
     // An operator that has pruned a request does not find it.
     const localCodes = needsOptionalData ? [...LOCAL_CODES, "not_found"] : LOCAL_CODES;
     const isLocal = localCodes.includes(code);
-    if (isLocal && this.#codes.countSources(...localCodes) < committee.quorum) return deadlineMs;
+    if (isLocal && this.#codes.countSources(...localCodes) < this.group.quorum) {
+      // The other half is for the signatures.
+      if (!committee && this.findAgreedError(LOCAL_CODES))
+        this.deadlineMs = Math.min(this.deadlineMs, (nowMs + this.fullDeadlineMs) / 2);
+      return;
+    }
     const error = this.findAgreedError(isLocal ? localCodes : [code]);
-    if (!error) return deadlineMs;
+    if (!error) return;
     const mayHaveOtherHolder =
       needsOptionalData &&
+      error instanceof RefusedError &&
       LOCAL_CODES.includes(error.code) &&
-      refusalCount < committee.identityKeys.length;
+      this.#codes.countSources(...this.#messages.keys()) < this.group.apiUrls.length;
     if (!mayHaveOtherHolder) throw error;
-    return Math.min(deadlineMs, getMonotonicMs() + HOLDER_WAIT_MS);
+    this.deadlineMs = Math.min(this.deadlineMs, nowMs + HOLDER_WAIT_MS);
   }
 
-  /** Returns the first of `codes` that an honest member has signed. */
-  findAgreedError(codes: readonly string[]): RefusedError | undefined {
-    const expectedCount = this.exchange.committee?.agreementCount ?? Infinity;
-    const code = codes.find((item) => this.#codes.countSources(item) >= expectedCount);
-    return code === undefined ? undefined : new RefusedError(code, this.#messages.get(code) ?? "");
+  /** Returns the first of `codes` that more operators have given than can be faulty. */
+  findAgreedError(codes: readonly string[]): RefusedError | UnsignedRefusalError | undefined {
+    const code = codes.find((item) => this.#codes.countSources(item) >= this.group.agreementCount);
+    if (code === undefined) return undefined;
+    if (!this.exchange.committee) return new UnsignedRefusalError(this.fullDeadlineMs);
+    return new RefusedError(code, this.#messages.get(code) ?? "");
   }
 }
 
@@ -175,6 +182,7 @@ export class FailoverDriver {
   readonly #permits: Partial<Record<Traffic, Semaphore>> = {};
   /** The least number of these operators that includes an honest one, if all are members. */
   readonly agreementCount: number;
+  readonly quorum: number;
 
   constructor(
     readonly apiUrls: readonly string[],
@@ -189,6 +197,7 @@ export class FailoverDriver {
       mirrorUrls.length,
     );
     this.agreementCount = this.#pool.agreementCount;
+    this.quorum = apiUrls.length + 1 - this.agreementCount;
   }
 
   /**
@@ -206,16 +215,14 @@ export class FailoverDriver {
 
   async #runCalls<T>(exchange: Exchange<T>, readyAtMs: number): Promise<T> {
     const { traffic = "read", needsAgreement = false, timeoutMs = this.timeoutMs } = exchange;
-    let { deadlineMs = readyAtMs + timeoutMs } = exchange;
+    const { deadlineMs = readyAtMs + timeoutMs, committee } = exchange;
     const attempts = new Attempts(this.#pool, { ...exchange, traffic, needsAgreement, readyAtMs });
-    const [refusals, controllers] = [
-      new Refusals(exchange, this.agreementCount),
-      new Set<AbortController>(),
-    ];
+    const refusals = new Refusals(exchange, committee ?? this, deadlineMs);
+    const controllers = new Set<AbortController>();
     const replies: [operator: number, apiUrl: string, response: Promise<Reply>][] = [];
     let [lastError, wakeUp] = ["no response", () => {}];
     try {
-      while (getMonotonicMs() < deadlineMs && !exchange.signal?.aborted) {
+      while (getMonotonicMs() < refusals.deadlineMs && !exchange.signal?.aborted) {
         const [operators, wakeAtMs] = attempts.pollCalls(getMonotonicMs());
         for (const operator of operators) {
           const apiUrl = [...this.apiUrls, ...this.mirrorUrls][operator] as string;
@@ -228,7 +235,7 @@ export class FailoverDriver {
         if (replies.length === 0) {
           const timer = setTimeout(
             () => wakeUp(),
-            Math.min(wakeAtMs, deadlineMs) - getMonotonicMs(),
+            Math.min(wakeAtMs, refusals.deadlineMs) - getMonotonicMs(),
           );
           await new Promise<void>((resolve) => (wakeUp = resolve));
           clearTimeout(timer);
@@ -250,7 +257,7 @@ export class FailoverDriver {
             attempts.finishCall(getMonotonicMs(), operator, result);
             lastError = `${apiUrl}: ${(error as Error).message}`;
             if (error instanceof OperatorError && result === "unconfirmed")
-              deadlineMs = refusals.addRefusal(source, error, deadlineMs);
+              refusals.addRefusal(source, error);
           }
         }
       }

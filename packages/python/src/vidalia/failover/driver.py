@@ -145,49 +145,43 @@ def _parse_response(exchange: Exchange[T], call: Call, status: int, content: byt
 
 
 class _Refusals:
-    """The permanent errors of one exchange."""
+    """The permanent errors of one exchange, which may bring its deadline forward."""
 
-    def __init__(self, exchange: Exchange[T], listed_agreement_count: int) -> None:
-        self._committee, self._needs_optional_data = (
-            exchange.committee,
-            exchange.needs_optional_data,
-        )
-        self._listed_agreement_count = listed_agreement_count
+    def __init__(self, exchange: Exchange[T], listed: "FailoverDriver", deadline_ms: int) -> None:
+        self.deadline_ms = self._full_deadline_ms = deadline_ms
+        self._exchange, self._group = exchange, exchange.committee or listed
         self._codes, self._messages = Tally(), dict[str, str]()
 
-    def add_refusal(self, source: str, code: str, message: str, deadline_ms: int) -> int:
-        """Raises if the exchange ends. Otherwise returns its deadline, which may be earlier."""
+    def add_refusal(self, source: str, code: str, message: str) -> None:
+        """Raises if that ends the exchange."""
         self._codes.add_answer(source, code)
         self._messages[code] = message
-        refusal_count = self._codes.count_sources(*self._messages)
-        if self._committee is None:
-            if refusal_count >= self._listed_agreement_count:
-                raise UnsignedRefusalError(deadline_ms)
-            return deadline_ms
         local_codes: tuple[str, ...] = _LOCAL_CODES
-        if self._needs_optional_data:
+        if self._exchange.needs_optional_data:
             # An operator that has pruned a request does not find it.
             local_codes = (*_LOCAL_CODES, "not_found")
-        if code in local_codes and self._codes.count_sources(*local_codes) < self._committee.quorum:
-            return deadline_ms
-        if not (error := self.find_agreed_error(local_codes if code in local_codes else (code,))):
-            return deadline_ms
-        may_have_other_holder = (
-            self._needs_optional_data
-            and error.code in _LOCAL_CODES
-            and refusal_count < len(self._committee.identity_keys)
-        )
-        if not may_have_other_holder:
-            raise error
-        return min(deadline_ms, get_monotonic_ms() + _HOLDER_WAIT_MS)
+        now_ms, committee = get_monotonic_ms(), self._exchange.committee
+        if code in local_codes and self._codes.count_sources(*local_codes) < self._group.quorum:
+            if committee is None and self.find_agreed_error(_LOCAL_CODES):
+                # The other half is for the signatures.
+                self.deadline_ms = min(self.deadline_ms, (now_ms + self._full_deadline_ms) // 2)
+        elif error := self.find_agreed_error(local_codes if code in local_codes else (code,)):
+            may_have_other_holder = (
+                self._exchange.needs_optional_data
+                and isinstance(error, RefusedError)
+                and error.code in _LOCAL_CODES
+                and self._codes.count_sources(*self._messages) < len(self._group.api_urls)
+            )
+            if not may_have_other_holder:
+                raise error
+            self.deadline_ms = min(self.deadline_ms, now_ms + _HOLDER_WAIT_MS)
 
-    def find_agreed_error(self, codes: Sequence[str]) -> RefusedError | None:
-        """Returns the first of `codes` that an honest member has signed."""
+    def find_agreed_error(self, codes: Sequence[str]) -> RefusedError | UnsignedRefusalError | None:
+        """Returns the first of `codes` that more operators have given than can be faulty."""
         for code in codes:
-            if (
-                self._committee
-                and self._codes.count_sources(code) >= self._committee.agreement_count
-            ):
+            if self._codes.count_sources(code) >= self._group.agreement_count:
+                if self._exchange.committee is None:
+                    return UnsignedRefusalError(self._full_deadline_ms)
                 return RefusedError(code, self._messages[code])
         return None
 
@@ -268,6 +262,7 @@ class FailoverDriver:
         self._transport = Transport(record_date, mirror_urls)
         self.agreement_count = self._pool.agreement_count
         """The least number of these operators that includes an honest one, if all are members."""
+        self.quorum = len(api_urls) + 1 - self.agreement_count
 
     def close_connections(self) -> None:
         self._transport.close_connections()
@@ -310,8 +305,8 @@ class FailoverDriver:
                 calls.close_calls()
 
     def _wait_for_result(self, calls: _Calls, exchange: Exchange[T], deadline_ms: int) -> T:
-        refusals, last_error = _Refusals(exchange, self.agreement_count), "no response"
-        while (now_ms := get_monotonic_ms()) < deadline_ms:
+        refusals, last_error = _Refusals(exchange, self, deadline_ms), "no response"
+        while (now_ms := get_monotonic_ms()) < refusals.deadline_ms:
             if exchange.cancellation and exchange.cancellation.is_set():
                 break
             operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
@@ -323,7 +318,7 @@ class FailoverDriver:
                 Thread(target=calls.send_call, args=arguments, daemon=True).start()
             try:
                 operator, call, response = calls.responses.get(
-                    timeout=(min(wake_at_ms, deadline_ms) - now_ms) / 1_000
+                    timeout=(min(wake_at_ms, refusals.deadline_ms) - now_ms) / 1_000
                 )
             except Empty:
                 continue
@@ -338,9 +333,7 @@ class FailoverDriver:
                     result = "pending"  # A mirror does not count toward an agreement.
                 calls.update_policy(Attempts.finish_call, operator, result)
                 if isinstance(error, OperatorError) and error.code and result == "unconfirmed":
-                    deadline_ms = refusals.add_refusal(
-                        call.source, error.code, str(error), deadline_ms
-                    )
+                    refusals.add_refusal(call.source, error.code, str(error))
             else:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
                 self._succeeded_at_ms = get_monotonic_ms()
