@@ -5,7 +5,7 @@ use serde::Serialize;
 use vidalia_client::{Client, ListingCursor, ProofTarget, ReadError};
 use vidalia_types::{
     Height, Period, ReceiptId, SiteId, SiteProof,
-    queries::{ChangeFilter, ChangePage, PageQuery, get_first_cursor},
+    queries::{Change, ChangeFilter, ChangePage, PageQuery, get_first_cursor},
 };
 
 const MAX_CONCURRENT_PROOFS: usize = 16;
@@ -94,6 +94,47 @@ pub async fn fetch_changes(
         page,
         cursor_period: period,
     })
+}
+
+/// Gives the proved `changes` the cursors on which operators agree, and returns whether all have one.
+/// A proof shows the block of a change, but not its index among that block's changes.
+pub async fn add_feed_cursors(
+    client: &Client,
+    changes: &mut [Change],
+    period: Period,
+) -> Result<bool, ReadError> {
+    for changes in changes.chunk_by_mut(|left, right| left.receipt == right.receipt) {
+        let id = changes[0]
+            .receipt
+            .expect("each change of a title names a receipt");
+        let (mut cursor, last_height) = (changes[0].cursor, changes[changes.len() - 1].height);
+        let (mut remaining, mut has_more) = (changes.iter_mut().peekable(), true);
+        while has_more {
+            let query = PageQuery {
+                cursor: Some(cursor),
+                limit: None,
+            };
+            let page = client
+                .fetch_receipt_changes_since(id, query, Some(period), last_height)
+                .await?;
+            for listed in page.changes {
+                let is_equal = |proved: &&mut Change| {
+                    Change {
+                        cursor: proved.cursor,
+                        ..listed.clone()
+                    } == **proved
+                };
+                if let Some(proved) = remaining.next_if(is_equal) {
+                    proved.cursor = listed.cursor;
+                }
+            }
+            (cursor, has_more) = (page.next_cursor, page.has_more);
+        }
+        if remaining.peek().is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns the cursor of a page of holdings as one number.

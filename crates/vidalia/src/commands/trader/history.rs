@@ -8,13 +8,13 @@ use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name, print_diagnostic},
 };
-use vidalia_client::{Client, ProofTarget, ReadError, RequestLookup};
+use vidalia_client::{ProofTarget, ReadError, RequestLookup};
 use vidalia_types::{
     AccountId, Height, Outcome, Period, ReceiptId, RequestId,
     api::ErrorCode,
-    queries::{Change, ChangeFilter, DEFAULT_PAGE_LENGTH, PageQuery},
+    queries::{ChangeFilter, DEFAULT_PAGE_LENGTH},
 };
-use vidalia_workflows::listings::{FeedStart, fetch_changes};
+use vidalia_workflows::listings::{FeedStart, add_feed_cursors, fetch_changes};
 
 use crate::commands::{
     documents::{
@@ -109,47 +109,6 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
     report.json["has_feed_cursors"] = has_feed_cursors.into();
     report.print_after_write(arguments.output.as_deref(), output);
     Ok(ExitStatus::Success)
-}
-
-/// Gives the proved `changes` the cursors on which operators agree, and returns whether all have one.
-/// A proof shows the block of a change, but not its index among that block's changes.
-async fn add_feed_cursors(
-    client: &Client,
-    changes: &mut [Change],
-    period: Period,
-) -> Result<bool, ReadError> {
-    for changes in changes.chunk_by_mut(|left, right| left.receipt == right.receipt) {
-        let id = changes[0]
-            .receipt
-            .expect("each change of a title names a receipt");
-        let (mut cursor, last_height) = (changes[0].cursor, changes[changes.len() - 1].height);
-        let (mut remaining, mut has_more) = (changes.iter_mut().peekable(), true);
-        while has_more {
-            let query = PageQuery {
-                cursor: Some(cursor),
-                limit: None,
-            };
-            let page = client
-                .fetch_receipt_changes_since(id, query, Some(period), last_height)
-                .await?;
-            for listed in page.changes {
-                let is_equal = |proved: &&mut Change| {
-                    Change {
-                        cursor: proved.cursor,
-                        ..listed.clone()
-                    } == **proved
-                };
-                if let Some(proved) = remaining.next_if(is_equal) {
-                    proved.cursor = listed.cursor;
-                }
-            }
-            (cursor, has_more) = (page.next_cursor, page.has_more);
-        }
-        if remaining.peek().is_some() {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
 
 pub async fn show_changes(arguments: ChangesArguments, output: Output) -> CommandResult {
