@@ -17,6 +17,8 @@ pub struct Setup {
     pub has_frequent_refresh: bool,
     /// The version at the founding. One below 4 lasts until `Cluster::upgrade_operators`.
     pub protocol_version: ProtocolVersion,
+    /// Lets the first block activate version 4 instead.
+    pub is_upgraded_at_founding: bool,
     /// Founds a registry for load tests, in which each request stands for this many. It has many
     /// receipts, and its key generation skips the curve arithmetic, so it cannot reshare.
     pub request_weight: Option<u64>,
@@ -30,7 +32,18 @@ impl Setup {
             has_real_signatures: false,
             has_frequent_refresh: false,
             protocol_version: ProtocolVersion::NEWEST,
+            is_upgraded_at_founding: false,
             request_weight: None,
+        }
+    }
+
+    /// Like `new`, with a registry id that does not change with `ProtocolVersion::NEWEST`. The order
+    /// of leaders derives from that id, so it is an input of every test of deadlines.
+    pub fn with_fixed_leaders(operator_count: u16) -> Self {
+        Self {
+            protocol_version: ProtocolVersion::V3,
+            is_upgraded_at_founding: true,
+            ..Self::new(operator_count)
         }
     }
 }

@@ -26,7 +26,7 @@ fn sign_with_delays(
     compute_delay_ms: DelayModel,
     max_delay_ms: u64,
 ) -> Result<(), Violation> {
-    let mut scenario = Scenario::new(0, Setup::new(operator_count));
+    let mut scenario = Scenario::new(0, Setup::with_fixed_leaders(operator_count));
     let quorum = operator_count - (operator_count - 1) / 3;
     scenario.load_ms = 0;
     scenario.faulty = (quorum..operator_count).map(OperatorId).collect();

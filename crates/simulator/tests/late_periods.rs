@@ -156,7 +156,7 @@ fn replace_faulty_leader_on_time_after_a_slow_network() {
 fn replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned()
 -> Result<(), Violation> {
     let [observer, absent, faulty] = [0, 2, 3].map(OperatorId);
-    let mut scenario = Scenario::new(0, Setup::new(4));
+    let mut scenario = Scenario::new(0, Setup::with_fixed_leaders(4));
     (scenario.load_ms, scenario.faulty) = (0, [faulty].into());
     for kind in [
         FaultKind::SilentLeader(LeaderMode::Stall(StallMode::PublicOpening)),

@@ -69,7 +69,7 @@ fn draw_rank(rng: &mut ChaCha8Rng, operator_count: u16) -> Option<usize> {
 fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
     let setup = Setup {
         request_weight: Some(test.request_weight),
-        ..Setup::new(test.operator_count)
+        ..Setup::with_fixed_leaders(test.operator_count)
     };
     let is_partition = |fault: &LoadFault| matches!(fault, LoadFault::Partition { .. });
     let faulty_count = usize::from(!test.faults.iter().all(is_partition))

@@ -161,7 +161,8 @@ impl<'a> Cluster<'a> {
             followed_step_ms: 0,
             clocks_corrected_at_ms: None,
             expects_future_periods: false,
-            is_upgraded: scenario.setup.protocol_version >= ProtocolVersion::V4,
+            is_upgraded: scenario.setup.is_upgraded_at_founding
+                || scenario.setup.protocol_version >= ProtocolVersion::V4,
             live_fetch: None,
             trace: DefaultHasher::new(),
             report: RunReport::default(),
