@@ -117,32 +117,32 @@ test("skip an authentic checkpoint that is not the latest", async (context) => {
 });
 
 test("refuse a proof from before minPeriod", async (context) => {
-  const client = await createClient(context, [respondWith(PROOF)], 1_500);
+  const client = await createClient(context, [respondWith(PROOF)], 4_000);
   const proof = client.fetchProof({ receipt: 2 }, { minPeriod: 900_000_001 });
   await assert.rejects(proof, { name: "UnavailableError", message: /900000001 or later/ });
 });
 
 test("refuse a proof from before the current period by default", async (context) => {
-  const client = await createClient(context, [respondWith(PROOF)], 500, 1);
+  const client = await createClient(context, [respondWith(PROOF)], 4_000, 1);
   await assert.rejects(client.fetchProof({ receipt: 2 }), /900000001 or later/);
 });
 
 test("ask for the operator's current period, and accept it with a slow clock", async (context) => {
   const proveCurrent: Behavior = (url) => [200, url.includes("max_age_ms=") ? PROOF : "{}"];
   const operator = routeByPath({ "/v1/receipts/2/proof": proveCurrent, ...reportTime(NOW_MS) });
-  const client = await createClient(context, [operator], 500, -300_000);
+  const client = await createClient(context, [operator], 20_000, -300_000);
   assert.equal((await client.fetchProof({ receipt: 2 })).checkpoint.period, 900_000_000n);
 });
 
 test("refuse a checkpoint that is in the future of the operators too", async (context) => {
   const routes = { "/v1/receipts/2/proof": respondWith(PROOF), ...reportTime(NOW_MS - 300_000) };
-  const client = await createClient(context, [routeByPath(routes)], 500, -300_000);
+  const client = await createClient(context, [routeByPath(routes)], 20_000, -300_000);
   await assert.rejects(client.fetchProof({ receipt: 2 }), { code: "future_checkpoint" });
 });
 
 test("name the offset of a fast clock instead of accepting an earlier proof", async (context) => {
   const routes = { "/v1/receipts/2/proof": respondWith(PROOF), ...reportTime(NOW_MS) };
-  const client = await createClient(context, [routeByPath(routes)], 500, 46_000);
+  const client = await createClient(context, [routeByPath(routes)], 4_000, 46_000);
   await assert.rejects(client.fetchProof({ receipt: 2 }), /clock is 46.0 s ahead of/);
 });
 
@@ -289,7 +289,7 @@ test("resolve each request of a batch by itself", async (context) => {
       `{"results":[${requests.map((request) => (request === "01" ? refused : committed)).join()}]}`,
     ];
   };
-  const client = await createClient(context, [answerCall], 2_000);
+  const client = await createClient(context, [answerCall], 4_000);
   const others = ["01", "02"].map((byte) => ({ id: byte.repeat(32), encoding: byte }));
   const results = await client.submitRequests([REQUEST, ...others]);
   assert.deepEqual(

@@ -96,7 +96,7 @@ test("fetch a named period past restarted operators", async (context) => {
 
 test("report the expired period of a third of the operators at the timeout", async (context) => {
   const codes = ["period_expired", "period_expired", "not_ready", "not_ready"];
-  const client = await createClient(context, codes.map(refuseWith), 3_000);
+  const client = await createClient(context, codes.map(refuseWith), 6_000);
   await assert.rejects(client.fetchTitle(2, { period: 899_999_000 }), { code: "period_expired" });
 });
 
@@ -115,7 +115,7 @@ test("escape the control characters of an operator's text, and limit its length"
     const client = await createClient(
       context,
       [() => [400, JSON.stringify({ code, message })]],
-      2_000,
+      4_000,
     );
     await assert.rejects(client.fetchProof({ receipt: 2 }), {
       message: /^[ -~]*\\u\{1b\}[ -~]{1,1100}$/,

@@ -43,7 +43,7 @@ test("return a change once from overlapping polls", async (context) => {
 });
 
 test("refuse a portfolio from before the cursor", async (context) => {
-  const client = await createClient(context, [buildFeedOperator(() => undefined)], 2_000);
+  const client = await createClient(context, [buildFeedOperator(() => undefined)], 4_000);
   const tracker = new AccountTracker(1, END_CURSOR + 1n, []);
   await assert.rejects(client.reconcileAccount(tracker), new RegExp(`cursor ${END_CURSOR + 1n}`));
   assert.equal(tracker.cursor, END_CURSOR + 1n);

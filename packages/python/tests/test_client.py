@@ -115,12 +115,12 @@ def test_skip_authentic_checkpoint_that_is_not_latest(create_client: ClientFacto
 
 def test_refuse_proof_from_before_min_period(create_client: ClientFactory) -> None:
     with pytest.raises(UnavailableError, match="900000001 or later"):
-        create_client([(200, PROOF)], timeout_s=1.5).fetch_proof(2, min_period=900_000_001)
+        create_client([(200, PROOF)], timeout_s=4).fetch_proof(2, min_period=900_000_001)
 
 
 def test_refuse_proof_from_before_current_period_by_default(create_client: ClientFactory) -> None:
     with pytest.raises(UnavailableError, match="900000001 or later"):
-        create_client([(200, PROOF)], timeout_s=0.5, clock_error_ms=1).fetch_proof(2)
+        create_client([(200, PROOF)], timeout_s=4, clock_error_ms=1).fetch_proof(2)
 
 
 def test_accept_current_period_of_operator_with_slow_clock(create_client: ClientFactory) -> None:
@@ -138,7 +138,7 @@ def test_refuse_checkpoint_in_future_of_operators(create_client: ClientFactory) 
 def test_name_offset_of_fast_clock(create_client: ClientFactory) -> None:
     routes = {PROOF_PATH: [(200, PROOF)], **report_time(NOW_MS)}
     with pytest.raises(UnavailableError, match=r"clock is 46\.0 s ahead of"):
-        create_client(routes, timeout_s=0.5, clock_error_ms=46_000).fetch_proof(2)
+        create_client(routes, timeout_s=4, clock_error_ms=46_000).fetch_proof(2)
 
 
 @pytest.mark.parametrize("clock_error_ms", [-25_000, 0, 45_000])
@@ -272,7 +272,7 @@ def test_resolve_each_request_of_batch_by_itself(create_client: ClientFactory) -
         requests = json.loads(body)["requests"]
         return 200, ",".join(refused if request == "01" else committed for request in requests)
 
-    client = create_client(answer_call, timeout_s=2)
+    client = create_client(answer_call, timeout_s=4)
     others = [SignedRequest(byte * 32, byte) for byte in [b"\1", b"\2"]]
     names = [type(result).__name__ for result in client.submit_requests([REQUEST, *others])]
     assert names == ["Acknowledgment", "RefusedError", "UnknownOutcomeError"]

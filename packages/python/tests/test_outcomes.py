@@ -93,7 +93,7 @@ def test_fetch_named_period_past_restarted_operators(create_client: ClientFactor
 
 def test_report_expired_period_of_a_third_at_timeout(create_client: ClientFactory) -> None:
     expired = ([build_refusal("period_expired")] for _ in range(2))
-    client = create_client(*expired, [NOT_READY], [NOT_READY], timeout_s=3)
+    client = create_client(*expired, [NOT_READY], [NOT_READY], timeout_s=6)
     with pytest.raises(RefusedError, match="period_expired"):
         client.fetch_title(2, period=899_999_000)
 

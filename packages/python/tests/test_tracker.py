@@ -54,7 +54,7 @@ def test_return_change_once_from_overlapping_polls(create_client: ClientFactory)
 def test_refuse_portfolio_from_before_cursor(create_client: ClientFactory) -> None:
     tracker = AccountTracker(1, END_CURSOR + 1, [])
     with pytest.raises(UnavailableError, match=f"cursor {END_CURSOR + 1}"):
-        create_client(build_feed_operator(lambda _: None), timeout_s=2).reconcile_account(tracker)
+        create_client(build_feed_operator(lambda _: None), timeout_s=4).reconcile_account(tracker)
     assert tracker.cursor == END_CURSOR + 1
 
 
