@@ -1,16 +1,23 @@
 //! The changes of one account, from a portfolio proof on.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use vidalia_types::{
     Height, Period, ReceiptId,
-    queries::{Change, ChangePage, PageQuery, get_cursor_height},
+    queries::{Change, ChangePage, PageQuery, SuspendedSites, get_cursor_height},
 };
-use vidalia_verify::{AccountTracker, PortfolioProof};
+use vidalia_verify::{AccountTracker, PortfolioProof, SiteChange};
 
 use crate::{Client, ProofTarget, ReadError, listings::build_changes_path, transport::WAIT_MS};
 
-pub(crate) const PAGE_LENGTH: usize = 1_000;
+const PAGE_LENGTH: usize = 1_000;
+
+/// What has happened to a tracked account since the previous poll.
+#[derive(Clone, Debug)]
+pub struct AccountUpdate {
+    pub changes: Vec<Change>,
+    pub site_changes: Vec<SiteChange>,
+}
 
 /// The comparison of a tracker with a current portfolio proof.
 #[derive(Clone, Debug)]
@@ -20,11 +27,33 @@ pub struct Reconciliation {
     pub changes: Vec<Change>,
     /// The receipts for which the feed omitted or misstated a change since the last portfolio.
     pub mismatches: Vec<ReceiptId>,
+    /// The suspensions and resumptions that no poll has reported.
+    pub site_changes: Vec<SiteChange>,
 }
 
 impl Client {
+    /// Like [`Client::poll_account_changes`], and also reports the sites of the account's receipts that
+    /// were suspended or resumed.
+    pub async fn poll_account(
+        &self,
+        tracker: &mut AccountTracker,
+    ) -> Result<AccountUpdate, ReadError> {
+        let mut advanced = tracker.clone();
+        let changes = self.poll_account_changes(&mut advanced).await?;
+        // A long feed can outlast the state of the checkpoint at which it ends.
+        let period = self.fetch_latest_checkpoint().await?.period;
+        let path = format!("/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}");
+        let suspended = self.fetch_agreed_json(&path, |list: SuspendedSites| list.sites);
+        let site_changes = advanced.apply_suspended_sites(&BTreeSet::from_iter(suspended.await?));
+        *tracker = advanced;
+        Ok(AccountUpdate {
+            changes,
+            site_changes,
+        })
+    }
+
     /// Waits up to 5 s for a change, then advances `tracker` to a current checkpoint and returns the
-    /// changes of its account. After an error, `tracker` is unchanged.
+    /// changes of its account. They do not show the suspension of a site. After an error, `tracker` is unchanged.
     pub async fn poll_account_changes(
         &self,
         tracker: &mut AccountTracker,
@@ -57,11 +86,15 @@ impl Client {
         let changes = self
             .advance_tracker(tracker, proof.state.height, Some(proof.checkpoint.period))
             .await?;
+        let reported_sites = tracker.suspended_sites.clone();
         let mismatches = tracker.reconcile_portfolio(&portfolio);
+        let proved_sites = std::mem::replace(&mut tracker.suspended_sites, reported_sites);
+        let site_changes = tracker.apply_suspended_sites(&proved_sites);
         Ok(Reconciliation {
             portfolio,
             changes,
             mismatches,
+            site_changes,
         })
     }
 

@@ -10,19 +10,19 @@ use std::{
 };
 
 use tokio::sync::{Mutex, OnceCell};
-use vidalia_types::{BlsPublicKey, OperatorId, RegistryId, api::RegistryFile, get_fault_limit};
+use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit};
 use vidalia_verify::{GroupKey, Verifier};
 
 use crate::{
     ConfigurationError, Statistics,
     clock::OffsetCache,
     coalescing::Coalescer,
+    committee::Members,
     failover::{
         Plan,
         driver::{Driver, Exchange},
     },
-    membership::{CommitteeCache, MemberUrls, ProvedCommittee},
-    operator_time::{FloorCache, TimeReports},
+    operator_time::FloorCache,
     transport::Transport,
     upload_window::UploadWindow,
 };
@@ -72,12 +72,9 @@ pub(crate) struct Shared {
     pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
-    /// The operator ids that the registry file states.
-    pub listed_ids: BTreeSet<OperatorId>,
-    pub committee: CommitteeCache<MemberUrls>,
-    pub proved_committee: CommitteeCache<Arc<ProvedCommittee>>,
+    /// Locked while the committee is read.
+    pub members: Mutex<Option<Arc<Members>>>,
     pub time_floor: FloorCache,
-    pub time_reports: TimeReports,
     pub clock_offset: OffsetCache,
     /// Held while `clock_offset` is measured.
     pub clock_measurement: Mutex<()>,
@@ -93,18 +90,17 @@ pub struct Client {
 }
 
 impl Client {
-    /// Creates a client of the operators at `api_urls`, fewer than a third of which are faulty.
+    /// Creates a client of the operators at `api_urls`.
     pub fn new(
         group_key: &BlsPublicKey,
         api_urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, ConfigurationError> {
-        Self::from_transport(group_key, Transport::new(api_urls, &[])?, BTreeSet::new())
+        Self::from_transport(group_key, Transport::new(api_urls, &[])?)
     }
 
     fn from_transport(
         group_key: &BlsPublicKey,
         transport: Transport,
-        listed_ids: BTreeSet<OperatorId>,
     ) -> Result<Self, ConfigurationError> {
         let shared = Shared {
             driver: Driver::new(transport),
@@ -114,11 +110,8 @@ impl Client {
             coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
-            listed_ids,
-            committee: CommitteeCache::new(),
-            proved_committee: CommitteeCache::new(),
+            members: Mutex::default(),
             time_floor: FloorCache::default(),
-            time_reports: TimeReports::default(),
             clock_offset: OffsetCache::default(),
             clock_measurement: Mutex::default(),
         };
@@ -136,14 +129,12 @@ impl Client {
         if let Some(id) = (registry.operators.iter().filter_map(|operator| operator.id))
             .find(|id| !ids.insert(*id))
         {
-            // A repeated operator would count twice toward agreement.
             return Err(ConfigurationError::DuplicateOperator(id));
         }
         let api_urls = registry.operators.iter().map(|operator| &operator.api_url);
         let client = Self::from_transport(
             &registry.group_public_key,
             Transport::new(api_urls, &registry.mirrors)?,
-            ids,
         )?;
         if let Some(registry_id) = registry.registry_id {
             let result = client.shared.registry_id.set(registry_id);
@@ -203,6 +194,7 @@ impl Client {
     /// See [`Driver::run_exchange`].
     pub(crate) async fn run_exchange(
         &self,
+        driver: &Driver,
         exchange: &mut impl Exchange,
         plan: Plan,
         timeout: Duration,
@@ -213,8 +205,7 @@ impl Client {
                 .clock_offset
                 .record_operator_time(date_ms, (self.options.get_time_ms)())
         };
-        self.shared
-            .driver
+        driver
             .run_exchange(
                 exchange,
                 plan,
@@ -226,7 +217,7 @@ impl Client {
             .await
     }
 
-    /// Returns the least number of operators that includes an honest one, if all are members.
+    /// Returns the least number of listed operators that includes an honest one, if the list is true.
     pub(crate) fn get_agreement_count(&self) -> usize {
         get_fault_limit(self.get_operator_count()) + 1
     }

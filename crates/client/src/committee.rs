@@ -1,49 +1,228 @@
 //! The members' identity keys, proved under the group key. One operator can list several URLs of its
 //! own in a registry file, but cannot sign for other members.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use vidalia_types::signed_history::CommitteeProof;
-use vidalia_verify::{Freshness, verify_committee_proof};
+use tokio::time::{Instant, timeout_at};
+use vidalia_types::{
+    Committee, PublicKey, RegistryId, get_quorum,
+    signed_answer::{ANSWER_NAMESPACE, build_answer_message},
+    signed_history::CommitteeProof,
+};
+use vidalia_verify::{GroupKey, MAX_CHECKPOINT_AGE_MS, verify_committee_proof};
 
 use crate::{
-    Client, ReadError, failover::driver::Verdict, membership::ProvedCommittee, read_exchange::Read,
-    transport::parse_json,
+    Client, ReadError,
+    failover::driver::{Driver, Exchange, Verdict},
+    read_exchange::Read,
+    tally::Tally,
+    transport::{Call, Reply, Statement, Transport, parse_json},
 };
 
-impl Client {
-    /// Returns the committee of a current checkpoint. In a halt there is none, so the newest of more
-    /// operators than can be faulty suffices.
-    pub(crate) async fn fetch_proved_committee(&self) -> Result<Arc<ProvedCommittee>, ReadError> {
-        if let Some(proved) = self.shared.proved_committee.get_committee() {
-            return Ok(proved);
+const COMMITTEE_PATH: &str = "/v1/committee/proof";
+/// Time after which the committee is read again.
+const COMMITTEE_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The members under a verified checkpoint.
+pub(crate) struct ProvedCommittee {
+    proof: CommitteeProof,
+    committee: Committee,
+}
+
+impl ProvedCommittee {
+    fn verify_body(group_key: &GroupKey, body: &[u8]) -> Result<Self, Verdict> {
+        let proof = parse_json(body).map_err(Verdict::Invalid)?;
+        let committee = verify_committee_proof(group_key, &proof)?;
+        Ok(Self { proof, committee })
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.committee.members.len()
+    }
+
+    fn list_identity_keys(&self) -> Vec<PublicKey> {
+        Vec::from_iter((self.committee.members.iter()).map(|member| member.identity_key))
+    }
+
+    /// Returns the index of the member that has signed `statement`.
+    pub fn verify_statement(&self, statement: Option<&Statement>) -> Result<usize, Verdict> {
+        let build_error = |text: &str| Verdict::Invalid(text.to_owned());
+        let statement = statement.ok_or_else(|| build_error("the answer has no signature"))?;
+        let (key, signature) = (statement.signer.identity_key, statement.signer.signature);
+        let index = (self.committee.members.iter())
+            .position(|member| member.identity_key == key)
+            .ok_or_else(|| build_error("the answer's identity key belongs to no member"))?;
+        let message = build_answer_message(
+            &self.proof.governance.state.registry_id,
+            &statement.call_hash,
+            statement.status,
+            &statement.body_hash,
+        );
+        vidalia_crypto::verify_signature(&key, ANSWER_NAMESPACE, &message, &signature)
+            .then_some(index)
+            .ok_or_else(|| build_error("the answer's signature is invalid"))
+    }
+
+    /// Returns a driver of the members' own URLs if `listed` has too few URLs to reach a quorum.
+    fn create_member_driver(&self, listed: &Driver) -> Option<Driver> {
+        if listed.transport.get_operator_count() >= get_quorum(self.get_member_count()) {
+            return None;
         }
-        let (mut newest, mut operators) = (None::<Arc<ProvedCommittee>>, BTreeSet::new());
-        let read = Read::from_path("/v1/committee/proof").with_optional_data();
-        let read = self.run_read(read, |operator, body| {
-            let proof: CommitteeProof = parse_json(body).map_err(Verdict::Invalid)?;
-            let committee = verify_committee_proof(self.get_verifier().get_group_key(), &proof)
-                .map_err(|error| Verdict::Invalid(error.to_string()))?;
-            let period = proof.governance.checkpoint.period;
-            let now_ms = self.get_corrected_ms();
-            let is_current = Freshness::Current { now_ms }.check_period(period).is_ok();
-            newest.take_if(|other| is_current || other.period < period);
-            let newest = newest.get_or_insert(Arc::new(ProvedCommittee {
-                committee,
-                registry_id: proof.governance.state.registry_id,
-                period,
-            }));
-            operators.insert(operator);
-            (is_current || operators.len() >= self.get_agreement_count())
-                .then(|| newest.clone())
-                .ok_or_else(|| Verdict::Unconfirmed(format!("period {period} is not current")))
-        });
-        let proved = read.await.map_err(|error| ReadError::Unavailable {
-            last_error: format!(
-                "no operator proves the committee, as before their upgrade: {error}"
-            ),
-        })?;
-        self.shared.proved_committee.set_committee(proved.clone());
-        Ok(proved)
+        let urls =
+            (self.committee.members.iter()).map(|member| member.api_url.trim_end_matches('/'));
+        Some(listed.create_sibling(Transport::new(BTreeSet::from_iter(urls), &[]).ok()?))
+    }
+}
+
+/// The current committee, and where calls with a nonce go.
+pub(crate) struct Members {
+    pub committee: ProvedCommittee,
+    /// Replaces the driver of the registry file.
+    pub driver: Option<Driver>,
+    confirmed_at: Instant,
+}
+
+/// Finds a proof that is fresh, or that a quorum of its own members states in a halt.
+struct CommitteeExchange<'a> {
+    client: &'a Client,
+    /// The exchange ends at a proof whose quorum exceeds this number of URLs.
+    url_count: usize,
+    /// Set by the first proof that is not fresh.
+    needs_signatures: bool,
+    signers: Tally<Vec<PublicKey>>,
+    /// A proof, and whether it is confirmed.
+    result: Option<(ProvedCommittee, bool)>,
+}
+
+impl CommitteeExchange<'_> {
+    fn evaluate_reply(&mut self, reply: Reply) -> Result<(ProvedCommittee, bool), Verdict> {
+        let body = reply
+            .content
+            .map_err(|error| match error.code.is_transient() {
+                true => Verdict::RetryLater(error.to_string()),
+                false => Verdict::Pending(error.to_string()),
+            })?;
+        let proved =
+            ProvedCommittee::verify_body(self.client.get_verifier().get_group_key(), &body)?;
+        let period = proved.proof.governance.checkpoint.period;
+        let age_ms = (self.client.get_corrected_ms()).saturating_sub(period.get_end_ms());
+        let (is_fresh, quorum) = (
+            age_ms <= MAX_CHECKPOINT_AGE_MS,
+            get_quorum(proved.get_member_count()),
+        );
+        if is_fresh || quorum > self.url_count {
+            return Ok((proved, is_fresh));
+        }
+        self.needs_signatures = true;
+        if reply.statement.is_none() {
+            return Err(Verdict::Pending(format!(
+                "period {period} ended {age_ms} ms ago"
+            )));
+        }
+        let member = proved.verify_statement(reply.statement.as_ref())?;
+        let count = self.signers.add_answer(member, proved.list_identity_keys());
+        (count >= quorum).then_some((proved, true)).ok_or_else(|| {
+            Verdict::Unconfirmed(format!(
+                "period {period} ended {age_ms} ms ago, and {count} of its members state it, expected {quorum}"
+            ))
+        })
+    }
+}
+
+impl Exchange for CommitteeExchange<'_> {
+    fn build_call(&mut self, _operator: usize) -> Call {
+        let call = Call::build_get(COMMITTEE_PATH.to_owned());
+        if self.needs_signatures {
+            call.with_nonce()
+        } else {
+            call
+        }
+    }
+
+    fn handle_reply(&mut self, _operator: usize, reply: Reply) -> Verdict {
+        match self.evaluate_reply(reply) {
+            Ok(result) => self.result = Some(result),
+            Err(verdict) => return verdict,
+        }
+        Verdict::Accepted
+    }
+
+    fn is_complete(&self) -> bool {
+        self.result.is_some()
+    }
+}
+
+impl Client {
+    /// Returns the registry id: that of the registry file, or else a proved one.
+    pub async fn get_registry_id(&self) -> Result<RegistryId, ReadError> {
+        let fetch_id = || {
+            self.run_listed_read(Read::from_path(COMMITTEE_PATH), |_, body| {
+                let proved =
+                    ProvedCommittee::verify_body(self.get_verifier().get_group_key(), body)?;
+                Ok(proved.proof.governance.state.registry_id)
+            })
+        };
+        Ok(*self.shared.registry_id.get_or_try_init(fetch_id).await?)
+    }
+
+    /// Returns a verified proof of the members that was current within the last minute.
+    pub async fn fetch_committee_proof(&self) -> Result<CommitteeProof, ReadError> {
+        let deadline = Instant::now() + self.options.read_timeout;
+        Ok(self.fetch_members(deadline).await?.committee.proof.clone())
+    }
+
+    /// Returns the current members. Concurrent calls share one read.
+    pub(crate) async fn fetch_members(&self, deadline: Instant) -> Result<Arc<Members>, ReadError> {
+        let build_error = |cause| ReadError::Unavailable {
+            last_error: format!("no proof of the current members: {cause}"),
+        };
+        let mut cache = (timeout_at(deadline, self.shared.members.lock()).await)
+            .map_err(|_| build_error("no operator answered".to_owned()))?;
+        cache.take_if(|members| members.confirmed_at.elapsed() >= COMMITTEE_LIFETIME);
+        if let Some(members) = &*cache {
+            return Ok(members.clone());
+        }
+        let members = self.read_members(deadline).await.map_err(build_error)?;
+        Ok(cache.insert(Arc::new(members)).clone())
+    }
+
+    async fn read_members(&self, deadline: Instant) -> Result<Members, String> {
+        let listed = &self.shared.driver;
+        let read = self.read_committee(listed, self.get_operator_count(), deadline);
+        let (mut committee, is_confirmed) = read.await?;
+        if !is_confirmed {
+            let driver = committee.create_member_driver(listed);
+            let read = self.read_committee(driver.as_ref().unwrap_or(listed), usize::MAX, deadline);
+            (committee, _) = read.await?;
+        }
+        Ok(Members {
+            driver: committee.create_member_driver(listed),
+            committee,
+            confirmed_at: Instant::now(),
+        })
+    }
+
+    async fn read_committee(
+        &self,
+        driver: &Driver,
+        url_count: usize,
+        deadline: Instant,
+    ) -> Result<(ProvedCommittee, bool), String> {
+        let mut exchange = CommitteeExchange {
+            client: self,
+            url_count,
+            needs_signatures: false,
+            signers: Tally::new(),
+            result: None,
+        };
+        let mut plan = self.build_plan(driver, &Read::from_path(COMMITTEE_PATH));
+        // A new client would otherwise download this large proof from three operators at once.
+        (plan.first_operator)
+            .get_or_insert(rand::random_range(..driver.transport.get_operator_count()));
+        let timeout = deadline - Instant::now();
+        let last_error = self
+            .run_exchange(driver, &mut exchange, plan, timeout, || {})
+            .await;
+        exchange.result.ok_or(last_error)
     }
 }

@@ -6,7 +6,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vidalia_types::{
-    Acknowledgment, Period,
+    Acknowledgment, Period, get_fault_limit,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
@@ -16,15 +16,14 @@ use crate::{
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::{Traffic, driver::Verdict},
     operator_time::{TimeFloor, TimeSamples},
-    read_exchange::Read,
+    read_exchange::{Read, Source},
     transport::{WAIT_MS, parse_json},
 };
 
 /// While periods are signed on time, the latest checkpoint is at most this many periods old.
 const MAX_LATEST_AGE_PERIODS: u64 = 3;
 /// With a correct clock and periods that are signed on time, a live read ends within this time.
-pub(crate) const MAX_LIVE_READ_DURATION: Duration =
-    Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
+const MAX_LIVE_READ_DURATION: Duration = Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
 /// One faulty operator can advance the time floor of a correct clock by this much.
 const MAX_UNCONFIRMED_LEAD_MS: u64 = 200;
 /// A known period that ends this long after the operators' time precedes a reset of that time.
@@ -121,47 +120,52 @@ impl Client {
         cache.get_last_offset()
     }
 
+    /// An offset of 0 is what a failed measurement gives a new client too, so it needs no signatures,
+    /// and a write with a correct clock does not wait for the committee.
     async fn measure_clock_offset(&self) -> Option<ClockOffset> {
-        let mut samples = BTreeMap::new();
-        let agreed = self.run_read(
-            Read::from_path(STATUS_PATH).with_agreement(),
-            |operator, body| {
+        let build_read = || Read::from_path(STATUS_PATH).with_agreement();
+        let create_tally = || {
+            let mut samples = BTreeMap::new();
+            move |source: Source, body: &[u8]| {
                 let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
-                self.shared.time_reports.record_time(operator, time.unix_ms);
-                let sample = ClockOffset::from_times(time.unix_ms, self.get_device_ms());
-                samples.insert(operator, sample);
-                find_agreed_offset(
-                    samples.values().copied().collect(),
-                    self.get_agreement_count(),
-                )
-                .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
-            },
-        );
-        let agreed = timeout(MEASUREMENT_TIMEOUT, agreed).await.ok()?.ok()?;
-        Some(match ClockOffset(0).is_confirmed_by(agreed) {
-            true => ClockOffset(0),
-            false => agreed,
-        })
+                samples.insert(
+                    source.index,
+                    ClockOffset::from_times(time.unix_ms, self.get_device_ms()),
+                );
+                let agreement_count = get_fault_limit(source.count) + 1;
+                find_agreed_offset(samples.values().copied().collect(), agreement_count)
+                    .map(|offset| match ClockOffset(0).is_confirmed_by(offset) {
+                        true => ClockOffset(0),
+                        false => offset,
+                    })
+                    .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
+            }
+        };
+        let listed = self.run_listed_read(build_read(), create_tally());
+        if timeout(MEASUREMENT_TIMEOUT, listed).await.ok()?.ok()? == ClockOffset(0) {
+            return Some(ClockOffset(0));
+        }
+        let signed = self.run_read(build_read(), create_tally());
+        timeout(MEASUREMENT_TIMEOUT, signed).await.ok()?.ok()
     }
 
-    /// Returns a time that an honest operator's clock had reached at `instant`, which is in the past.
-    /// Faulty operators can raise it to `plausible_ms`, below which it needs fewer calls.
-    pub(crate) async fn fetch_operator_time(
+    /// Returns a time that an honest member's clock had reached at `instant`, which is in the past.
+    /// Faulty members can raise it to `plausible_ms`, below which it needs fewer calls.
+    async fn fetch_operator_time(
         &self,
         instant: Instant,
         plausible_ms: u64,
     ) -> Result<u64, ReadError> {
-        let mut samples = TimeSamples::new(self.get_operator_count());
+        let mut samples = TimeSamples::default();
         let read = Read::from_path(STATUS_PATH)
             .with_agreement()
             .without_refusals();
-        self.run_read(read, |operator, body| {
+        self.run_read(read, |source, body| {
             let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
-            self.shared.time_reports.record_time(operator, time.unix_ms);
             let time_ms = time
                 .unix_ms
                 .saturating_sub(instant.elapsed().as_millis() as u64);
-            (samples.add_sample(operator, time_ms, plausible_ms))
+            (samples.add_sample((source.index, source.count), time_ms, plausible_ms))
                 .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
         })
         .await
@@ -173,15 +177,18 @@ impl Client {
         let cache = &self.shared.time_floor;
         let is_known =
             || cache.get_floor_ms(self.get_device_ms()).is_some() && !cache.is_too_slow(started_at);
-        // A list of under 4 operators tolerates no fault.
-        if self.get_agreement_count() == 1 || is_known() {
+        if is_known() {
             return Ok(());
         }
         // Concurrent calls share one measurement.
         let _guard = cache.measurement.lock().await;
         if !is_known() {
+            // The duration of the measurement delays reads, so it excludes this one.
+            let deadline = started_at + self.options.read_timeout;
+            self.fetch_members(deadline).await?;
             let (instant, device_ms) = (Instant::now(), self.get_device_ms());
-            let time = self.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
+            let client = self.with_read_timeout(deadline - instant);
+            let time = client.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
             cache.set_floor(TimeFloor {
                 operator_ms: time.await?,
                 device_ms,
@@ -246,8 +253,13 @@ impl Client {
         }
         if target == ProofTarget::Current {
             let deadline = started_at + self.options.read_timeout;
-            if timeout_at(deadline, self.check_time_floor(started_at)).await != Ok(Ok(())) {
-                let last_error = "too few operators answer to confirm the time".to_owned();
+            let cause = match timeout_at(deadline, self.check_time_floor(started_at)).await {
+                Ok(Ok(())) => None,
+                Ok(Err(ReadError::Unavailable { last_error })) => Some(format!(": {last_error}")),
+                _ => Some(String::new()),
+            };
+            if let Some(cause) = cause {
+                let last_error = format!("too few operators answer to confirm the time{cause}");
                 return Err(ReadError::Unavailable { last_error });
             }
         }

@@ -1,7 +1,7 @@
 //! A client of a Vidalia registry that trusts only the group key.
 //!
 //! Acknowledgments, checkpoints and proofs are verified before they are returned. An answer
-//! without a proof, such as a refusal, counts only when more operators give it than can be faulty.
+//! without a proof, such as a refusal, counts only when more members sign it than can be faulty.
 //! When an operator is silent, slow or wrong, the same bytes go to another one; all clones of a
 //! [`Client`] share what they learn about each operator.
 //!
@@ -32,10 +32,9 @@ mod error;
 pub mod failover;
 mod freshness;
 mod listings;
-mod membership;
 mod operator_time;
-mod pledges;
 mod portfolios;
+mod prior_versions;
 mod read_exchange;
 mod reads;
 mod records;
@@ -49,7 +48,7 @@ mod title;
 mod transport;
 mod upload_window;
 
-pub use account_feed::Reconciliation;
+pub use account_feed::{AccountUpdate, Reconciliation};
 pub use client::{Client, ClientOptions, get_unix_ms};
 pub use clock::ClockOffset;
 pub use download_window::DownloadWindow;

@@ -19,83 +19,30 @@ pub(crate) fn has_clock_stepped((instant, earlier_ms): (Instant, u64), device_ms
     (earlier_ms + instant.elapsed().as_millis() as u64).abs_diff(device_ms) > MAX_DRIFT_MS
 }
 
-/// Returns the block time at which a call began, at `operator_ms` by an honest clock. A block of
-/// `conflict_ms` that was acknowledged `elapsed_ms` later shows whether the leader's clock is ahead.
-pub(crate) fn compute_start_time(operator_ms: u64, conflict_ms: u64, elapsed_ms: u64) -> u64 {
-    operator_ms.max(conflict_ms.saturating_sub(elapsed_ms))
-}
-
 /// The times that the clocks of some operators had reached at one instant.
+#[derive(Default)]
 pub(crate) struct TimeSamples {
-    operator_count: usize,
     times_ms: BTreeMap<usize, u64>,
 }
 
 impl TimeSamples {
-    pub fn new(operator_count: usize) -> Self {
-        Self {
-            operator_count,
-            times_ms: BTreeMap::new(),
-        }
-    }
-
     /// Adds a sample. Returns a time that is no earlier than an honest operator's, and no later than
     /// either an honest operator's or `plausible_ms`, once enough operators have answered.
-    pub fn add_sample(&mut self, operator: usize, time_ms: u64, plausible_ms: u64) -> Option<u64> {
-        self.times_ms.insert(operator, time_ms);
+    pub fn add_sample(
+        &mut self,
+        (member, member_count): (usize, usize),
+        time_ms: u64,
+        plausible_ms: u64,
+    ) -> Option<u64> {
+        self.times_ms.insert(member, time_ms);
         let mut times_ms = Vec::from_iter(self.times_ms.values().copied());
         times_ms.sort_unstable();
-        let quorum = get_quorum(self.operator_count);
-        let fault_limit = self.operator_count - quorum;
+        let quorum = get_quorum(member_count);
+        let fault_limit = member_count - quorum;
         if times_ms.len() >= quorum {
             return Some(times_ms[times_ms.len() - 1 - fault_limit]);
         }
         (times_ms.get(fault_limit).copied()).filter(|time_ms| *time_ms <= plausible_ms)
-    }
-}
-
-/// For each operator, the recent report of its time that was delayed least, and its arrival.
-#[derive(Default)]
-pub(crate) struct TimeReports(Mutex<BTreeMap<usize, (u64, Instant)>>);
-
-/// Returns the time that the clock of a report had reached at `instant`, unless the report is too old.
-fn extrapolate_time(&(time_ms, received_at): &(u64, Instant), instant: Instant) -> Option<u64> {
-    let (age, lead) = (
-        instant.saturating_duration_since(received_at),
-        received_at.saturating_duration_since(instant),
-    );
-    (age < FLOOR_LIFETIME).then(|| {
-        time_ms
-            .saturating_add(age.as_millis() as u64)
-            .saturating_sub(lead.as_millis() as u64)
-    })
-}
-
-impl TimeReports {
-    pub fn record_time(&self, operator: usize, time_ms: u64) {
-        let (mut reports, now) = (self.0.lock(), Instant::now());
-        if reports
-            .get(&operator)
-            .and_then(|report| extrapolate_time(report, now))
-            <= Some(time_ms)
-        {
-            reports.insert(operator, (time_ms, now));
-        }
-    }
-
-    /// Returns the latest time that `operator_count` clocks had reached at `instant`, or 0.
-    pub fn get_reached_ms(&self, instant: Instant, operator_count: usize) -> u64 {
-        let reports = self.0.lock();
-        let mut times_ms = Vec::from_iter(
-            reports
-                .values()
-                .filter_map(|report| extrapolate_time(report, instant)),
-        );
-        times_ms.sort_unstable();
-        times_ms
-            .into_iter()
-            .nth_back(operator_count - 1)
-            .unwrap_or(0)
     }
 }
 
@@ -155,25 +102,10 @@ mod tests {
 
     /// Returns the result for the samples `times_ms` of 7 operators, and the number that it needed.
     fn find_time(times_ms: [u64; 5]) -> Option<(u64, usize)> {
-        let mut samples = TimeSamples::new(7);
+        let mut samples = TimeSamples::default();
         (times_ms.into_iter().enumerate()).find_map(|(index, time_ms)| {
-            Some((samples.add_sample(index, time_ms, 100)?, index + 1))
+            Some((samples.add_sample((index, 7), time_ms, 100)?, index + 1))
         })
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn keep_least_delayed_report_of_each_operator() {
-        let reports = TimeReports::default();
-        reports.record_time(0, u64::MAX);
-        assert_eq!(reports.get_reached_ms(Instant::now(), 2), 0);
-        reports.record_time(1, 5_000);
-        tokio::time::advance(Duration::from_secs(2)).await;
-        reports.record_time(1, 5_100);
-        assert_eq!(reports.get_reached_ms(Instant::now(), 2), 7_000);
-        assert_eq!(
-            reports.get_reached_ms(Instant::now() + FLOOR_LIFETIME, 2),
-            0
-        );
     }
 
     #[test]

@@ -2,16 +2,19 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 use vidalia_types::{
     Period,
     api::{ErrorCode, ErrorResponse},
+    get_fault_limit, get_quorum,
 };
 
 use crate::{
+    Client, ReadError,
+    committee::ProvedCommittee,
     failover::{
-        Traffic,
-        driver::{Exchange, Verdict},
+        Plan, Traffic,
+        driver::{Driver, Exchange, Verdict},
     },
     tally::Tally,
     transport::{Call, Reply},
@@ -19,6 +22,11 @@ use crate::{
 
 /// Wait for the other operators after a quorum lacks history that one of them could prove.
 const HOLDER_WAIT: Duration = Duration::from_secs(1);
+
+/// Longest wait for the end of a requested period.
+const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);
+/// Operators keep the state of a period for 64 s. A slow mirror may use up this much of that time.
+const MAX_MIRROR_AGE_MS: u64 = 12_000;
 
 /// A call that any operator can answer.
 pub(crate) struct Read {
@@ -28,7 +36,7 @@ pub(crate) struct Read {
     pub period: Option<Period>,
     /// The answer must include every request that was acknowledged before this time.
     pub current_at: Option<Instant>,
-    /// Whether the answer has no proof, so that more operators than can be faulty must give it.
+    /// Whether the answer has no proof, so that more members than can be faulty must sign it.
     pub needs_agreement: bool,
     /// Whether the answer needs history or an index that only some operators keep.
     pub needs_optional_data: bool,
@@ -100,84 +108,143 @@ impl Read {
     }
 }
 
-pub(crate) struct ReadExchange<T, F> {
-    pub read: Read,
-    pub verify_body: F,
-    pub operator_count: usize,
-    pub agreement_count: usize,
-    pub quorum: usize,
-    pub refusals: Tally<ErrorCode>,
-    /// The operators whose refusal says only that they lack the data.
-    pub lacking_operators: BTreeSet<usize>,
-    /// An error that an honest operator gave.
-    pub refusal: Option<ErrorResponse>,
-    pub deadline: Option<Instant>,
-    pub result: Option<Result<T, ErrorResponse>>,
+/// The sender of a response: member `index` of `count` in a signed read that needs agreement, and
+/// otherwise a server of the list.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub index: usize,
+    pub count: usize,
+    /// No later than the sender received the call.
+    pub sent_at: Instant,
 }
 
-impl<T, F> ReadExchange<T, F> {
-    /// Returns whether a quorum lacks history of which one remaining operator's proof would suffice.
-    fn may_have_other_holder(&self) -> bool {
+/// Who counts toward an agreement.
+enum Voters<'a> {
+    /// The `count` operators of the registry file, whose refusals end no read. `is_refused` is notified
+    /// once more of them have refused than can be faulty.
+    Listed {
+        count: usize,
+        is_refused: &'a Notify,
+    },
+    Members(&'a ProvedCommittee),
+}
+
+struct ReadExchange<'a, T, F> {
+    read: &'a Read,
+    voters: Voters<'a>,
+    verify_body: F,
+    refusals: Tally<ErrorCode>,
+    /// The voters that have refused; of members, only those that lack the data.
+    refusing_voters: BTreeSet<usize>,
+    /// An error that an honest member gave.
+    refusal: Option<ErrorResponse>,
+    deadline: Option<Instant>,
+    result: Option<Result<T, ErrorResponse>>,
+}
+
+impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> ReadExchange<'_, T, F> {
+    /// Returns whether a quorum lacks history of which one remaining member's proof would suffice.
+    fn may_have_other_holder(&self, member_count: usize) -> bool {
         let code = self.refusal.as_ref().map(|refusal| refusal.code);
         self.read.needs_optional_data
             && !self.read.needs_agreement
             && matches!(code, Some(ErrorCode::PeriodExpired | ErrorCode::Disabled))
-            && (self.quorum..self.operator_count).contains(&self.lacking_operators.len())
+            && (get_quorum(member_count)..member_count).contains(&self.refusing_voters.len())
+    }
+
+    fn record_refusal(&mut self, source: Source, error: ErrorResponse) {
+        // Other operators may still keep the period, the history or the index.
+        let is_local = match error.code {
+            ErrorCode::PeriodExpired => true,
+            ErrorCode::Disabled | ErrorCode::NotSigned | ErrorCode::NotFound => {
+                self.read.needs_optional_data
+            }
+            _ => false,
+        };
+        self.refusing_voters
+            .extend(is_local.then_some(source.index));
+        let is_agreed =
+            self.refusals.add_answer(source.index, error.code) > get_fault_limit(source.count);
+        if is_agreed {
+            self.refusal = Some(error);
+        }
+        if self.may_have_other_holder(source.count) {
+            self.deadline.get_or_insert(Instant::now() + HOLDER_WAIT);
+        } else if self.refusing_voters.len() >= get_quorum(source.count) || (is_agreed && !is_local)
+        {
+            self.result = self.refusal.clone().map(Err);
+        }
+    }
+
+    fn identify_source(&self, operator: usize, reply: &Reply) -> Result<Source, Verdict> {
+        let (index, count) = match self.voters {
+            Voters::Listed { count, .. } => (operator, count),
+            // A proof needs no signature.
+            Voters::Members(_) if reply.content.is_ok() && !self.read.needs_agreement => {
+                (operator, 0)
+            }
+            Voters::Members(committee) => (
+                committee.verify_statement(reply.statement.as_ref())?,
+                committee.get_member_count(),
+            ),
+        };
+        Ok(Source {
+            index,
+            count,
+            sent_at: reply.sent_at,
+        })
+    }
+
+    fn evaluate_reply(&mut self, operator: usize, reply: &Reply) -> Result<T, Verdict> {
+        let error = match &reply.content {
+            Ok(body) => {
+                let source = self.identify_source(operator, reply)?;
+                return (self.verify_body)(source, body);
+            }
+            Err(error) => error,
+        };
+        let description = error.to_string();
+        Err(match (error.code, &self.voters) {
+            (code, _) if code.is_transient() => Verdict::RetryLater(description),
+            (ErrorCode::NotSigned, _) if !self.read.is_past => Verdict::Pending(description),
+            (ErrorCode::Internal, _) => Verdict::Pending(description),
+            _ if !self.read.is_refusable => Verdict::Invalid(description),
+            // A mirror's refusal counts for nothing.
+            (_, Voters::Listed { count, .. }) if operator >= *count => {
+                Verdict::Pending(description)
+            }
+            (_, Voters::Listed { count, is_refused }) => {
+                self.refusing_voters.insert(operator);
+                if self.refusing_voters.len() > get_fault_limit(*count) {
+                    is_refused.notify_one();
+                }
+                Verdict::Unconfirmed(description)
+            }
+            (_, Voters::Members(_)) => {
+                self.record_refusal(self.identify_source(operator, reply)?, error.clone());
+                Verdict::Unconfirmed(description)
+            }
+        })
     }
 }
 
-impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<T, F> {
+impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<'_, T, F> {
     fn build_call(&mut self, _operator: usize) -> Call {
         let mut call = self.read.call.clone();
         let age = self.read.current_at.map(|time| time.elapsed());
         (call.path).extend(age.map(|age| format!("&max_age_ms={}", age.as_millis())));
-        call
+        match self.voters {
+            Voters::Listed { .. } => call,
+            Voters::Members(_) => call.with_nonce(),
+        }
     }
 
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
-        let error = match reply
-            .content
-            .map(|body| (self.verify_body)(operator, &body))
-        {
-            Ok(Ok(value)) => {
-                self.result = Some(Ok(value));
-                return Verdict::Accepted;
-            }
-            Ok(Err(verdict)) => return verdict,
-            Err(error) => error,
-        };
-        let description = error.to_string();
-        match error.code {
-            code if code.is_transient() => Verdict::RetryLater(description),
-            ErrorCode::NotSigned if !self.read.is_past => Verdict::Pending(description),
-            ErrorCode::Internal => Verdict::Pending(description),
-            _ if !self.read.is_refusable => Verdict::Invalid(description),
-            // A mirror does not count toward an agreement.
-            _ if operator >= self.operator_count => Verdict::Pending(description),
-            code => {
-                let count = self.refusals.add_answer(operator, code);
-                // Other operators may still keep the period, the history or the index.
-                let is_local = match code {
-                    ErrorCode::PeriodExpired => true,
-                    ErrorCode::Disabled | ErrorCode::NotSigned | ErrorCode::NotFound => {
-                        self.read.needs_optional_data
-                    }
-                    _ => false,
-                };
-                self.lacking_operators.extend(is_local.then_some(operator));
-                if count >= self.agreement_count {
-                    self.refusal = Some(error);
-                }
-                if self.may_have_other_holder() {
-                    self.deadline.get_or_insert(Instant::now() + HOLDER_WAIT);
-                } else if self.lacking_operators.len() >= self.quorum
-                    || (count >= self.agreement_count && !is_local)
-                {
-                    self.result = self.refusal.clone().map(Err);
-                }
-                Verdict::Unconfirmed(description)
-            }
+        match self.evaluate_reply(operator, &reply) {
+            Ok(value) => self.result = Some(Ok(value)),
+            Err(verdict) => return verdict,
         }
+        Verdict::Accepted
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -186,5 +253,112 @@ impl<T, F: FnMut(usize, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange<
 
     fn is_complete(&self) -> bool {
         self.result.is_some()
+    }
+}
+
+impl Client {
+    /// Returns the first value that `verify_body` accepts for a response body. Only an answer that needs
+    /// agreement, or a refusal, makes the read depend on the committee.
+    pub(crate) async fn run_read<T>(
+        &self,
+        read: Read,
+        mut verify_body: impl FnMut(Source, &[u8]) -> Result<T, Verdict>,
+    ) -> Result<T, ReadError> {
+        let deadline = self.compute_deadline(&read);
+        let members = if read.needs_agreement {
+            self.fetch_members(deadline).await?
+        } else {
+            let is_refused = &Notify::new();
+            let voters = Voters::Listed {
+                count: self.get_operator_count(),
+                is_refused,
+            };
+            let fetch_members = async {
+                is_refused.notified().await;
+                self.fetch_members(deadline).await
+            };
+            // The read continues meanwhile, because a proof from any operator would end it.
+            tokio::select! {
+                biased;
+                result = self.exchange_read(&self.shared.driver, &read, voters, deadline, &mut verify_body) => return result,
+                Ok(members) = fetch_members => members,
+            }
+        };
+        let driver = members.driver.as_ref().unwrap_or(&self.shared.driver);
+        let (voters, client) = (Voters::Members(&members.committee), self.without_mirrors());
+        client
+            .exchange_read(driver, &read, voters, deadline, verify_body)
+            .await
+    }
+
+    /// Like [`Client::run_read`], but trusts the registry file's list, and accepts no refusal.
+    pub(crate) async fn run_listed_read<T>(
+        &self,
+        read: Read,
+        verify_body: impl FnMut(Source, &[u8]) -> Result<T, Verdict>,
+    ) -> Result<T, ReadError> {
+        let voters = Voters::Listed {
+            count: self.get_operator_count(),
+            is_refused: &Notify::new(),
+        };
+        let deadline = self.compute_deadline(&read);
+        self.exchange_read(&self.shared.driver, &read, voters, deadline, verify_body)
+            .await
+    }
+
+    async fn exchange_read<T>(
+        &self,
+        driver: &Driver,
+        read: &Read,
+        voters: Voters<'_>,
+        deadline: Instant,
+        verify_body: impl FnMut(Source, &[u8]) -> Result<T, Verdict>,
+    ) -> Result<T, ReadError> {
+        let mut exchange = ReadExchange {
+            read,
+            voters,
+            verify_body,
+            refusals: Tally::new(),
+            refusing_voters: BTreeSet::new(),
+            refusal: None,
+            deadline: None,
+            result: None,
+        };
+        let (plan, timeout) = (self.build_plan(driver, read), deadline - Instant::now());
+        let last_error = self
+            .run_exchange(driver, &mut exchange, plan, timeout, || {})
+            .await;
+        let result = exchange.result.or(exchange.refusal.map(Err));
+        (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)
+    }
+
+    /// Returns the time until the period of `read` ends.
+    fn compute_wait(&self, read: &Read) -> Duration {
+        let end_ms = read.period.map_or(0, Period::get_end_ms);
+        Duration::from_millis(end_ms.saturating_sub(self.get_corrected_ms())).min(MAX_PERIOD_WAIT)
+    }
+
+    fn compute_deadline(&self, read: &Read) -> Instant {
+        Instant::now() + self.compute_wait(read) + self.options.read_timeout
+    }
+
+    pub(crate) fn build_plan(&self, driver: &Driver, read: &Read) -> Plan {
+        let is_recent = |period: Period| {
+            self.get_corrected_ms().saturating_sub(period.get_end_ms()) <= MAX_MIRROR_AGE_MS
+        };
+        Plan {
+            traffic: read.traffic,
+            needs_agreement: read.needs_agreement,
+            ready_at_ms: driver.get_now_ms() + self.compute_wait(read).as_millis() as u64,
+            period: read.period.map(|period| period.0),
+            first_operator: self.first_operator,
+            // With a slow clock, a current proof rests on the clock of the server.
+            prefers_mirrors: self.uses_mirrors
+                && read.current_at.is_none()
+                && !read.needs_agreement
+                && read
+                    .period
+                    .is_some_and(|period| !read.needs_past_state || is_recent(period)),
+        }
     }
 }

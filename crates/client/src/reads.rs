@@ -1,77 +1,25 @@
 //! Verified reads of checkpoints and proofs.
 
-use std::{collections::BTreeSet, time::Duration};
-
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
     Checkpoint, Period, Receipt, ReceiptId, ReceiptProof,
     api::{MAX_PROOF_RECEIPTS, ProofsResponse, ReceiptsRequest, ReceiptsResponse},
-    encode, get_quorum,
+    encode,
 };
 use vidalia_verify::{Expectation, Freshness};
 
 use crate::{
     Client, DownloadWindow, ProofTarget, ReadError,
-    failover::{Plan, driver::Verdict},
+    failover::driver::Verdict,
     freshness::PeriodSelector,
-    read_exchange::{Read, ReadExchange},
-    tally::Tally,
+    read_exchange::Read,
     transport::{Call, WAIT_MS, parse_binary, parse_json},
 };
-
-/// Longest wait for the end of a requested period.
-const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);
-
-/// Operators keep the state of a period for 64 s. A slow mirror may use up this much of that time.
-const MAX_MIRROR_AGE_MS: u64 = 12_000;
 
 /// Number of HTTP calls of one `fetch_proofs` that are in flight together.
 const MAX_CONCURRENT_PAGES: usize = 4;
 
 impl Client {
-    /// Returns the first value that `verify_body` accepts; its parameters are the operator and
-    /// the response body.
-    pub(crate) async fn run_read<T>(
-        &self,
-        read: Read,
-        verify_body: impl FnMut(usize, &[u8]) -> Result<T, Verdict>,
-    ) -> Result<T, ReadError> {
-        let end_ms = read.period.map_or(0, Period::get_end_ms);
-        let now_ms = self.get_corrected_ms();
-        let wait = Duration::from_millis(end_ms.saturating_sub(now_ms));
-        let wait = wait.min(MAX_PERIOD_WAIT);
-        let plan = Plan {
-            traffic: read.traffic,
-            needs_agreement: read.needs_agreement,
-            ready_at_ms: self.shared.driver.get_now_ms() + wait.as_millis() as u64,
-            period: read.period.map(|period| period.0),
-            first_operator: self.first_operator,
-            // With a slow clock, a current proof rests on the clock of the server.
-            prefers_mirrors: self.uses_mirrors
-                && read.period.is_some()
-                && read.current_at.is_none()
-                && !read.needs_agreement
-                && !(read.needs_past_state && now_ms.saturating_sub(end_ms) > MAX_MIRROR_AGE_MS),
-        };
-        let mut exchange = ReadExchange {
-            read,
-            verify_body,
-            operator_count: self.get_operator_count(),
-            agreement_count: self.get_agreement_count(),
-            quorum: get_quorum(self.get_operator_count()),
-            refusals: Tally::new(),
-            lacking_operators: BTreeSet::new(),
-            refusal: None,
-            deadline: None,
-            result: None,
-        };
-        let last_error = self
-            .run_exchange(&mut exchange, plan, wait + self.options.read_timeout, || {})
-            .await;
-        let result = exchange.result.or(exchange.refusal.map(Err));
-        (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)
-    }
-
     /// Returns the verified checkpoint of `period`, as soon as it is signed.
     pub async fn fetch_checkpoint(&self, period: Period) -> Result<Checkpoint, ReadError> {
         let path = format!("/v1/checkpoints/{period}?wait_ms={WAIT_MS}");

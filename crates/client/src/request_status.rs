@@ -1,16 +1,14 @@
 //! The outcome of a request, by its id.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::time::Instant;
 use vidalia_types::{
     Acknowledgment, RequestId,
     api::RequestStatus,
-    get_quorum,
+    get_fault_limit, get_quorum,
     limits::MAX_EXPIRY_MS,
     queries::{PastResult, RequestHistory},
-    signed_history::SignedHistory,
 };
 
 use crate::{
@@ -30,21 +28,6 @@ pub enum RequestLookup {
     NotFound,
 }
 
-#[derive(Clone, Copy, serde::Deserialize)]
-#[serde(untagged)]
-enum HistoryAnswer {
-    Signed(SignedHistory),
-    /// The answer of an earlier release.
-    Unsigned(RequestHistory),
-}
-
-impl HistoryAnswer {
-    fn classify_history(self, expires_at_ms: Option<u64>) -> RequestLookup {
-        let (Self::Signed(SignedHistory { history, .. }) | Self::Unsigned(history)) = self;
-        classify_history(history, expires_at_ms)
-    }
-}
-
 impl Client {
     /// Looks up request `id` within one timeout. Only with its `expires_at_ms` can the answer be `Expired`.
     pub async fn find_request(
@@ -58,51 +41,17 @@ impl Client {
         if let Ok(acknowledgment) = limit_reads(timeout / 4 * 3).fetch_acknowledgment(id).await {
             return Ok(RequestLookup::Acknowledged(acknowledgment));
         }
-        let required_count = limit_reads(timeout).fetch_required_count().await?;
-        let answers = Mutex::new(Vec::new());
-        let select = |answer: HistoryAnswer| {
-            answers.lock().push(answer);
-            answer.classify_history(expires_at_ms)
-        };
-        // Faulty operators and one that has pruned its history must not hide what the others know.
-        let get_required_count = |lookup: &RequestLookup| match lookup {
-            RequestLookup::NotFound => get_quorum(self.get_operator_count()),
-            _ => required_count,
+        let select = |history| classify_history(history, expires_at_ms);
+        // Faulty members and one that has pruned its history must not hide what the others know.
+        let get_required_count = |lookup: &RequestLookup, member_count| match lookup {
+            RequestLookup::NotFound => get_quorum(member_count),
+            _ => get_fault_limit(member_count) + 1,
         };
         let path = format!("/v1/requests/{id}/history");
-        let lookup = match limit_reads(timeout)
+        match limit_reads(timeout)
             .fetch_confirmed_json(&path, select, get_required_count)
             .await
         {
-            Ok(RequestLookup::NotFound) | Err(ReadError::Refused(_)) => {
-                return Ok(RequestLookup::NotFound);
-            }
-            result => result?,
-        };
-        let proved = limit_reads(timeout).fetch_proved_committee().await?;
-        let (mut signers, expected_count) =
-            (BTreeSet::new(), proved.committee.get_fault_limit() + 1);
-        let mut count_signer = |answer: HistoryAnswer| {
-            if let HistoryAnswer::Signed(signed) = answer
-                && answer.classify_history(expires_at_ms) == lookup
-                && proved.is_signed_by_member(id, &signed)
-            {
-                signers.insert(signed.identity_key);
-            }
-            let count = signers.len();
-            (count >= expected_count).then(|| lookup.clone()).ok_or_else(|| {
-                Verdict::Unconfirmed(format!(
-                    "{count} members have signed the outcome, expected {expected_count}; check that the registry file lists every member"
-                ))
-            })
-        };
-        if (answers.into_inner().into_iter()).any(|answer| count_signer(answer).is_ok()) {
-            return Ok(lookup);
-        }
-        let verify_body =
-            |_, body: &[u8]| count_signer(parse_json(body).map_err(Verdict::Invalid)?);
-        let read = Read::from_path(&path).with_agreement();
-        match limit_reads(timeout).run_read(read, verify_body).await {
             Err(ReadError::Refused(_)) => Ok(RequestLookup::NotFound),
             result => result,
         }

@@ -385,6 +385,7 @@ impl Client {
         };
         let last_error = self
             .run_exchange(
+                &self.shared.driver,
                 &mut submission,
                 plan,
                 deadline - Instant::now(),

@@ -7,11 +7,14 @@ use parking_lot::RwLock;
 use reqwest::{ClientBuilder, NoProxy, Proxy, Url, header, redirect};
 use rustls::crypto::aws_lc_rs;
 use rustls_platform_verifier::BuilderVerifierExt;
-use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{sync::Semaphore, time::Instant};
 use vidalia_types::{
-    api::{BINARY_CONTENT_TYPE, ErrorCode, ErrorResponse, RegistryMirror},
+    Hash,
+    api::{BINARY_CONTENT_TYPE, ErrorResponse, RegistryMirror},
+    hash_parts,
     limits::MAX_OPERATORS,
+    signed_answer::{AnswerSignature, NONCE_PARAMETER, hash_call},
 };
 
 use crate::{ConfigurationError, failover::WRITE_WAIT_MS};
@@ -30,22 +33,76 @@ const LARGE_RESPONSE_BYTES: usize = 8 * 1024;
 pub(crate) const MAX_CONNECTIONS: usize = 12_800;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// An HTTP request: a binary POST if it has a body, otherwise a GET.
+/// An HTTP request: a POST if it has a body, otherwise a GET.
 #[derive(Clone)]
 pub(crate) struct Call {
     pub path: String,
     body: Option<Bytes>,
+    is_binary: bool,
+    has_nonce: bool,
 }
 
 impl Call {
     pub fn build_get(path: String) -> Self {
-        Self { path, body: None }
+        Self {
+            path,
+            body: None,
+            is_binary: false,
+            has_nonce: false,
+        }
     }
 
     pub fn build_post(path: String, bytes: Vec<u8>) -> Self {
-        let body = Some(bytes.into());
-        Self { path, body }
+        Self {
+            body: Some(bytes.into()),
+            is_binary: true,
+            ..Self::build_get(path)
+        }
     }
+
+    pub fn build_json_post(path: String, value: &impl Serialize) -> Self {
+        let bytes = serde_json::to_vec(value).expect("every request has a JSON form");
+        Self {
+            body: Some(bytes.into()),
+            ..Self::build_get(path)
+        }
+    }
+
+    /// Asks for a signature on the answer. The result serves one HTTP request.
+    pub fn with_nonce(mut self) -> Self {
+        let separator = if self.path.contains('?') { '&' } else { '?' };
+        self.path += &format!(
+            "{separator}{NONCE_PARAMETER}={:032x}",
+            rand::random::<u128>()
+        );
+        Self {
+            has_nonce: true,
+            ..self
+        }
+    }
+
+    /// Removes the signature from the response `body`, and returns it with what it covers.
+    fn take_statement(&self, status: u16, body: &mut Vec<u8>) -> Option<Statement> {
+        let signer = self
+            .has_nonce
+            .then(|| AnswerSignature::remove_from_body(body))??;
+        let method = if self.body.is_some() { "POST" } else { "GET" };
+        let request_body = self.body.as_deref().unwrap_or_default();
+        Some(Statement {
+            signer,
+            call_hash: hash_call(method, &self.path, self.is_binary, request_body),
+            status,
+            body_hash: hash_parts(&[body]),
+        })
+    }
+}
+
+/// The unverified signature of a response, and what it must cover.
+pub(crate) struct Statement {
+    pub signer: AnswerSignature,
+    pub call_hash: Hash,
+    pub status: u16,
+    pub body_hash: Hash,
 }
 
 /// A part of a response that has arrived.
@@ -59,6 +116,9 @@ pub(crate) enum Progress {
 pub(crate) struct Reply {
     /// The body of a successful response, or the operator's error.
     pub content: Result<Vec<u8>, ErrorResponse>,
+    pub statement: Option<Statement>,
+    /// No later than the operator received the call.
+    pub sent_at: Instant,
     pub retry_after: Option<Duration>,
     /// The `Date` header as a Unix time.
     pub date_ms: Option<u64>,
@@ -136,10 +196,6 @@ impl Transport {
         self.api_urls.read()[operator].clone()
     }
 
-    pub fn list_operator_urls(&self) -> Vec<String> {
-        self.api_urls.read()[..self.operator_count].to_vec()
-    }
-
     pub fn set_url(&self, operator: usize, url: &str) -> Result<(), ConfigurationError> {
         let mut api_urls = self.api_urls.write();
         api_urls[operator] = check_url(url, &api_urls)?;
@@ -158,35 +214,20 @@ impl Transport {
         call: Call,
         record_progress: impl Fn(Progress),
     ) -> Result<Reply, String> {
-        let reply = self
-            .send_http_request(operator, call.clone(), &record_progress)
-            .await?;
-        // An operator of an earlier release refuses `cursor_period`, but counts toward agreement.
-        if matches!(&reply.content, Err(error) if error.code == ErrorCode::MalformedRequest)
-            && let Some((prefix, suffix)) = call.path.split_once("&cursor_period=")
-        {
-            let path = prefix.to_owned() + suffix.trim_start_matches(char::is_numeric);
-            return self
-                .send_http_request(operator, Call { path, ..call }, record_progress)
-                .await;
-        }
-        Ok(reply)
-    }
-
-    async fn send_http_request(
-        &self,
-        operator: usize,
-        call: Call,
-        record_progress: impl Fn(Progress),
-    ) -> Result<Reply, String> {
         let _permit = self.connection_permits[operator].acquire().await;
         let url = self.get_url(operator) + &call.path;
         let body_bytes = call.body.as_ref().map_or(0, Bytes::len) as u64;
         let upload_duration = Duration::from_millis(body_bytes / SLOWEST_UPLOAD_BYTES_PER_MS);
-        let request = match call.body {
+        let sent_at = Instant::now();
+        let request = match call.body.clone() {
             Some(body) => {
+                let content_type = if call.is_binary {
+                    BINARY_CONTENT_TYPE
+                } else {
+                    "application/json"
+                };
                 let request = self.http.post(url).body(body);
-                request.header(header::CONTENT_TYPE, BINARY_CONTENT_TYPE)
+                request.header(header::CONTENT_TYPE, content_type)
             }
             None => self.http.get(url),
         };
@@ -210,6 +251,7 @@ impl Transport {
             body.extend_from_slice(&chunk);
         }
         let status = response.status();
+        let statement = call.take_statement(status.as_u16(), &mut body);
         let content = if status.is_success() {
             Ok(body)
         } else {
@@ -217,6 +259,8 @@ impl Transport {
         };
         Ok(Reply {
             content,
+            statement,
+            sent_at,
             retry_after,
             date_ms,
         })
@@ -251,7 +295,6 @@ fn check_url(url: &str, other_urls: &[String]) -> Result<String, ConfigurationEr
     if !Url::parse(&url).is_ok_and(|parsed| matches!(parsed.scheme(), "http" | "https")) {
         return Err(ConfigurationError::InvalidUrl(url));
     }
-    // A repeated operator would count twice toward agreement.
     if other_urls.contains(&url) {
         return Err(ConfigurationError::DuplicateUrl(url));
     }
@@ -297,29 +340,6 @@ mod tests {
         ];
         let first = groups.iter().find(|group| curves.contains(group));
         assert_eq!(first, Some(&NamedGroup::X25519));
-    }
-
-    #[tokio::test]
-    async fn omit_cursor_period_only_if_an_operator_refuses_the_parameter() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let build_response = async |uri: axum::http::Uri| {
-            let code = match uri.query().unwrap() {
-                "a=1&b=2" => return (reqwest::StatusCode::OK, String::new()),
-                "a=1&cursor_period=50&b=2" => "malformed_request",
-                _ => "not_found",
-            };
-            let body = format!(r#"{{"code":"{code}","message":""}}"#);
-            (reqwest::StatusCode::BAD_REQUEST, body)
-        };
-        let router = axum::Router::new().fallback(build_response);
-        tokio::spawn(axum::serve(listener, router).into_future());
-        let transport = Transport::new([url], &[]).unwrap();
-        for (period, expected) in [(50, None), (51, Some(ErrorCode::NotFound))] {
-            let call = Call::build_get(format!("/?a=1&cursor_period={period}&b=2"));
-            let reply = transport.send_call(0, call).await.unwrap();
-            assert_eq!(reply.content.err().map(|error| error.code), expected);
-        }
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
-    AccountId, Period, Receipt, ReceiptId, ReceiptStatus,
+    AccountId, Period, Receipt, ReceiptId, ReceiptStatus, SiteId,
     queries::{Change, ChangeFilter, ChangeKind, ChangePage, MAX_FILTER_PLEDGEES},
 };
 
@@ -18,8 +18,20 @@ pub struct AccountTracker {
     /// The period at which `cursor` was read, by which operators recognize one of lost blocks.
     pub cursor_period: Option<Period>,
     pub receipts: BTreeMap<ReceiptId, Receipt>,
+    /// The sites of `receipts` that are known to be suspended.
+    #[serde(default)]
+    pub suspended_sites: BTreeSet<SiteId>,
     /// The receipts with a change that did not follow their tracked version.
     gaps: BTreeSet<ReceiptId>,
+}
+
+/// The suspension or resumption of a site. Receipts of a suspended site are no collateral.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteChange {
+    pub site: SiteId,
+    pub is_active: bool,
+    /// The tracked receipts of `site`, in order of id.
+    pub receipts: Vec<ReceiptId>,
 }
 
 /// Returns a record with the immutable fields that `change` states.
@@ -42,13 +54,38 @@ impl AccountTracker {
     /// Starts at the verified `portfolio`.
     pub fn from_portfolio(portfolio: &PortfolioProof) -> Self {
         let receipts = portfolio.receipts.iterate_receipts();
+        let sites = (portfolio.receipts.iterate_holdings()).map(|holding| holding.site);
         Self {
             account: portfolio.account,
             cursor: portfolio.get_feed_cursor(),
             cursor_period: Some(portfolio.receipts.checkpoint.period),
             receipts: receipts.map(|receipt| (receipt.id, *receipt)).collect(),
+            suspended_sites: BTreeSet::from_iter(
+                sites
+                    .filter(|site| !site.limits.is_active)
+                    .map(|site| site.id),
+            ),
             gaps: BTreeSet::new(),
         }
+    }
+
+    /// Records that exactly the `suspended` sites are, and returns those of tracked receipts whose
+    /// standing has changed, in order of id.
+    pub fn apply_suspended_sites(&mut self, suspended: &BTreeSet<SiteId>) -> Vec<SiteChange> {
+        let previous = std::mem::take(&mut self.suspended_sites);
+        let mut changed = BTreeMap::<SiteId, Vec<ReceiptId>>::new();
+        for &Receipt { id, site, .. } in self.receipts.values() {
+            let is_suspended = suspended.contains(&site);
+            self.suspended_sites.extend(is_suspended.then_some(site));
+            if is_suspended != previous.contains(&site) {
+                changed.entry(site).or_default().push(id);
+            }
+        }
+        Vec::from_iter(changed.into_iter().map(|(site, receipts)| SiteChange {
+            site,
+            is_active: !suspended.contains(&site),
+            receipts,
+        }))
     }
 
     /// Returns the filter that selects the next change of every tracked receipt. With more than
@@ -138,7 +175,7 @@ impl AccountTracker {
 
 #[cfg(test)]
 mod tests {
-    use vidalia_types::{CommodityId, SiteId, Unit};
+    use vidalia_types::{CommodityId, Unit};
 
     use super::*;
 
@@ -161,8 +198,26 @@ mod tests {
             cursor: 0,
             cursor_period: None,
             receipts: receipts.map(|receipt| (receipt.id, receipt)).collect(),
+            suspended_sites: BTreeSet::new(),
             gaps: BTreeSet::new(),
         }
+    }
+
+    #[test]
+    fn report_each_suspension_and_resumption_of_a_tracked_site_once() {
+        let mut tracker = build_tracker(2);
+        let build_change = |is_active| SiteChange {
+            site: SiteId(0),
+            is_active,
+            receipts: vec![ReceiptId(1), ReceiptId(2)],
+        };
+        let mut apply = |sites: &[u32]| {
+            tracker.apply_suspended_sites(&sites.iter().copied().map(SiteId).collect())
+        };
+        assert_eq!(apply(&[1]), []);
+        assert_eq!(apply(&[0, 1]), [build_change(false)]);
+        assert_eq!(apply(&[0]), []);
+        assert_eq!(apply(&[]), [build_change(true)]);
     }
 
     #[test]

@@ -6,8 +6,8 @@ use tokio::time::Instant;
 use vidalia_book::{Amount, get_issue_unit, parse_terms};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_types::{
-    AccountId, AccountIdError, Operation, QuantityError, Receipt, ReceiptId, Terms, Unit,
-    VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS,
+    AccountId, AccountIdError, Operation, QuantityError, Receipt, ReceiptId, SignerRole, Terms,
+    Unit, VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS, queries::ChangeKind,
 };
 
 use crate::WorkflowError::{self, InvalidParts};
@@ -87,6 +87,17 @@ impl FromStr for Step {
 }
 
 impl Action {
+    fn get_kind(&self) -> ChangeKind {
+        match self {
+            Self::Transfer(_) => ChangeKind::Transfer,
+            Self::Pledge(_) => ChangeKind::Pledge,
+            Self::Release => ChangeKind::Release,
+            Self::Enforce => ChangeKind::Enforce,
+            Self::Cancel => ChangeKind::Cancel,
+            Self::Split(_) => ChangeKind::Split,
+        }
+    }
+
     fn build_operation(&self, record: &Receipt, terms: &Terms) -> Result<Operation, WorkflowError> {
         let receipt = VersionedReceipt {
             id: record.id,
@@ -157,23 +168,18 @@ pub async fn plan_bundle(
 ) -> Result<Bundle, WorkflowError> {
     let ids = Vec::from_iter(steps.iter().map(|step| step.receipt));
     let ends_pledge = |step: &Step| {
-        step.version.is_none() && matches!(step.action, Action::Release | Action::Enforce)
+        let rule = step.action.get_kind().get_receipt_rule();
+        step.version.is_none() && rule.is_some_and(|rule| rule.role == SignerRole::Pledgee)
     };
     let pledge_steps = steps.iter().filter(|step| ends_pledge(step));
     let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
-    let (proofs, max_versions) = tokio::join!(
+    let (proofs, versions) = tokio::try_join!(
         client.fetch_proofs(&ids, ProofTarget::get_current()),
-        client.fetch_max_versions(&pledge_ids),
-    );
-    let proofs = proofs?;
-    let pledges = Vec::from_iter(
-        (steps.iter().zip(&proofs))
-            .filter(|(step, _)| ends_pledge(step))
-            .map(|(_, proof)| proof),
-    );
-    let versions = client.select_pledge_versions(&pledges, &max_versions, started_at);
+        client.fetch_pledge_versions(&pledge_ids, started_at),
+    )?;
+    let pledges = (steps.iter().zip(&proofs)).filter(|(step, _)| ends_pledge(step));
     let mut records = BTreeMap::new();
-    for (proof, version) in pledges.iter().zip(versions.await?) {
+    for ((_, proof), version) in pledges.zip(versions) {
         records.entry(proof.receipt.id).or_insert(Receipt {
             version,
             ..proof.receipt

@@ -1,6 +1,6 @@
 //! Runs the failover policy with HTTP calls and timers.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ pub struct Statistics {
 pub(crate) struct Driver {
     pub transport: Transport,
     pool: Mutex<Pool>,
-    statistics: Mutex<Statistics>,
+    statistics: Arc<Mutex<Statistics>>,
     origin: Instant,
 }
 
@@ -131,8 +131,16 @@ impl Driver {
                 .with_mirrors(transport.get_mirror_count()),
             ),
             transport,
-            statistics: Mutex::default(),
+            statistics: Arc::default(),
             origin: Instant::now(),
+        }
+    }
+
+    /// Returns a driver of other servers that adds to the same statistics.
+    pub fn create_sibling(&self, transport: Transport) -> Self {
+        Self {
+            statistics: self.statistics.clone(),
+            ..Self::new(transport)
         }
     }
 

@@ -55,8 +55,9 @@ async fn share_calls_only_while_earlier_submissions_are_slow() {
     assert!((3..10).contains(&call_count), "{call_count}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn keep_timeout_and_expiry_of_each_submission_that_could_share_a_call() {
+    start_stepped_clock();
     let cluster = Cluster::start(1, 1, Behavior::Dropping).await;
     start_slow_submissions(&cluster).await;
     let (client, requests) = (&cluster.client, [0, 1, 2].map(create_request));

@@ -1,12 +1,12 @@
 //! Mirrors take reads off the operators, and are trusted with nothing.
 
 use futures_util::future::join_all;
-use vidalia_client::{ClientOptions, ProofTarget, get_unix_ms};
+use vidalia_client::{ClientOptions, ProofTarget};
 use vidalia_types::{Period, ReceiptId, api::ErrorCode};
 
 use crate::{
     FAULTS,
-    clock::start_stepped_clock,
+    clock::{create_options, get_unix_ms, start_stepped_clock},
     create_request,
     mock::{Behavior, Cluster, build_receipt},
 };
@@ -26,8 +26,9 @@ async fn try_two_mirrors_before_an_operator() {
     join_all(FAULTS.map(check_fault)).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn accept_verified_answers_of_a_mirror() {
+    start_stepped_clock();
     let operators = [Behavior::Refusing(ErrorCode::Internal); 4];
     let client = Cluster::start_servers(&operators, &[Behavior::Honest])
         .await
@@ -36,14 +37,15 @@ async fn accept_verified_answers_of_a_mirror() {
     client.fetch_latest_checkpoint().await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn send_current_proofs_writes_and_unproved_reads_to_operators() {
+    start_stepped_clock();
     let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[Behavior::Honest]).await;
     let (client, id) = (&cluster.client, ReceiptId(0));
     // With this slow clock, a mirror could make an old proof pass as current.
     let slow_client = client.with_options(vidalia_client::ClientOptions {
         get_time_ms: || 2_000_000,
-        ..Default::default()
+        ..create_options()
     });
     slow_client
         .fetch_proof(id, ProofTarget::Current)
@@ -59,12 +61,13 @@ async fn send_current_proofs_writes_and_unproved_reads_to_operators() {
     assert_eq!(cluster.get_call_count(4), 0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn leave_mirrors_while_operators_still_keep_a_named_period() {
+    start_stepped_clock();
     let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[Behavior::Honest]).await;
     let client = cluster.client.with_options(vidalia_client::ClientOptions {
         get_time_ms: || Period(1_000).get_end_ms(),
-        ..Default::default()
+        ..create_options()
     });
     for (period, expected_count) in [(990, 0), (999, 1)] {
         let target = ProofTarget::Period(Period(period));
@@ -73,12 +76,13 @@ async fn leave_mirrors_while_operators_still_keep_a_named_period() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuse_old_checkpoint_of_a_mirror_with_a_slow_clock() {
+    start_stepped_clock();
     let cluster = Cluster::start_servers(&[Behavior::Honest; 4], &[Behavior::Stale]).await;
     let client = cluster.client.with_options(ClientOptions {
         get_time_ms: || get_unix_ms() - 3_600_000,
-        ..ClientOptions::default()
+        ..create_options()
     });
     let expected = Period(Period::from_timestamp(get_unix_ms()).0 - 1);
     assert!(client.fetch_latest_checkpoint().await.unwrap().period >= expected);

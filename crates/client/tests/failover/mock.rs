@@ -11,19 +11,26 @@ use std::{
 
 use axum::{
     Json, Router,
-    body::{Body, Bytes},
+    body::{Body, Bytes, to_bytes},
     extract::{Query, State},
-    http::{StatusCode, Uri, header},
+    http::{HeaderMap, Method, StatusCode, Uri, header},
     response::{IntoResponse, Response},
 };
 use parking_lot::Mutex;
 use serde_json::json;
-use vidalia_client::{Client, get_unix_ms};
+use vidalia_client::Client;
 use vidalia_crypto::{Bls, BlsSecretKey, Scalar, SignatureScheme, SigningKey, verify_signature};
-use vidalia_types::{api::*, limits::FORMAT_VERSION, signed_history::*, *};
+use vidalia_types::{api::*, limits::FORMAT_VERSION, queries::*, signed_answer::*, *};
+
+use crate::{
+    clock::{create_options, get_unix_ms},
+    mock_committee::{build_empty_state, prove_committee, sign_checkpoint},
+};
 
 pub const REGISTRY_ID: RegistryId = RegistryId([7; 32]);
 pub const RECEIPT_VERSION: u32 = 3;
+/// The operators have no index, and scan only this many blocks for an account.
+const MAX_SCANNED_HEIGHTS: u64 = 5_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Behavior {
@@ -39,6 +46,7 @@ pub enum Behavior {
     /// Is honest, behind a shared link of 200 kbit/s. Like an operator, it allows 10 s for a body.
     SlowUplink,
     Garbage,
+    /// Refuses every call but that for the committee.
     Refusing(ErrorCode),
     /// Signs with another key, alters holders and reports a false version and registry id.
     Forging,
@@ -56,11 +64,20 @@ pub enum Behavior {
     Delayed,
 }
 
+/// The committee that an operator proves.
+#[derive(Clone, Default)]
+pub struct Membership {
+    /// The index of the identity key of each member, and its `api_url`.
+    pub members: Vec<(usize, String)>,
+    /// The age of the checkpoint.
+    pub age_ms: u64,
+}
+
 pub struct Operator {
     pub behavior: Mutex<Behavior>,
-    /// The committee, which all operators share.
-    pub member_urls: Arc<Mutex<Vec<String>>>,
-    identity_key: SigningKey,
+    pub membership: Mutex<Membership>,
+    /// The index of the key with which it signs its answers.
+    pub key_index: AtomicUsize,
     call_count: AtomicUsize,
     ledger: Arc<Mutex<HashMap<RequestId, Height>>>,
     link: Arc<tokio::sync::Mutex<()>>,
@@ -69,6 +86,8 @@ pub struct Operator {
 pub struct Cluster {
     pub client: Client,
     pub operators: Vec<Arc<Operator>>,
+    /// Those of the operators, without the mirrors.
+    pub urls: Vec<String>,
 }
 
 fn create_key(is_genuine: bool) -> BlsSecretKey {
@@ -77,6 +96,15 @@ fn create_key(is_genuine: bool) -> BlsSecretKey {
 
 fn create_identity_key(index: usize) -> SigningKey {
     SigningKey::from_seed(&[index as u8; 32])
+}
+
+pub fn create_client(urls: &[String], mirror_urls: &[String]) -> Client {
+    let list_servers =
+        |urls: &[String]| Vec::from_iter(urls.iter().map(|url| json!({"api_url": url})));
+    let key = create_key(true).get_public_key();
+    let registry = json!({"group_public_key": key, "operators": list_servers(urls), "mirrors": list_servers(mirror_urls)});
+    let client = Client::from_registry(&serde_json::from_value(registry).unwrap());
+    client.unwrap().with_options(create_options())
 }
 
 impl Cluster {
@@ -93,32 +121,33 @@ impl Cluster {
     pub async fn start_servers(behaviors: &[Behavior], mirror_behaviors: &[Behavior]) -> Self {
         let ledger = Arc::new(Mutex::new(HashMap::new()));
         let link = Arc::<tokio::sync::Mutex<()>>::default();
-        let member_urls = Arc::<Mutex<Vec<String>>>::default();
         let (mut operators, mut urls) = (Vec::new(), Vec::new());
         for behavior in [behaviors, mirror_behaviors].concat() {
             let operator = Arc::new(Operator {
                 behavior: Mutex::new(behavior),
-                member_urls: member_urls.clone(),
-                identity_key: create_identity_key(operators.len()),
+                membership: Mutex::default(),
+                key_index: AtomicUsize::new(operators.len()),
                 call_count: AtomicUsize::new(0),
                 ledger: ledger.clone(),
                 link: link.clone(),
             });
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("http://{}", listener.local_addr().unwrap());
-            urls.push(json!({"api_url": url}));
-            member_urls.lock().push(url);
-            let router = Router::new().fallback(answer_call);
+            urls.push(url);
+            let router = Router::new().fallback(sign_answer);
             tokio::spawn(axum::serve(listener, router.with_state(operator.clone())).into_future());
             operators.push(operator);
         }
         let mirrors = urls.split_off(behaviors.len());
-        member_urls.lock().truncate(behaviors.len());
-        let key = create_key(true).get_public_key();
-        let registry = json!({"group_public_key": key, "operators": urls, "mirrors": mirrors});
-        let client =
-            Client::from_registry(&serde_json::from_str(&registry.to_string()).unwrap()).unwrap();
-        Self { client, operators }
+        for operator in &operators {
+            operator.membership.lock().members = urls.iter().cloned().enumerate().collect();
+        }
+        let client = create_client(&urls, &mirrors);
+        Self {
+            client,
+            operators,
+            urls,
+        }
     }
 
     pub fn get_call_count(&self, index: usize) -> usize {
@@ -130,12 +159,39 @@ impl Cluster {
     }
 }
 
-async fn answer_call(
+async fn sign_answer(
     State(operator): State<Arc<Operator>>,
-    uri: Uri,
-    Query(query): Query<ProofQuery>,
+    (method, uri, headers): (Method, Uri, HeaderMap),
     body: Bytes,
 ) -> Response {
+    let is_binary = headers
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|value| value == BINARY_CONTENT_TYPE);
+    let call_hash = hash_call(method.as_str(), &uri.to_string(), is_binary, &body);
+    let response = answer_call(&operator, &uri, body).await;
+    let is_json = (response.headers().get(header::CONTENT_TYPE))
+        .is_some_and(|value| value == "application/json");
+    if !is_json || !uri.to_string().contains(NONCE_PARAMETER) {
+        return response;
+    }
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap();
+    let message = build_answer_message(
+        &REGISTRY_ID,
+        &call_hash,
+        head.status.as_u16(),
+        &hash_parts(&[&body]),
+    );
+    let key = create_identity_key(operator.key_index.load(Ordering::Relaxed));
+    let signature = AnswerSignature {
+        identity_key: key.get_public_key(),
+        signature: key.sign(ANSWER_NAMESPACE, &message),
+    };
+    (head, signature.append_to_body(&body).unwrap()).into_response()
+}
+
+async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
+    let Query(query) = Query::<ProofQuery>::try_from_uri(uri).unwrap();
     operator.call_count.fetch_add(1, Ordering::Relaxed);
     let behavior = *operator.behavior.lock();
     if matches!(behavior, Behavior::Throttled) {
@@ -160,6 +216,7 @@ async fn answer_call(
         }
         (Behavior::Trickling, _) => build_endless_body().into_response(),
         (Behavior::Garbage, _) => [0xff; 64].into_response(),
+        (_, ["committee", "proof"]) => operator.prove_committee(is_genuine),
         (Behavior::Refusing(code), _) => build_refusal(code),
         (_, ["requests", "batch"]) => {
             let execute = |request| operator.execute_request(behavior, request);
@@ -167,9 +224,10 @@ async fn answer_call(
             tokio::time::sleep(Duration::from_millis(20)).await;
             encode(&BatchResponse { results }).into_response()
         }
-        (_, ["requests", _]) | (_, ["receipts", _, "title"]) => build_refusal(ErrorCode::NotFound),
-        (_, ["requests", _, "history"]) => operator.sign_history(behavior, segments[1]),
-        (_, ["committee", "proof"]) => operator.prove_committee(),
+        (_, ["requests", _]) => build_refusal(ErrorCode::NotFound),
+        (_, ["requests", _, "history"]) => report_history(behavior),
+        (_, ["changes"]) => list_changes(uri),
+        (_, ["receipts", "ages"]) => report_ages(is_genuine),
         (_, ["status"]) => report_time(behavior).await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
@@ -194,7 +252,7 @@ async fn answer_call(
             receipt.version += u32::from(!is_genuine);
             Json(receipt).into_response()
         }
-        _ => Json(operator.build_info(is_genuine)).into_response(),
+        _ => panic!("the mock has no route for {uri}"),
     }
 }
 
@@ -204,6 +262,48 @@ async fn report_time(behavior: Behavior) -> Response {
         tokio::time::sleep(Duration::from_secs(6)).await;
     }
     Json(json!({"unix_ms": unix_ms})).into_response()
+}
+
+fn report_history(behavior: Behavior) -> Response {
+    Json(RequestHistory {
+        result: None,
+        first_timestamp_ms: 0,
+        last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
+    })
+    .into_response()
+}
+
+fn report_ages(is_genuine: bool) -> Response {
+    let age = VersionAge {
+        version: RECEIPT_VERSION + u32::from(!is_genuine),
+        age_ms: MAX_VERSION_AGE_MS,
+        is_exact: false,
+    };
+    Json(AgesResponse {
+        ages: vec![Some(age)],
+    })
+    .into_response()
+}
+
+fn list_changes(uri: &Uri) -> Response {
+    let last_height = Query::<HeightRange>::try_from_uri(uri)
+        .unwrap()
+        .last_height
+        .unwrap();
+    if last_height.0 > MAX_SCANNED_HEIGHTS {
+        return build_refusal(ErrorCode::Disabled);
+    }
+    let page = ChangePage {
+        changes: Vec::new(),
+        next_cursor: get_first_cursor(last_height.get_next()),
+        has_more: false,
+        first_height: Height(1),
+    };
+    let digest = hash_parts(&[&serde_json::to_vec(&page).unwrap()]);
+    match Query::<DigestQuery>::try_from_uri(uri).unwrap().digest {
+        true => Json(AnswerDigest { digest }).into_response(),
+        false => Json(page).into_response(),
+    }
 }
 
 fn build_endless_body() -> Body {
@@ -234,77 +334,23 @@ impl Operator {
         }
     }
 
-    fn sign_history(&self, behavior: Behavior, id: &str) -> Response {
-        let history = queries::RequestHistory {
-            result: None,
-            first_timestamp_ms: 0,
-            last_timestamp_ms: u64::from(matches!(behavior, Behavior::Denying)) << 50,
+    fn prove_committee(&self, is_genuine: bool) -> Response {
+        let Membership { members, age_ms } = self.membership.lock().clone();
+        let members = (members.into_iter())
+            .map(|(index, url)| (create_identity_key(index).get_public_key(), url));
+        let period = Period(Period::from_timestamp(get_unix_ms() - age_ms).0 - 1);
+        let registry_id = if is_genuine {
+            REGISTRY_ID
+        } else {
+            RegistryId::default()
         };
-        let message = build_history_message(&REGISTRY_ID, &id.parse().unwrap(), &history);
-        Json(SignedHistory {
-            history,
-            identity_key: self.identity_key.get_public_key(),
-            signature: self.identity_key.sign(HISTORY_NAMESPACE, &message),
-        })
+        Json(prove_committee(
+            &create_key(is_genuine),
+            registry_id,
+            period,
+            members,
+        ))
         .into_response()
-    }
-
-    /// Proves as many of the first operators as there are `member_urls`, under an old checkpoint.
-    fn prove_committee(&self) -> Response {
-        let build_member = |index| OperatorIdentity {
-            identity_key: create_identity_key(index).get_public_key(),
-            ..decode(&[0; 2 + 3 * 4 + 32 + 96 + 48 + 128]).unwrap()
-        };
-        let members = Vec::from_iter((0..self.member_urls.lock().len()).map(build_member));
-        let leaf = ByteString(encode(&(2u8, 0u64, Epoch(1), members)));
-        let head = TreeHead {
-            root: hash_leaf(&leaf.0),
-            size: 1,
-        };
-        let period = Period(1);
-        let mut state = build_proof(Behavior::Honest, ReceiptId(0), period).state;
-        state.system = TreeHead {
-            root: hash_node(&Hash::default(), &hash_leaf(&encode(&head))),
-            size: 3,
-        };
-        let governance = LeafProof {
-            format_version: FORMAT_VERSION,
-            checkpoint: sign_checkpoint(true, period, &state),
-            state,
-            leaf: head,
-            path: vec![Hash::default()],
-        };
-        let path = Vec::new();
-        Json(CommitteeProof {
-            governance,
-            leaf,
-            path,
-        })
-        .into_response()
-    }
-
-    fn build_info(&self, is_genuine: bool) -> InfoResponse {
-        let describe_member = |url: &String| RegistryOperator {
-            api_url: url.clone(),
-            ..RegistryOperator::default()
-        };
-        InfoResponse {
-            format_version: FORMAT_VERSION,
-            name: "mock".to_owned(),
-            registry_id: if is_genuine {
-                REGISTRY_ID
-            } else {
-                RegistryId::default()
-            },
-            group_public_key: None,
-            test_state: None,
-            operators: self
-                .member_urls
-                .lock()
-                .iter()
-                .map(describe_member)
-                .collect(),
-        }
     }
 
     fn execute_request(&self, behavior: Behavior, bytes: &[u8]) -> RequestStatus {
@@ -393,17 +439,6 @@ pub fn build_receipt(id: u64) -> Receipt {
     }
 }
 
-fn sign_checkpoint(is_genuine: bool, period: Period, state: &StateSummary) -> Checkpoint {
-    let root = state.compute_root();
-    let message = build_checkpoint_message(period, &root);
-    let signature = Bls.sign(&create_key(is_genuine), CHECKPOINT_DST, &message);
-    Checkpoint {
-        period,
-        root,
-        signature,
-    }
-}
-
 fn build_proof(behavior: Behavior, mut id: ReceiptId, mut period: Period) -> ReceiptProof {
     match behavior {
         Behavior::Replaying => (id, period) = (ReceiptId(id.0 ^ 1), period.get_next()),
@@ -418,10 +453,6 @@ fn build_proof(behavior: Behavior, mut id: ReceiptId, mut period: Period) -> Rec
         text: ByteString::default(),
     };
     let state = StateSummary {
-        format_version: FORMAT_VERSION,
-        registry_id: REGISTRY_ID,
-        height: Height(1),
-        timestamp_ms: 0,
         receipts: TreeHead {
             root: hash_node(&leaves[0], &leaves[1]),
             size: 2,
@@ -430,17 +461,14 @@ fn build_proof(behavior: Behavior, mut id: ReceiptId, mut period: Period) -> Rec
             root: hash_leaf(&encode(&terms)),
             size: 1,
         },
-        accounts: TreeHead::default(),
-        sites: TreeHead::default(),
-        blocks: TreeHead::default(),
-        system: TreeHead::default(),
+        ..build_empty_state(REGISTRY_ID)
     };
     let is_genuine = !matches!(behavior, Behavior::Forging);
     let mut receipt = build_receipt(id.0);
     receipt.holder.0 += u32::from(!is_genuine);
     ReceiptProof {
         format_version: FORMAT_VERSION,
-        checkpoint: sign_checkpoint(is_genuine, period, &state),
+        checkpoint: sign_checkpoint(&create_key(is_genuine), period, state.compute_root()),
         state,
         receipt,
         receipt_path: vec![leaves[id.0 as usize ^ 1]],

@@ -57,8 +57,9 @@ async fn acknowledge_concurrent_submissions_on_a_slow_uplink() {
     check_acknowledgments(join_all(requests.iter().map(submit_request)).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn keep_chain_that_exceeds_the_upload_window_in_one_body() {
+    start_stepped_clock();
     let cluster = Cluster::start(1, 0, Behavior::Honest).await;
     let operation = Operation::After(create_request(0).id);
     let requests =

@@ -180,3 +180,38 @@ fn bound_listings_and_refuse_unknown_ids() {
     let receipts = reader.list_site_receipts(SiteId(1), ReceiptId(0), 1);
     assert!(matches!(receipts, Err(LedgerError::UnknownSite(_))));
 }
+
+#[test]
+fn find_height_of_each_version_until_it_is_64_seconds_old() {
+    let mut harness = Harness::new(2_000);
+    let find_height = |harness: &Harness, id| {
+        let found = harness
+            .ledger
+            .get_reader()
+            .find_version_height(ReceiptId(id));
+        found.map(|found| (found.version, found.height.0, found.is_exact))
+    };
+    harness.expect_outcome(1, build_transfer(1, 0, 2), Outcome::Committed);
+    // Receipt 1,025 is in the same shard as receipt 1.
+    harness.expect_outcome(1, build_transfer(1_025, 0, 2), Outcome::Committed);
+    let rolled_back = vec![build_transfer(1, 1, 3), build_transfer(1, 0, 3)];
+    assert_ne!(
+        harness.submit_operations(2, rolled_back).outcome,
+        Outcome::Committed
+    );
+    let actual = [1, 1_025, 2, 2_000].map(|id| find_height(&harness, id));
+    assert_eq!(
+        actual,
+        [
+            Some((1, 1, true)),
+            Some((1, 2, true)),
+            Some((0, 0, false)),
+            None
+        ]
+    );
+
+    harness.now_ms += 63_998;
+    harness.expect_outcome(2, build_transfer(2, 0, 3), Outcome::Committed);
+    let actual = [1, 1_025, 2].map(|id| find_height(&harness, id).unwrap());
+    assert_eq!(actual, [(1, 1, false), (1, 2, true), (1, 4, true)]);
+}

@@ -2,7 +2,13 @@
 
 use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
-use axum::{Router, body::Bytes, routing::any};
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::State,
+    response::IntoResponse,
+    routing::{any, get},
+};
 use quick_cache::{Weighter, sync::Cache};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
@@ -13,8 +19,8 @@ use vidalia_client::{Client, ProofTarget, ReadError, get_unix_ms};
 use vidalia_node::{
     config::ApiConfig,
     http::{
-        ApiError, ApiResult, CheckpointFeed, FairSemaphore, Format, ProofSource, ProofSubject,
-        build_proof_routes, encode_json, finish_router, serve_http,
+        ApiError, ApiResult, CheckpointFeed, FairSemaphore, Format, NO_STORE, ProofSource,
+        ProofSubject, build_proof_routes, encode_json, finish_router, serve_http,
     },
     listener::bind_listener,
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
@@ -272,6 +278,13 @@ impl ProofSource for Mirror {
     }
 }
 
+/// A client whose only server is this mirror finds the members through this proof.
+async fn get_committee_proof(State(mirror): State<Mirror>) -> ApiResult<impl IntoResponse> {
+    let read = mirror.client.fetch_committee_proof();
+    let proof = (read.await).map_err(|error| ApiError::new(ErrorCode::NotReady, error))?;
+    Ok((NO_STORE, Json(proof)))
+}
+
 pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
     let _log_guard = initialize_logging(output);
     let create_semaphore =
@@ -313,6 +326,7 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
             )
         };
         let router: Router = build_proof_routes()
+            .route("/v1/committee/proof", get(get_committee_proof))
             .route("/v1/{*path}", any(refuse_call))
             .with_state(mirror);
         serve_http(listener, finish_router(router), config, shutdown).await;

@@ -8,15 +8,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::Body};
+use axum::{body::Body, routing::post};
 use futures_util::{StreamExt, stream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::runtime::Handle;
 use vidalia_system::files::{read_json, write_json};
+use vidalia_types::OperatorId;
 
 use crate::{
-    faulty_operator::{SUBMISSION_PATH, replace_operator, start_proxy},
+    faulty_operator::{SUBMISSION_PATH, build_relay, replace_operator, start_proxy},
     harness::{TestCluster, Workspace, wait_until},
 };
 
@@ -227,7 +228,9 @@ async fn start_endless_download() -> TestCluster {
             std::io::Result::Ok(vec![b' '; 10_000])
         }))
     };
-    let mut registry = replace_operator(&cluster, Router::new().fallback(send_slowly)).await;
+    let router =
+        build_relay(cluster.get_url(OperatorId(0), "")).route("/v1/proofs", post(send_slowly));
+    let mut registry = replace_operator(&cluster, router).await;
     registry.operators.truncate(1);
     write_json(&cluster.workspace.get_path("proxy.json"), &registry).unwrap();
     cluster

@@ -23,10 +23,14 @@ use vidalia_types::{
     api::{BINARY_CONTENT_TYPE, BatchResponse, RegistryFile, RequestStatus},
     decode, encode, hash_parts,
     queries::SerialRange,
+    signed_answer::AnswerSignature,
     split_payload,
 };
 
-use crate::harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client, wait_until};
+use crate::{
+    harness::{RECEIPT_COUNT, TIMEOUT, TestCluster, create_http_client, wait_until},
+    member_proxy::{AnswerSigner, hash_received_call},
+};
 
 pub const SUBMISSION_PATH: &str = "/v1/requests/batch";
 const DIGEST_PARAMETER: &str = "&digest=true";
@@ -47,18 +51,22 @@ pub async fn send_binary(method: Method, url: String, body: Vec<u8>) -> Vec<u8> 
 }
 
 /// Returns the registry with a proxy in place of operator 0. It passes the path and body of each
-/// call to `edit_request`, and each JSON answer to `edit_response`, before it computes a digest.
+/// call to `edit_request`, and each JSON answer to `edit_response`, before it computes a digest and
+/// signs as that operator.
 pub async fn start_proxy(
     cluster: &TestCluster,
     edit_request: impl Fn(&str, &mut Vec<u8>) + Clone + Send + Sync + 'static,
     edit_response: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
 ) -> RegistryFile {
     let api_url = cluster.get_url(OperatorId(0), "");
-    let forward_call = async move |method: Method, uri: Uri, body: Bytes| {
+    let signer = AnswerSigner::load(cluster, OperatorId(0));
+    let forward_call = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let call_hash = hash_received_call(&method, &uri, &headers, &body);
         let mut body = body.to_vec();
         edit_request(uri.path(), &mut body);
         let url = format!("{api_url}{uri}");
-        let response = send_binary(method, url.replace(DIGEST_PARAMETER, ""), body).await;
+        let mut response = send_binary(method, url.replace(DIGEST_PARAMETER, ""), body).await;
+        let signature = AnswerSignature::remove_from_body(&mut response);
         let Ok(mut json) = serde_json::from_slice(&response) else {
             return response;
         };
@@ -66,7 +74,10 @@ pub async fn start_proxy(
         if url.contains(DIGEST_PARAMETER) {
             json = json!({"digest": hash_parts(&[json.to_string().as_bytes()])});
         }
-        json.to_string().into_bytes()
+        let body = json.to_string().into_bytes();
+        signature.map_or(body.clone(), |_| {
+            signer.sign_body(&call_hash, StatusCode::OK, &body)
+        })
     };
     replace_operator(cluster, Router::new().fallback(forward_call)).await
 }
@@ -271,7 +282,15 @@ async fn find_issued_receipt_although_one_operator_proves_its_part() {
         let url = format!("{api_url}/v1/proofs?{}", uri.query().unwrap_or_default());
         send_binary(Method::POST, url, encode(&vec![ReceiptId(part)])).await
     };
-    let list_part = async move || json!({"receipts": [part]}).to_string();
+    let signer = AnswerSigner::load(&cluster, OperatorId(0));
+    let list_part = async move |uri: Uri, headers: HeaderMap| {
+        let call_hash = hash_received_call(&Method::GET, &uri, &headers, &[]);
+        signer.sign_body(
+            &call_hash,
+            StatusCode::OK,
+            json!({"receipts": [part]}).to_string().as_bytes(),
+        )
+    };
     let router = Router::new()
         .route("/v1/sites/0/serials", axum::routing::get(list_part))
         .fallback(prove_part);

@@ -24,7 +24,10 @@ mod http_api;
 mod import;
 mod keys;
 mod main_job;
+mod member_proxy;
 mod mirror_gap;
+#[path = "../../../client/tests/failover/mock_committee.rs"]
+mod mock_committee;
 mod output_files;
 mod parameters;
 mod process;

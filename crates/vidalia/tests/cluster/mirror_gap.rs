@@ -8,21 +8,24 @@ use std::{
 
 use axum::{
     Json, Router,
+    body::to_bytes,
     http::{StatusCode, Uri, header},
     response::{IntoResponse, Response},
 };
 use serde_json::json;
 use vidalia_client::get_unix_ms;
-use vidalia_crypto::{Bls, BlsSecretKey, Scalar, SignatureScheme};
+use vidalia_crypto::{BlsSecretKey, Scalar, SigningKey};
 use vidalia_types::{
-    CHECKPOINT_DST, Checkpoint, Period, StateRoot,
+    Period, RegistryId, StateRoot,
     api::{ErrorCode, ErrorResponse},
-    build_checkpoint_message,
+    signed_answer::{NONCE_PARAMETER, hash_call},
 };
 
 use crate::{
     faulty_operator::start_server,
     harness::{Workspace, create_http_client, wait_for_success},
+    member_proxy::AnswerSigner,
+    mock_committee::{prove_committee, sign_checkpoint},
 };
 
 /// The signed periods after the start of the gap: its middle, its last period and the newest.
@@ -47,30 +50,44 @@ async fn serve_checkpoint(name: &str, gap_start: Option<u64>) -> Response {
         let status = StatusCode::from_u16(code.get_http_status()).unwrap();
         return (status, Json(ErrorResponse::new(code, "mock refusal"))).into_response();
     }
-    let root = StateRoot::default();
-    let message = build_checkpoint_message(period, &root);
-    let signature = Bls.sign(&create_key(), CHECKPOINT_DST, &message);
-    let checkpoint = Checkpoint {
-        period,
-        root,
-        signature,
-    };
-    Json(checkpoint).into_response()
+    Json(sign_checkpoint(&create_key(), period, StateRoot::default())).into_response()
 }
 
 /// Returns the URL of an operator whose clock advances by the length of the gap once `gap_start` is set.
 async fn start_operator(gap_start: Arc<OnceLock<u64>>) -> String {
+    let signer = AnswerSigner {
+        key: SigningKey::from_seed(&[1; 32]),
+        registry_id: RegistryId::default(),
+    };
     let answer_call = async move |uri: Uri| {
         let start = gap_start.get().copied();
+        let unix_ms = get_unix_ms() + start.map_or(0, |_| Period(SIGNED_OFFSETS[2]).get_end_ms());
         let response = match uri.path().strip_prefix("/v1/checkpoints/") {
             Some(name) => serve_checkpoint(name, start).await,
-            None => {
-                let lead_ms = start.map_or(0, |_| Period(SIGNED_OFFSETS[2]).get_end_ms());
-                Json(json!({"unix_ms": get_unix_ms() + lead_ms})).into_response()
+            None if uri.path() == "/v1/committee/proof" => {
+                let members = [(signer.key.get_public_key(), String::new())];
+                let period = Period::from_timestamp(unix_ms);
+                Json(prove_committee(
+                    &create_key(),
+                    signer.registry_id,
+                    period,
+                    members,
+                ))
+                .into_response()
             }
+            None => Json(json!({"unix_ms": unix_ms})).into_response(),
         };
+        let status = response.status();
+        let mut body = Vec::from(to_bytes(response.into_body(), usize::MAX).await.unwrap());
+        if uri.to_string().contains(NONCE_PARAMETER) {
+            body = signer.sign_body(
+                &hash_call("GET", &uri.to_string(), false, &[]),
+                status,
+                &body,
+            );
+        }
         // The default `Date` would contradict `unix_ms`.
-        ([(header::DATE, "none")], response)
+        (status, [(header::DATE, "none")], body)
     };
     start_server(Router::new().fallback(answer_call)).await
 }

@@ -9,10 +9,10 @@ use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{
-    AccountId, Operation, OperatorId, Outcome, ReceiptId, Signer, VersionedReceipt,
+    AccountId, Operation, OperatorId, Outcome, ReceiptId, Signer, SiteId, VersionedReceipt,
     queries::ChangeKind,
 };
-use vidalia_verify::AccountTracker;
+use vidalia_verify::{AccountTracker, SiteChange};
 
 use crate::{
     faulty_operator::start_server,
@@ -163,6 +163,63 @@ fn approve_change(cluster: &TestCluster, change: &str) {
     let id = run_governance(0, "propose", change)["id"].take();
     for operator in [1, 2] {
         run_governance(operator, "approve", id.as_str().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn report_suspension_and_resumption_of_the_site_of_tracked_collateral() {
+    let (cluster, bank) = (TestCluster::start().await, AccountId(9));
+    (cluster.workspace).check_write(7, "pledge --receipt 7 --to 9", 0);
+    let client = cluster.create_client();
+    let portfolio = client
+        .fetch_portfolio(bank, ProofTarget::Current)
+        .await
+        .unwrap();
+    let mut polled = AccountTracker::from_portfolio(&portfolio);
+    let mut reconciled = polled.clone();
+    let receipts = Vec::from_iter(polled.receipts.keys().copied());
+    assert!(receipts.contains(&ReceiptId(7)));
+    let limits = portfolio
+        .receipts
+        .iterate_holdings()
+        .next()
+        .unwrap()
+        .site
+        .limits;
+    for (option, is_active) in [("--inactive", false), ("", true)] {
+        approve_change(
+            &cluster,
+            &format!(
+                "site-limits --site 0 --receipt-quota {} --account-quota {} --capacity-tonnes {} {option}",
+                limits.receipt_quota, limits.account_quota, limits.capacity_tonnes
+            ),
+        );
+        let expected = [SiteChange {
+            site: SiteId(0),
+            is_active,
+            receipts: receipts.clone(),
+        }];
+        let (update, reconciliation) = tokio::join!(
+            client.poll_account(&mut polled),
+            client.reconcile_account(&mut reconciled)
+        );
+        let (update, reconciliation) = (update.unwrap(), reconciliation.unwrap());
+        assert_eq!(
+            (update.changes, update.site_changes),
+            (Vec::new(), expected.to_vec())
+        );
+        assert_eq!(
+            (reconciliation.mismatches, reconciliation.site_changes),
+            (Vec::new(), expected.to_vec())
+        );
+        assert_eq!(
+            client
+                .reconcile_account(&mut polled)
+                .await
+                .unwrap()
+                .site_changes,
+            []
+        );
     }
 }
 

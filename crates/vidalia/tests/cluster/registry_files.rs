@@ -2,25 +2,15 @@
 
 use std::time::Duration;
 
-use axum::{
-    Router,
-    http::{StatusCode, Uri},
-    routing::get,
-};
-use serde_json::json;
-use tokio::sync::watch;
-use vidalia_ceremony::OperatorSecrets;
-use vidalia_client::{Client, ClientOptions};
-use vidalia_storage::DiskFileSystem;
-use vidalia_types::{
-    AccountId, OperatorId, RequestId, hash_parts,
-    queries::RequestHistory,
-    signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
-};
+use axum::http::{StatusCode, Uri};
+use serde_json::{Value, json};
+use vidalia_client::{Client, ClientOptions, ProofTarget, ReadError};
+use vidalia_types::{AccountId, OperatorId, ReceiptId, RequestId, hash_parts};
 
 use crate::{
-    faulty_operator::{build_relay, start_server},
+    faulty_operator::start_server,
     harness::TestCluster,
+    member_proxy::{Barrier, build_member_proxy},
 };
 
 #[tokio::test]
@@ -38,44 +28,42 @@ async fn list_holdings_of_two_operators_under_other_urls() {
     for operator in &mut registry.operators {
         operator.api_url = operator.api_url.replace("http:", "HTTP:");
     }
+    // Only the signatures identify the members.
+    registry.operators[3].id = Some(OperatorId(9));
     let client = Client::from_registry(&registry).unwrap();
-    client
-        .fetch_holdings(AccountId(1), None, 100)
-        .await
-        .unwrap();
-
-    // The ids alone distinguish these URLs from those of removed operators.
-    registry.operators[0].id = Some(OperatorId(9));
-    let client = Client::from_registry(&registry)
-        .unwrap()
-        .with_options(ClientOptions {
-            read_timeout: Duration::from_secs(10),
-            ..ClientOptions::default()
-        });
-    let error = client
-        .fetch_holdings(AccountId(1), None, 100)
-        .await
-        .unwrap_err();
-    assert!(error.to_string().contains("registry file"), "{error}");
+    let page = client.fetch_holdings(AccountId(1), None, 100).await;
+    assert!(!page.unwrap().proofs.is_empty());
 }
 
-/// Returns the client of a registry file from the faulty operator 0, which has the true key and four
-/// URLs of that operator. They answer the paths of `false_answers` with those, and all others truly.
-async fn create_client_of_forged_list(cluster: &TestCluster, false_answers: Router) -> Client {
-    let (info, forged_info) =
-        watch::channel(cluster.get_path(OperatorId(0), "/v1/info").await.json);
-    let router = build_relay(cluster.get_url(OperatorId(0), ""))
-        .merge(false_answers)
-        .route(
-            "/v1/info",
-            get(async move || forged_info.borrow().to_string()),
-        );
+/// Returns the client of a registry file from the faulty operator 0, which has the true key and
+/// `url_count` URLs of that operator. They sign what `edit_answer` makes of its true answers.
+async fn create_client_of_forged_list(
+    cluster: &TestCluster,
+    url_count: usize,
+    edit_answer: fn(&Uri, &mut StatusCode, &mut Value),
+) -> Client {
+    let router = build_member_proxy(cluster, OperatorId(0), Barrier::new(true), edit_answer);
     let mut urls = Vec::new();
-    for index in 0..4 {
+    for _ in 0..url_count {
         urls.push(start_server(router.clone()).await);
-        info.send_modify(|info| info["operators"][index]["api_url"] = json!(urls[index]));
     }
-    Client::new(&cluster.registry.group_public_key, urls).unwrap()
+    let client = Client::new(&cluster.registry.group_public_key, urls).unwrap();
+    client.with_options(ClientOptions {
+        read_timeout: Duration::from_secs(8),
+        ..ClientOptions::default()
+    })
+}
+
+/// Makes the operator refuse every proof and acknowledgment, and deny every request.
+fn deny_records(uri: &Uri, status: &mut StatusCode, json: &mut Value) {
+    if uri.path().ends_with("/history") {
+        *json = json!({"result": null, "first_timestamp_ms": 0, "last_timestamp_ms": u64::MAX});
+    } else if uri.path().starts_with("/v1/requests/") || uri.path().starts_with("/v1/accounts/") {
+        (*status, *json) = (
+            StatusCode::NOT_FOUND,
+            json!({"code": "not_found", "message": "none"}),
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -85,32 +73,7 @@ async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
         .workspace
         .check_write(1, "transfer --receipt 1 --to 2", 0);
     let id: RequestId = serde_json::from_value(written["request_id"].clone()).unwrap();
-    let history = RequestHistory {
-        result: None,
-        first_timestamp_ms: 0,
-        last_timestamp_ms: u64::MAX,
-    };
-    let config = cluster
-        .processes
-        .get_layout()
-        .load_config(OperatorId(0))
-        .unwrap();
-    let directory = DiskFileSystem::open_private(&config.secrets_directory).unwrap();
-    let key = OperatorSecrets::load(&directory).unwrap().identity_key;
-    let message = build_history_message(&cluster.registry.registry_id.unwrap(), &id, &history);
-    let answer = SignedHistory {
-        history,
-        identity_key: key.get_public_key(),
-        signature: key.sign(HISTORY_NAMESPACE, &message),
-    };
-    let refusal = json!({"code": "not_found", "message": "no result"});
-    let false_answers = Router::new()
-        .route("/v1/requests/{id}/history", get(json!(answer).to_string()))
-        .route(
-            "/v1/requests/{id}",
-            get((StatusCode::NOT_FOUND, refusal.to_string())),
-        );
-    let client = create_client_of_forged_list(&cluster, false_answers).await;
+    let client = create_client_of_forged_list(&cluster, 4, deny_records).await;
     let expiry_ms = written["acknowledgment"]["result"]["expires_at_ms"].as_u64();
     let lookup = client.find_request(&id, expiry_ms).await;
     assert!(
@@ -120,21 +83,53 @@ async fn report_no_expiry_on_the_word_of_an_operator_that_lists_only_itself() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: forged list of operators")]
+async fn report_no_refusal_on_the_word_of_an_operator_that_lists_only_itself() {
+    let cluster = TestCluster::start().await;
+    let fetch_proof = async |url_count| {
+        let client = create_client_of_forged_list(&cluster, url_count, deny_records).await;
+        client
+            .fetch_account_proof(AccountId(1), ProofTarget::Latest)
+            .await
+    };
+    let result = fetch_proof(4).await;
+    assert!(
+        matches!(result, Err(ReadError::Unavailable { .. })),
+        "{result:?}"
+    );
+    // With a short list, the client asks the proved members.
+    fetch_proof(1).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn omit_no_holding_on_the_word_of_an_operator_that_lists_only_itself() {
     let cluster = TestCluster::start().await;
-    let page = json!({"receipts": [], "next_cursor": null}).to_string();
-    let send_page = async move |uri: Uri| match uri.to_string().contains("digest=true") {
-        true => json!({"digest": hash_parts(&[page.as_bytes()])}).to_string(),
-        false => page,
+    let empty_page = |uri: &Uri, _: &mut StatusCode, json: &mut Value| {
+        let page = json!({"receipts": [], "next_cursor": null});
+        if uri.path() == "/v1/accounts/1/receipts" {
+            *json = match json.get("digest") {
+                Some(_) => json!({"digest": hash_parts(&[page.to_string().as_bytes()])}),
+                None => page,
+            };
+        }
     };
-    let false_answers = Router::new().route("/v1/accounts/1/receipts", get(send_page));
-    let count_holdings = async |false_answers| {
-        let client = create_client_of_forged_list(&cluster, false_answers).await;
-        let holdings = client.fetch_holdings(AccountId(1), None, 100).await;
-        holdings.map(|page| page.proofs.len())
+    let page = cluster
+        .create_client()
+        .fetch_holdings(AccountId(1), None, 100)
+        .await
+        .unwrap();
+    assert_eq!(page.proofs[0].receipt.id, ReceiptId(1));
+    // A cursor needs no time floor, which these lists cannot give either.
+    let cursor = vidalia_client::ListingCursor {
+        period: page.period,
+        first: ReceiptId(0),
     };
-    assert!(count_holdings(Router::new()).await.unwrap() > 0);
-    let count = count_holdings(false_answers).await;
-    assert_ne!(count, Ok(0), "known issue: forged list of operators");
+    for url_count in [1, 4] {
+        let client = create_client_of_forged_list(&cluster, url_count, empty_page).await;
+        let result = client.fetch_holdings(AccountId(1), Some(cursor), 100).await;
+        let count = result.map(|page| page.proofs.len());
+        assert!(
+            matches!(count, Err(ReadError::Unavailable { .. })) || count == Ok(page.proofs.len()),
+            "{count:?}"
+        );
+    }
 }

@@ -5,11 +5,7 @@ use std::{
     process::Command,
 };
 
-use axum::{
-    Router,
-    body::Bytes,
-    http::{Method, StatusCode, Uri},
-};
+use axum::http::{StatusCode, Uri};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{Timestamp, tz::Offset};
 use serde_json::{Value, json};
@@ -23,8 +19,9 @@ use vidalia_types::{
 };
 
 use crate::{
-    faulty_operator::{replace_operator, send_binary},
+    faulty_operator::replace_operator,
     harness::{EXECUTABLE, RECEIPT_COUNT, TestCluster, Workspace},
+    member_proxy::{Barrier, build_member_proxy},
     spreadsheets::{check_text, import_rows, transfer_rows},
 };
 
@@ -186,26 +183,18 @@ async fn repeat_transfer_file_with_pruned_titles() {
         );
     }
     // The proxy has only the last two requests of each title.
-    let api_url = cluster.get_url(OperatorId(0), "");
-    let forward_call = async move |method: Method, uri: Uri, body: Bytes| {
-        if uri
-            .query()
-            .is_some_and(|query| query.contains("last_height"))
-        {
-            let refusal = json!({"code": "period_expired", "message": "pruned"});
-            return (StatusCode::GONE, refusal.to_string().into_bytes());
-        }
-        let mut response = send_binary(method, format!("{api_url}{uri}"), body.into()).await;
-        if uri.path().ends_with("/title") {
-            let mut page: Value = serde_json::from_slice(&response).unwrap();
+    let prune_title = |uri: &Uri, status: &mut StatusCode, page: &mut Value| {
+        if (uri.query()).is_some_and(|query| query.contains("last_height")) {
+            *page = json!({"code": "period_expired", "message": "pruned"});
+            *status = StatusCode::GONE;
+        } else if uri.path().ends_with("/title") {
             let requests = page["requests"].as_array_mut().unwrap();
             requests.drain(..requests.len() - 2);
             page["test_genesis"].take();
-            response = page.to_string().into_bytes();
         }
-        (StatusCode::OK, response)
     };
-    let registry = replace_operator(&cluster, Router::new().fallback(forward_call)).await;
+    let router = build_member_proxy(&cluster, OperatorId(0), Barrier::new(true), prune_title);
+    let registry = replace_operator(&cluster, router).await;
     write_json(&workspace.get_path("net/registry.json"), &registry).unwrap();
     let report = transfer_rows(workspace, "receipt_id,to\n14,9\n64,9", "", 1);
     assert_eq!(

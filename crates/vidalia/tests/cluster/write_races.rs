@@ -1,29 +1,25 @@
 //! Writes whose result depends on the timing or the honesty of the reads before signing.
 
-use std::time::Duration;
-
 use axum::{
     Router,
-    body::Bytes,
-    http::{Method, Uri},
+    http::{StatusCode, Uri},
 };
-use futures_util::future::try_join_all;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::{
     runtime::Handle,
-    sync::watch,
     task::{block_in_place, spawn_blocking},
 };
 use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, OperatorId, Outcome, Period, ReceiptId, VersionedReceipt,
+    AccountId, Acknowledgment, Operation, OperatorId, Outcome, ReceiptId, VersionedReceipt,
     api::RegistryFile,
 };
 
 use crate::{
-    faulty_operator::{send_binary, start_proxy, start_server},
+    faulty_operator::{start_proxy, start_server},
     harness::{TIMEOUT, TestCluster, wait_until},
+    member_proxy::{Barrier, build_member_proxy},
 };
 
 const BANK: AccountId = AccountId(7);
@@ -61,63 +57,125 @@ async fn fetch_pledgee(client: &Client, id: ReceiptId) -> Option<AccountId> {
     proof.receipt.pledgee
 }
 
-/// Replaces the pledge of receipt 1 while the first calls of `end_pledge` to its registry are delayed.
-async fn check_delayed_read(end_pledge: impl AsyncFnOnce(&TestCluster, RegistryFile)) {
-    let cluster = TestCluster::start().await;
-    let (client, id) = (cluster.create_client(), ReceiptId(1));
-    commit_operation(&client, AccountId(1), id, build_pledge).await;
+/// Edits the answer of a member.
+type AnswerEditor = fn(OperatorId, &Uri, &mut Value);
 
-    let (has_call, is_open) = (watch::Sender::new(false), watch::Sender::new(false));
+/// Returns the registry with a proxy in place of each operator.
+async fn start_member_proxies(
+    cluster: &TestCluster,
+    barrier: &Barrier,
+    edit_answer: AnswerEditor,
+) -> RegistryFile {
     let mut registry = cluster.registry.clone();
-    for operator in &mut registry.operators {
-        let (url, has_call, is_open) =
-            (operator.api_url.clone(), has_call.clone(), is_open.clone());
-        let delay_call = async move |method: Method, uri: Uri, body: Bytes| {
-            has_call.send_replace(true);
-            is_open.subscribe().wait_for(|value| *value).await.unwrap();
-            send_binary(method, format!("{url}{uri}"), body.to_vec()).await
-        };
-        operator.api_url = start_server(Router::new().fallback(delay_call)).await;
+    for (operator, id) in registry.operators.iter_mut().zip((0..).map(OperatorId)) {
+        let edit_answer =
+            move |uri: &Uri, _: &mut StatusCode, json: &mut Value| edit_answer(id, uri, json);
+        operator.api_url = start_server(build_member_proxy(
+            cluster,
+            id,
+            barrier.clone(),
+            edit_answer,
+        ))
+        .await;
     }
-    let replace_pledge = async {
-        has_call.subscribe().wait_for(|value| *value).await.unwrap();
-        commit_operation(&client, BANK, id, build_release).await;
-        commit_operation(&client, AccountId(1), id, build_transfer).await;
-        commit_operation(&client, NEXT_BORROWER, id, build_pledge).await;
-        assert_eq!(fetch_pledgee(&client, id).await, Some(BANK));
-        for operator in (0..4).map(OperatorId) {
-            wait_until("the second pledge", async || {
-                let record = cluster.get_path(operator, "/v1/receipts/1").await.json;
-                (record["holder"] == NEXT_BORROWER.0 && record["pledgee"] == BANK.0).then_some(())
-            })
-            .await;
-        }
-        is_open.send_replace(true);
-    };
-    tokio::join!(end_pledge(&cluster, registry), replace_pledge);
-    assert_eq!(fetch_pledgee(&client, id).await, Some(BANK));
+    registry
+}
+
+fn create_client(registry: &RegistryFile) -> Client {
+    (Client::from_registry(registry).unwrap()).with_options(ClientOptions {
+        read_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    })
+}
+
+/// Moves pledged receipt 1 to the next borrower, who pledges it again, and waits for every operator.
+async fn replace_pledge(cluster: &TestCluster) {
+    let (client, id) = (cluster.create_client(), ReceiptId(1));
+    commit_operation(&client, BANK, id, build_release).await;
+    commit_operation(&client, AccountId(1), id, build_transfer).await;
+    commit_operation(&client, NEXT_BORROWER, id, build_pledge).await;
+    wait_for_version(cluster, 4).await;
+}
+
+async fn wait_for_version(cluster: &TestCluster, version: u32) {
+    for operator in (0..4).map(OperatorId) {
+        wait_until("the version of receipt 1", async || {
+            let record = cluster.get_path(operator, "/v1/receipts/1").await.json;
+            (record["version"] == version).then_some(())
+        })
+        .await;
+    }
+}
+
+async fn start_cluster_with_pledge() -> TestCluster {
+    let cluster = TestCluster::start().await;
+    commit_operation(
+        &cluster.create_client(),
+        AccountId(1),
+        ReceiptId(1),
+        build_pledge,
+    )
+    .await;
+    cluster
+}
+
+/// Replaces the pledge of receipt 1 while the first calls of `end_pledge` to its registry are delayed.
+async fn check_delayed_read(
+    edit_answer: AnswerEditor,
+    end_pledge: impl AsyncFnOnce(&TestCluster, RegistryFile),
+) {
+    let (cluster, barrier) = (start_cluster_with_pledge().await, Barrier::new(false));
+    let registry = start_member_proxies(&cluster, &barrier, edit_answer).await;
+    tokio::join!(
+        end_pledge(&cluster, registry),
+        barrier.hold_calls_during(replace_pledge(&cluster))
+    );
+    assert_eq!(
+        fetch_pledgee(&cluster.create_client(), ReceiptId(1)).await,
+        Some(BANK)
+    );
+}
+
+async fn check_rejected_release(_: &TestCluster, registry: RegistryFile) {
+    let (client, key) = (create_client(&registry), derive_test_account_key(BANK));
+    let release = client.write_receipt(&key, BANK, ReceiptId(1), build_release);
+    assert_eq!(
+        release.await.unwrap().result.outcome,
+        Outcome::VersionConflict
+    );
+}
+
+/// To a client, clocks that are 10 s ahead equal a leader whose clock is that far behind.
+fn simulate_leader_lag(_: OperatorId, _: &Uri, json: &mut Value) {
+    if let Some(unix_ms) = json.get_mut("unix_ms") {
+        *unix_ms = (get_unix_ms() + 10_000).into();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_pledge_that_is_newer_than_a_release_with_a_delayed_read() {
-    check_delayed_read(async |_, registry| {
-        let client = (Client::from_registry(&registry).unwrap()).with_options(ClientOptions {
-            read_timeout: TIMEOUT,
-            ..ClientOptions::default()
-        });
-        let key = derive_test_account_key(BANK);
-        let release = client.write_receipt(&key, BANK, ReceiptId(1), build_release);
-        assert_eq!(
-            release.await.unwrap().result.outcome,
-            Outcome::VersionConflict
-        );
-    })
-    .await;
+    check_delayed_read(|_, _, _| {}, check_rejected_release).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release() {
+    check_delayed_read(simulate_leader_lag, check_rejected_release).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_backdated_pledge_although_an_operator_overstates_its_age() {
+    let overstate_age = |operator, uri: &Uri, json: &mut Value| {
+        simulate_leader_lag(operator, uri, json);
+        if let Some(ages) = json.get_mut("ages").filter(|_| operator == OperatorId(0)) {
+            ages[0]["age_ms"] = json!(u32::MAX);
+        }
+    };
+    check_delayed_read(overstate_age, check_rejected_release).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_pledge_that_is_newer_than_a_bundle_with_a_delayed_read() {
-    check_delayed_read(async |cluster, registry| {
+    check_delayed_read(simulate_leader_lag, async |cluster, registry| {
         let (workspace, text) = (&cluster.workspace, serde_json::to_vec(&registry).unwrap());
         std::fs::write(workspace.get_path("delayed.json"), text).unwrap();
         workspace.check_command("devnet-key --directory net --account 7 --output key", 0);
@@ -132,112 +190,26 @@ async fn keep_pledge_that_is_newer_than_a_bundle_with_a_delayed_read() {
     .await;
 }
 
-/// Commits a pledge of each of 20 receipts just after its release through `registry` began, and returns
-/// the number that those releases ended. A loaded machine can miss the race for one receipt.
-async fn count_ended_pledges(cluster: &TestCluster, registry: &RegistryFile) -> usize {
-    let check_receipt = |client: Client, bank_client: Client, index: u32| async move {
-        tokio::time::sleep(Duration::from_millis(700) * (index - 10)).await;
-        let (borrower, id) = (AccountId(index), ReceiptId(index.into()));
-        commit_operation(&client, borrower, id, build_pledge).await;
-        let release_first_pledge = |receipt| {
-            build_release(VersionedReceipt {
-                version: 1,
-                ..receipt
-            })
-        };
-        commit_operation(&client, BANK, id, release_first_pledge).await;
-        commit_operation(&client, borrower, id, build_transfer).await;
-        assert_eq!(fetch_pledgee(&client, id).await, None);
-        tokio::time::sleep(Duration::from_millis(500)).await;
-
-        let mut pledge = Some(commit_operation(&client, NEXT_BORROWER, id, build_pledge));
-        let commit_pledge = |_: &_| {
-            if let Some(pledge) = pledge.take() {
-                block_in_place(|| Handle::current().block_on(pledge));
-            }
-        };
-        let key = derive_test_account_key(BANK);
-        let release =
-            bank_client.write_observed_receipt(&key, BANK, id, build_release, commit_pledge);
-        release.await.unwrap();
-        usize::from(fetch_pledgee(&client, id).await != Some(BANK))
-    };
-    let (client, bank_client) = (
-        cluster.create_client(),
-        Client::from_registry(registry).unwrap(),
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_backdated_pledge_that_commits_just_before_the_request_of_a_release() {
+    let cluster = start_cluster_with_pledge().await;
+    let registry = start_member_proxies(&cluster, &Barrier::new(true), simulate_leader_lag).await;
+    let (client, key, id) = (
+        create_client(&registry),
+        derive_test_account_key(BANK),
+        ReceiptId(1),
     );
-    let spawn_check =
-        |index| tokio::spawn(check_receipt(client.clone(), bank_client.clone(), index));
-    let counts = try_join_all((10..30).map(spawn_check)).await.unwrap();
-    counts.into_iter().sum()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keep_pledge_that_commits_just_after_a_release_began() {
-    let cluster = TestCluster::start().await;
-    assert_eq!(count_ended_pledges(&cluster, &cluster.registry).await, 0);
-}
-
-/// Returns a registry of one operator whose stated time is `lag_ms` ahead. To a client, this equals a
-/// leader whose clock is that far behind. `handle_call` precedes each call.
-async fn simulate_leader_lag(
-    cluster: &TestCluster,
-    lag_ms: u64,
-    handle_call: impl Fn(&str, &mut Vec<u8>) + Clone + Send + Sync + 'static,
-) -> RegistryFile {
-    let advance_status = move |json: &mut Value| {
-        if let Some(unix_ms) = json.get_mut("unix_ms") {
-            *unix_ms = (get_unix_ms() + lag_ms).into();
-        }
+    let mut request_count = 0;
+    let hold_request = |_: &_| {
+        request_count += 1;
+        block_in_place(|| Handle::current().block_on(replace_pledge(&cluster)));
     };
-    let mut registry = start_proxy(cluster, handle_call, advance_status).await;
-    registry.operators.truncate(1);
-    registry
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keep_later_pledge_whose_block_is_dated_before_the_release() {
-    let cluster = TestCluster::start().await;
-    let registry = simulate_leader_lag(&cluster, 700, |_, _| {}).await;
-    assert_eq!(count_ended_pledges(&cluster, &registry).await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a release ends a backdated pledge")]
-async fn keep_backdated_pledge_that_commits_before_the_first_reads_of_a_release() {
-    let cluster = TestCluster::start().await;
-    let (has_call, is_open) = (watch::Sender::new(false), watch::Sender::new(false));
-    let delay_call = {
-        let (has_call, is_open) = (has_call.clone(), is_open.clone());
-        move |_: &str, _: &mut Vec<u8>| {
-            has_call.send_replace(true);
-            let mut is_open = is_open.subscribe();
-            block_in_place(|| Handle::current().block_on(is_open.wait_for(|value| *value)))
-                .unwrap();
-        }
-    };
-    // The lag exceeds the duration of a pledge on a loaded machine.
-    let registry = simulate_leader_lag(&cluster, 10_000, delay_call).await;
-    let (client, id) = (Client::from_registry(&registry).unwrap(), ReceiptId(1));
-    let commit_pledge = async {
-        has_call.subscribe().wait_for(|value| *value).await.unwrap();
-        commit_operation(&cluster.create_client(), AccountId(1), id, build_pledge).await;
-        wait_until("the pledge", async || {
-            let record = cluster.get_path(OperatorId(0), "/v1/receipts/1").await.json;
-            (record["pledgee"] == BANK.0).then_some(())
-        })
-        .await;
-        is_open.send_replace(true);
-    };
-    let key = derive_test_account_key(BANK);
-    let (release, ()) = tokio::join!(
-        client.write_receipt(&key, BANK, id, build_release),
-        commit_pledge
-    );
-    assert_ne!(
-        release.unwrap().result.outcome,
-        Outcome::Committed,
-        "known issue: a release ends a backdated pledge"
+    let release = client.write_observed_receipt(&key, BANK, id, build_release, hold_request);
+    let outcome = release.await.unwrap().result.outcome;
+    assert_eq!((outcome, request_count), (Outcome::VersionConflict, 1));
+    assert_eq!(
+        fetch_pledgee(&cluster.create_client(), id).await,
+        Some(BANK)
     );
 }
 
@@ -268,55 +240,14 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn release_pledge_of_the_current_period_without_a_history_index() {
+async fn release_each_pledge_as_soon_as_it_is_acknowledged() {
     let cluster = start_cluster_without_index().await;
     let client = cluster.create_client();
-    // A period can end between the two calls for one receipt.
-    for index in 10..14 {
-        release_new_pledge(&client, &client, index).await;
+    for index in 10..30 {
+        let id = ReceiptId(index.into());
+        commit_operation(&client, AccountId(index), id, build_pledge).await;
+        commit_operation(&client, BANK, id, build_release).await;
     }
-}
-
-async fn release_new_pledge(client: &Client, bank_client: &Client, index: u32) {
-    let id = ReceiptId(index.into());
-    commit_operation(client, AccountId(index), id, build_pledge).await;
-    // A pledge must be older than the delay of a response, also on a loaded machine.
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    commit_operation(bank_client, BANK, id, build_release).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn release_new_pledge_without_reaching_a_quorum() {
-    let cluster = TestCluster::start().await;
-    let mut registry = cluster.registry.clone();
-    for operator in &mut registry.operators[2..] {
-        operator.api_url = start_server(Router::new()).await;
-    }
-    let bank_client = Client::from_registry(&registry).unwrap();
-    release_new_pledge(&cluster.create_client(), &bank_client, 10).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keep_backdated_pledge_although_an_operator_overstates_the_version() {
-    let cluster = TestCluster::start().await;
-    let (client, other_id) = (cluster.create_client(), ReceiptId(NEXT_BORROWER.0.into()));
-    for _ in 0..5 {
-        commit_operation(&client, NEXT_BORROWER, other_id, build_transfer).await;
-    }
-    let state_other_version = move |path: &str, body: &mut Vec<u8>| {
-        if path == "/v1/receipts" {
-            *body = vidalia_types::encode(&vec![other_id]);
-        }
-    };
-    let mut registry = simulate_leader_lag(&cluster, 700, state_other_version).await;
-    for id in (1..4).map(OperatorId) {
-        let mut honest = simulate_leader_lag(&cluster, 700, |_, _| {})
-            .await
-            .operators;
-        honest[0].id = Some(id);
-        registry.operators.extend(honest);
-    }
-    assert_eq!(count_ended_pledges(&cluster, &registry).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -341,66 +272,48 @@ async fn end_only_the_pledge_whose_version_is_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn date_old_pledges_of_a_bundle_with_one_slow_read() {
-    let cluster = TestCluster::start().await;
-    let (client, ids) = (cluster.create_client(), [3, 1, 2, 1].map(ReceiptId));
-    for index in 1..4 {
-        commit_operation(
-            &client,
-            AccountId(index),
-            ReceiptId(index.into()),
-            build_pledge,
-        )
-        .await;
-    }
-    let proofs = client
-        .fetch_proofs(&ids, ProofTarget::Current)
-        .await
-        .unwrap();
-    client
-        .fetch_checkpoint(Period(proofs[0].checkpoint.period.0 + 4))
-        .await
-        .unwrap();
-    let (counter, read_count) = watch::channel(0);
-    let delay_proofs = move |path: &str, _: &mut Vec<u8>| {
-        if path.starts_with("/v1/proofs") {
-            counter.send_modify(|count| *count += 1);
-            block_in_place(|| std::thread::sleep(Duration::from_secs(6)));
+async fn date_all_pledges_of_a_bundle_with_one_call_to_each_member() {
+    let cluster = start_cluster_with_pledge().await;
+    wait_for_version(&cluster, 1).await;
+    let check_age_count = |_, _: &Uri, json: &mut Value| {
+        if json["ages"].as_array().is_some_and(|ages| ages.len() != 4) {
+            *json = json!({"ages": []});
         }
     };
-    let registry = simulate_leader_lag(&cluster, 0, delay_proofs).await;
-    let (client, proofs) = (
-        Client::from_registry(&registry).unwrap(),
-        Vec::from_iter(&proofs),
-    );
-    let versions = client.select_pledge_versions(&proofs, &[], tokio::time::Instant::now());
-    assert_eq!((versions.await, *read_count.borrow()), (Ok(vec![1; 4]), 1));
+    let registry = start_member_proxies(&cluster, &Barrier::new(true), check_age_count).await;
+    let (client, ids) = (create_client(&registry), [1, 2, u64::MAX, 1].map(ReceiptId));
+    let versions = client.fetch_pledge_versions(&ids, tokio::time::Instant::now());
+    assert_eq!(versions.await, Ok(vec![1, 0, u32::MAX, 1]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a new pledge needs an index or a quorum")]
 async fn release_pledge_of_the_current_period_without_an_index_and_a_quorum() {
     let cluster = start_cluster_without_index().await;
     let mut registry = cluster.registry.clone();
     for operator in &mut registry.operators[2..] {
         operator.api_url = start_server(Router::new()).await;
     }
-    let (client, key) = (cluster.create_client(), derive_test_account_key(BANK));
-    let bank_client = Client::from_registry(&registry).unwrap();
-    // A period can end between the two calls for one receipt.
-    for index in 10..20 {
-        let id = ReceiptId(index.into());
-        commit_operation(&client, AccountId(index), id, build_pledge).await;
-        match bank_client
-            .write_receipt(&key, BANK, id, build_release)
-            .await
-        {
-            Err(error) if error.to_string().ends_with("check its holder") => {
-                panic!("known issue: a new pledge needs an index or a quorum")
-            }
-            result => assert_eq!(result.unwrap().result.outcome, Outcome::Committed),
-        }
+    commit_operation(
+        &cluster.create_client(),
+        AccountId(1),
+        ReceiptId(1),
+        build_pledge,
+    )
+    .await;
+    // The acknowledgment may precede the execution at one of the two reachable operators.
+    for operator in (0..2).map(OperatorId) {
+        wait_until("the age of the pledge", async || {
+            let url = cluster.get_url(operator, "/v1/receipts/ages");
+            let request = crate::harness::create_http_client()
+                .post(url)
+                .body(r#"{"receipts":[1]}"#);
+            let body = request.send().await.ok()?.bytes().await.ok()?;
+            let age = serde_json::from_slice::<Value>(&body).ok()?["ages"][0].take();
+            (age["version"] == 1 && age["age_ms"].as_u64() > Some(50)).then_some(())
+        })
+        .await;
     }
+    commit_operation(&create_client(&registry), BANK, ReceiptId(1), build_release).await;
 }
 
 async fn start_cluster_without_index() -> TestCluster {
@@ -415,40 +328,49 @@ async fn start_cluster_without_index() -> TestCluster {
     .await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn sign_again_although_the_previous_request_is_pruned() {
-    let cluster = TestCluster::start().await;
-    let hide_genesis = |json: &mut Value| {
-        if let Some(genesis) = json.get_mut("test_genesis") {
-            *genesis = Value::Null;
-        }
-    };
-    let mut registry = start_proxy(&cluster, |_, _| {}, hide_genesis).await;
-    registry.operators.truncate(1);
-    let (client, buyer_client) = (
-        cluster.create_client(),
-        Client::from_registry(&registry).unwrap(),
-    );
-    // The sale must be dated within 500 ms after the start, which a loaded machine can miss.
-    for index in 10..30 {
-        let id = ReceiptId(index.into());
-        let mut sale = Some(commit_operation(
-            &client,
-            AccountId(index),
-            id,
-            build_transfer,
-        ));
-        let commit_sale = |_: &_| {
-            if let Some(sale) = sale.take() {
-                block_in_place(|| Handle::current().block_on(sale));
-            }
-        };
-        let key = derive_test_account_key(NEXT_BORROWER);
-        let write =
-            buyer_client.write_observed_receipt(&key, NEXT_BORROWER, id, build_pledge, commit_sale);
-        if write.await.unwrap().result.outcome == Outcome::Committed {
-            return;
-        }
+/// Makes each operator's unsigned record of a receipt one version too old.
+fn understate_version(_: OperatorId, uri: &Uri, json: &mut Value) {
+    if let Some(version) = json["version"]
+        .as_u64()
+        .filter(|_| uri.path() == "/v1/receipts/1")
+    {
+        json["version"] = json!(version - 1);
     }
-    panic!("expected a committed write, got 20 rejections");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_again_after_a_stale_version_without_any_history() {
+    let cluster = start_cluster_without_index().await;
+    commit_operation(
+        &cluster.create_client(),
+        AccountId(1),
+        ReceiptId(1),
+        build_transfer,
+    )
+    .await;
+    wait_for_version(&cluster, 1).await;
+    let registry = start_member_proxies(&cluster, &Barrier::new(true), understate_version).await;
+    commit_operation(
+        &create_client(&registry),
+        NEXT_BORROWER,
+        ReceiptId(1),
+        build_pledge,
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_no_second_request_for_a_holding_that_is_newer_than_the_call() {
+    let (cluster, barrier) = (TestCluster::start().await, Barrier::new(false));
+    let client = create_client(&start_member_proxies(&cluster, &barrier, understate_version).await);
+    let (key, id) = (derive_test_account_key(NEXT_BORROWER), ReceiptId(1));
+    let commit_sale = async {
+        commit_operation(&cluster.create_client(), AccountId(1), id, build_transfer).await;
+        wait_for_version(&cluster, 1).await;
+    };
+    let (pledge, ()) = tokio::join!(
+        client.write_receipt(&key, NEXT_BORROWER, id, build_pledge),
+        barrier.hold_calls_during(commit_sale)
+    );
+    assert_eq!(pledge.unwrap().result.outcome, Outcome::VersionConflict);
 }
