@@ -311,14 +311,6 @@ impl Ceremony {
         self.shares.keys.clone()
     }
 
-    /// Returns whether this operator is a recipient of the running ceremony, and has neither its share
-    /// nor the key that decrypts it. A block after `governance` may hold its report.
-    pub fn has_lost_next_share(&self, governance: &Governance) -> bool {
-        let ring = self.shares.store.get_ring();
-        (governance.get_running_ceremony())
-            .is_some_and(|ceremony| ring.lacks_share(ceremony, self.operator))
-    }
-
     pub fn get_status(&self) -> CeremonyStatus {
         CeremonyStatus {
             has_share: self.shares.get_current_share().is_some(),

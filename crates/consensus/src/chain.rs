@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_types::{
-    Block, BlockHash, ChainPosition, Height, ParsedBatch, QuorumCertificate, VoteData,
+    Block, BlockHash, ChainPosition, Height, ParsedBatch, QuorumCertificate, RestartId, Round,
+    VoteData,
 };
 
 /// A block for which this operator votes, and all of its batches.
@@ -45,6 +46,8 @@ pub(crate) struct Chain {
     pub highest: QuorumCertificate,
     /// The most recent certificate that commits a block above `committed`.
     commit_target: Option<QuorumCertificate>,
+    /// Commits a final block in the restart of `highest`. That block then awaits its handover.
+    final_commit: Option<QuorumCertificate>,
     blocks: BTreeMap<BlockHash, Entry>,
     max_unvoted_blocks: usize,
     /// A quorum has committed a block that conflicts with `committed`.
@@ -57,6 +60,7 @@ impl Chain {
             highest: Self::build_anchor(&committed),
             committed,
             commit_target: None,
+            final_commit: None,
             blocks: BTreeMap::new(),
             max_unvoted_blocks,
             has_conflict: false,
@@ -127,20 +131,41 @@ impl Chain {
     }
 
     fn is_new_commit(&self, certificate: &QuorumCertificate) -> bool {
+        if certificate.is_final_commit() {
+            return self.final_commit.is_none() && self.is_in_last_restart(certificate);
+        }
         let known_round = self
             .commit_target
             .map_or(self.committed.round, |target| target.data.parent_round);
         certificate.get_committed_hash().is_some() && certificate.data.parent_round > known_round
     }
 
+    /// Returns whether no known restart can have abandoned the block of `certificate`.
+    fn is_in_last_restart(&self, certificate: &QuorumCertificate) -> bool {
+        let get_id = |round: Round| RestartId::from_view(self.committed.epoch, round.view);
+        get_id(certificate.data.round) >= get_id(self.highest.data.round.max(self.committed.round))
+    }
+
     /// Records a verified `certificate`.
     pub fn record_certificate(&mut self, certificate: &QuorumCertificate) {
-        if self.is_new_commit(certificate) {
-            self.commit_target = Some(*certificate);
-        }
         if certificate.data.round > self.highest.data.round {
             self.highest = *certificate;
+            self.final_commit =
+                (self.final_commit).filter(|commit| self.is_in_last_restart(commit));
         }
+        if self.is_new_commit(certificate) {
+            match certificate.is_final_commit() {
+                true => self.final_commit = Some(*certificate),
+                false => self.commit_target = Some(*certificate),
+            }
+        }
+    }
+
+    /// Returns the final block that awaits its handover, and its commit, if its ancestry is known.
+    pub fn find_final_block(&self) -> Option<(&Block, QuorumCertificate)> {
+        let commit = self.final_commit?;
+        let (_, entry) = self.trace_ancestry(commit.data.block_hash).ok()?.pop()?;
+        Some((&entry.block, commit))
     }
 
     /// Returns the blocks after the last committed one up to `hash`, oldest first.
@@ -204,6 +229,11 @@ impl Chain {
     /// Commits up to the commit target if its ancestry is known. A result holds the batches only
     /// of a block for which this operator voted.
     pub fn try_commit(&mut self) -> Vec<CommittedBlock> {
+        if let Some((block, commit)) = self.find_final_block()
+            && commit.is_commit_of(block, commit.data.block_hash)
+        {
+            self.commit_target = Some(commit);
+        }
         let Some(target) = self.commit_target else {
             return Vec::new();
         };

@@ -95,6 +95,11 @@ pub enum Body {
     Report(Progress),
     /// The sender signs a `Complaint` once a quorum complains.
     ComplaintNotice(View),
+    /// The sender's signature on `Handover::build_vote`.
+    Handover {
+        data: VoteData,
+        signature: BlsSignature,
+    },
 }
 
 /// A message within `epoch`, the sender's current one.

@@ -32,7 +32,11 @@ impl VoteEvidence {
         }
     }
 
+    /// A handover is no evidence, because the signed block records it instead of the vote log.
     pub fn record_certificate(&mut self, certificate: &QuorumCertificate) {
+        if certificate.data.is_handover() {
+            return;
+        }
         for (member, latest) in self.certificates.iter_mut().enumerate() {
             if certificate.votes.signers >> member & 1 == 1
                 && latest.is_none_or(|latest| latest.data.round < certificate.data.round)

@@ -104,6 +104,17 @@ pub fn try_raise_lock(state: &mut SafetyState, certificate: QuorumCertificate) -
     is_more_recent
 }
 
+/// Locks on `commit`, which commits a final block, so that the log keeps it for a restart document.
+/// The lock may decrease within its restart: every certificate from that round on names the block.
+pub fn try_lock_final_commit(state: &mut SafetyState, commit: QuorumCertificate) -> bool {
+    let is_due = state.lock != commit
+        && state.lock.data.get_restart_id(state.epoch) <= commit.data.get_restart_id(state.epoch);
+    if is_due {
+        state.lock = commit;
+    }
+    is_due
+}
+
 /// Returns an upper bound of the rounds in which this operator has voted, given the highest
 /// `view` and the highest `certified_round` that a quorum of other operators reports.
 ///

@@ -29,7 +29,8 @@ impl Governance {
 
     /// Adopts the version of `block`, before its first request. An error changes nothing.
     pub fn begin_block(&mut self, block: &Block) -> Result<(), UnsupportedVersion> {
-        if block.activates && self.scheduled_rules.version < ProtocolVersion::V4 {
+        let is_activation = block.activates && self.scheduled_rules.version < ProtocolVersion::V4;
+        if is_activation {
             self.schedule_version(ProtocolVersion::V4);
         }
         let version = self.scheduled_rules.version;
@@ -38,6 +39,7 @@ impl Governance {
             self.lapse_open_proposals(|_| true);
             self.rules.version = version;
         }
+        self.cancel_switch_after_restart(block, is_activation);
         Ok(())
     }
 

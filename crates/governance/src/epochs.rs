@@ -149,16 +149,20 @@ impl Governance {
         let Some(ceremony) = self.get_running_ceremony() else {
             return;
         };
-        if Some(ceremony.id) != previous_id
-            && self.state.sharing.is_some()
-            && self.rules.has_version(ProtocolVersion::V3)
-        {
-            self.edit_ceremony().encryption_keys = Arc::default();
+        if Some(ceremony.id) != previous_id {
+            self.await_new_keys();
         } else if ceremony.is_awaiting_keys()
             && block.timestamp_ms >= ceremony.started_ms.saturating_add(KEY_REGISTRATION_MS)
         {
             let keys = self.state.list_registered_keys(&ceremony.committee.members);
             self.edit_ceremony().encryption_keys = keys;
+        }
+    }
+
+    /// From version 3, makes a new attempt at a resharing take its keys after `KEY_REGISTRATION_MS`.
+    pub(crate) fn await_new_keys(&mut self) {
+        if self.state.sharing.is_some() && self.rules.has_version(ProtocolVersion::V3) {
+            self.edit_ceremony().encryption_keys = Arc::default();
         }
     }
 

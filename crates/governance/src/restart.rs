@@ -1,5 +1,7 @@
 //! The effect of a restart block (`docs/protocol/restart.md`).
 
+use std::sync::Arc;
+
 use vidalia_types::{Block, Exclusions, Period, ProtocolVersion};
 
 use crate::Governance;
@@ -7,6 +9,29 @@ use crate::Governance;
 impl Governance {
     pub fn get_exclusions(&self) -> &Exclusions {
         &self.state.extension.exclusions
+    }
+
+    /// Cancels the running ceremony and every change of the roster if `block` is the child of a restart
+    /// block, or activates version 4 after one. Abandoned blocks may have made the recipients erase
+    /// their shares and vote keys. The restart block itself cancels nothing, because the recipients
+    /// would erase them while a later document can still return to a final block.
+    pub(crate) fn cancel_switch_after_restart(&mut self, block: &Block, is_activation: bool) {
+        let follows_restart = block.parent.data.parent_round.is_restart()
+            || (is_activation && block.get_restart_id().number > 0);
+        if !block.activates || !follows_restart || block.is_final || block.round.is_restart() {
+            return;
+        }
+        if !(self.state.roster).matches_members(&self.state.committee.members) {
+            self.lapse_open_proposals(|_| true);
+            let state = self.edit_state();
+            state.roster.members = Arc::new(state.committee.members.clone());
+            state.update_operators();
+        }
+        // The next attempt makes every recipient erase its share of this one.
+        if self.get_running_ceremony().is_some() {
+            self.edit_state().start_ceremony(block.timestamp_ms);
+            self.await_new_keys();
+        }
     }
 
     /// Records the exclusion of `block`, if any, and moves each later time back to its timestamp.

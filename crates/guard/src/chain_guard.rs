@@ -6,7 +6,7 @@
 //! 3. No input except [`ChainGuard::load_state`] ends a conflict, and a halted operator loads no state.
 
 use vidalia_types::{
-    Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId,
+    Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId, Round,
 };
 
 use crate::{Restriction, SignedBlock};
@@ -41,7 +41,7 @@ enum Contradiction {
 
 /// The position of the loaded chain relative to the durable signed block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum SignedBlockRelation {
+pub(crate) enum SignedBlockRelation {
     /// The chain is below the block that the file had when the state was loaded.
     #[default]
     Behind,
@@ -53,18 +53,19 @@ enum SignedBlockRelation {
 
 /// What the guard knows of the loaded state and its descendants. A rebuild replaces it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct LoadedChain {
+pub(crate) struct LoadedChain {
     /// The last committed block that has requests, ends a period or is a restart block. No share
     /// needs a later one.
     latest: SignedBlock,
     /// The consensus epoch of the last committed block.
-    restart_id: RestartId,
+    pub restart_id: RestartId,
     executed_height: Height,
+    pub executed_round: Round,
     /// The height of the last restart block with excluded periods in the executed state, or 0.
     exclusion_height: Height,
     /// The height of the last replayed block, if the log has no certificate for it.
     uncertified_height: Option<Height>,
-    relation: SignedBlockRelation,
+    pub relation: SignedBlockRelation,
     contradiction: Contradiction,
 }
 
@@ -72,9 +73,9 @@ struct LoadedChain {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChainGuard {
     /// The block in `signed-block.public`.
-    durable: SignedBlock,
-    endorsed: Option<EndorsedRestart>,
-    chain: LoadedChain,
+    pub(crate) durable: SignedBlock,
+    pub(crate) endorsed: Option<EndorsedRestart>,
+    pub(crate) chain: LoadedChain,
 }
 
 /// Inputs.
@@ -113,7 +114,8 @@ impl ChainGuard {
 
     /// Records that execution has reached `position` with `exclusions`.
     pub fn handle_execution(&mut self, position: &ChainPosition, exclusions: &Exclusions) {
-        self.chain.executed_height = position.height;
+        (self.chain.executed_height, self.chain.executed_round) = (position.height, position.round);
+        self.check_final_block(get_restart_id(position), position.height);
         self.chain.exclusion_height = exclusions.0.last().map_or(Height(0), |last| last.height);
         self.check_exclusions(get_restart_id(position), exclusions);
     }
@@ -132,6 +134,7 @@ impl ChainGuard {
     }
 
     pub fn handle_commit(&mut self, block: &Block, hash: BlockHash) {
+        self.check_final_block(block.get_restart_id(), block.height);
         if let Some(exclusion) = block.find_exclusion() {
             self.check_exclusions(block.get_restart_id(), &Exclusions(vec![exclusion]));
         }
@@ -177,6 +180,7 @@ impl ChainGuard {
             self.chain.relation = SignedBlockRelation::Reached;
         }
         self.durable = block;
+        self.check_final_block(self.chain.restart_id, self.chain.executed_height);
     }
 
     pub fn record_conflict(&mut self) {

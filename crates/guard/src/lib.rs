@@ -11,6 +11,7 @@
 )]
 
 mod chain_guard;
+mod handover;
 mod serving_state;
 mod signed_block;
 

@@ -70,10 +70,6 @@ pub enum Restriction {
     )]
     RestartPending,
     #[error(
-        "after a restart document, the operator waits until a quorum of the next committee has followed it, because that committee may have taken over; start its operators"
-    )]
-    RestartUnconfirmed,
-    #[error(
         "the operator has signed a later block than its data holds, as after a restore from a backup; it waits for an operator that has that block"
     )]
     BehindSignedBlock,
@@ -165,7 +161,7 @@ impl Restriction {
                     Sign | AdmitClients | AdmitGovernance | ReportReady
                 )
             }
-            Self::RestartPending | Self::RestartUnconfirmed => matches!(
+            Self::RestartPending => matches!(
                 capability,
                 Vote | Sign | AdmitClients | AdmitGovernance | ReportReady
             ),

@@ -26,7 +26,6 @@ use crate::{
     peer_server::PeerServer,
     recorded_conflict::RecordedConflict,
     signed_block::SignedBlockFile,
-    successor::Successor,
     value_file::ValueFile,
 };
 
@@ -46,7 +45,6 @@ pub(crate) struct Host {
     pub conflict_file: ValueFile<RecordedConflict>,
     /// Limits the requests of each peer for a proof from `halt_file`.
     pub halt_requests: RateLimiter<OperatorId>,
-    pub successor_file: ValueFile<Successor>,
     pub signed_block_file: SignedBlockFile,
     pub start_monotonic_ms: u64,
     /// The result of `Consensus::get_newcomer_fence`, which outlasts a rebuild of the state.
@@ -114,7 +112,6 @@ impl Host {
             &self.exclusion_file.retry,
             &self.halt_file.retry,
             &self.handover_file.retry,
-            &self.successor_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());

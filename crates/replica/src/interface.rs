@@ -73,7 +73,6 @@ pub(crate) enum CompletionKind {
     HaltsWritten(StorageResult<()>),
     ExclusionsWritten(StorageResult<()>),
     HandoverWritten(StorageResult<()>),
-    SuccessorWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),
 }

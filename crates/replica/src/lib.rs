@@ -35,7 +35,6 @@ mod running;
 mod secrets_origin;
 mod signed_block;
 mod status;
-mod successor;
 mod value_file;
 mod versions;
 mod write_retry;

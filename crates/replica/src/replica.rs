@@ -28,7 +28,6 @@ use crate::{
     restart::read_restart_record,
     running::{Rebuild, Running},
     signed_block::SignedBlockFile,
-    successor::Successor,
     value_file::ValueFile,
 };
 
@@ -313,10 +312,6 @@ impl Replica {
             (CompletionKind::HaltsWritten(result), _) => {
                 self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
-            (CompletionKind::SuccessorWritten(result), _) => self
-                .host
-                .successor_file
-                .finish_write(now.monotonic_ms, result),
             (CompletionKind::SignaturesWritten(result), _) => {
                 (self.host.block_signatures).finish_write(now.monotonic_ms, result)
             }
@@ -452,8 +447,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         committee_file,
         exclusion_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         handover_file: ValueFile::open_file(secrets.clone(), registry_id)?,
-        halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
-        successor_file: Successor::open_file(secrets, registry_id)?,
+        halt_file: ValueFile::open_file(secrets, registry_id)?,
         halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         guard: ChainGuard::new(signed_block_file.get_block(), endorsed),
         signed_block_file,
@@ -567,9 +561,6 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HaltsWritten);
-        }
-        if let Some(job) = self.host.successor_file.try_start_write(now.monotonic_ms) {
-            self.host.run_job(job, CompletionKind::SuccessorWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
             self.publish_status(now);

@@ -17,18 +17,6 @@ pub(crate) trait StoredValue:
     const FILE_NAME: &'static str;
     const FORMAT_VERSION: u32;
     const QUEUE: Queue;
-
-    fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<(RegistryId, Self)>> {
-        read_atomic_file(directory, Self::FILE_NAME, Self::FORMAT_VERSION)
-    }
-
-    /// Makes `content` durable.
-    fn write_content(
-        directory: &dyn FileSystem,
-        content: &(RegistryId, Self),
-    ) -> StorageResult<()> {
-        write_atomic_file(directory, Self::FILE_NAME, Self::FORMAT_VERSION, content)
-    }
 }
 
 pub(crate) struct ValueFile<T> {
@@ -47,7 +35,8 @@ impl<T: StoredValue> ValueFile<T> {
         directory: Arc<dyn FileSystem>,
         registry_id: RegistryId,
     ) -> StorageResult<Self> {
-        let content = T::read_content(&*directory);
+        let content =
+            read_atomic_file::<(RegistryId, T)>(&*directory, T::FILE_NAME, T::FORMAT_VERSION);
         let content = (ignore_corruption(content)?.flatten()).filter(|(id, _)| *id == registry_id);
         Ok(Self {
             directory,
@@ -61,10 +50,6 @@ impl<T: StoredValue> ValueFile<T> {
 
     pub fn get_value(&self) -> &T {
         &self.value
-    }
-
-    pub fn is_durable(&self) -> bool {
-        !self.is_dirty && !self.is_writing
     }
 
     pub fn edit_value(&mut self) -> &mut T {
@@ -83,7 +68,7 @@ impl<T: StoredValue> ValueFile<T> {
             (self.registry_id, self.value.clone()),
         );
         Some(Job::new(T::QUEUE, "write_value", move || {
-            T::write_content(&*directory, &content)
+            write_atomic_file(&*directory, T::FILE_NAME, T::FORMAT_VERSION, &content)
         }))
     }
 

@@ -337,12 +337,10 @@ fn forge_commit(
             index: 1,
         },
     );
-    let data = VoteData {
-        round: round.get_next(),
-        height: block.height,
-        block_hash: hash,
-        parent_round: round,
-        parent_hash: hash,
+    let (id, height) = (block.get_restart_id(), block.height);
+    let data = match is_final {
+        true => vidalia_types::Handover { id, height, hash }.build_vote(),
+        false => VoteData::from_last_block(round, height, hash),
     };
     let statement = Statement::Vote(data).build_message(registry_id, parent.epoch);
     let sign_vote = |voter: &OperatorSecrets| Bls.sign(&voter.vote_key, CONSENSUS_DST, &statement);

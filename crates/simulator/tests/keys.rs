@@ -89,47 +89,36 @@ fn sign_with_newcomer_that_missed_resharings_that_a_faulty_member_forced() -> Re
     Ok(())
 }
 
-/// Replaces one honest member. The faulty leader shows the commit of the final block only to the
+/// Replaces one honest member. The faulty leader shows the handover of the final block only to the
 /// operator that `select_witness` takes from the removed member and the newcomer, and then stops.
-fn check_final_commit_with_one_witness(
+fn check_handover_with_one_witness(
     select_witness: fn(OperatorId, OperatorId) -> OperatorId,
 ) -> Result<(), Violation> {
     for should_restart_witness in [false, true] {
         let scenario = Scenario::new(0, Setup::new(4));
-        let (final_block, is_withholding) = (Cell::new(None), Cell::new(false));
-        let is_leader_stopped = &Cell::new(false);
+        let (is_withholding, is_leader_stopped) = (&Cell::new(false), &Cell::new(false));
         let mut cluster = Cluster::open(&scenario)?;
         cluster.run_for(4_000)?;
         let status = cluster.get_frontend(OperatorId(0)).unwrap().get_status();
         let leader = status.consensus.as_ref().unwrap().leader;
         let (removed, newcomer) = (OperatorId((leader.0 + 1) % 4), cluster.create_newcomer());
         let witness = select_witness(removed, newcomer);
-        let (final_block, is_withholding) = (&final_block, &is_withholding);
         cluster.set_filter(move |envelope| {
             let involves_leader = envelope.from == leader || envelope.to == leader;
             if is_withholding.get() && !is_leader_stopped.get() && !involves_leader {
                 return Delivery::Drop;
             }
+            if let Message::Consensus(message) = envelope.message {
+                match &message.body {
+                    Body::Handover { .. } if envelope.to != leader => return Delivery::Drop,
+                    Body::Certificate(certificate) if certificate.data.is_handover() => {
+                        is_withholding.set(true)
+                    }
+                    _ => {}
+                }
+            }
             if envelope.from != leader {
                 return Delivery::Deliver;
-            }
-            if let Message::Consensus(message) = envelope.message {
-                let certified_round = match &message.body {
-                    Body::Proposal(proposal) => {
-                        if proposal.block.is_final && final_block.get().is_none() {
-                            final_block.set(Some((message.epoch, proposal.block.round)));
-                        }
-                        proposal.block.parent.data.round
-                    }
-                    Body::Certificate(certificate) => certificate.data.round,
-                    _ => Default::default(),
-                };
-                if final_block
-                    .get()
-                    .is_some_and(|block| (message.epoch, certified_round) > block)
-                {
-                    is_withholding.set(true);
-                }
             }
             if is_withholding.get() && envelope.to != witness {
                 Delivery::Drop
@@ -159,13 +148,13 @@ fn check_final_commit_with_one_witness(
 }
 
 #[test]
-fn switch_when_only_the_removed_member_knows_the_final_commit() -> Result<(), Violation> {
-    check_final_commit_with_one_witness(|removed, _| removed)
+fn switch_when_only_the_removed_member_knows_the_handover() -> Result<(), Violation> {
+    check_handover_with_one_witness(|removed, _| removed)
 }
 
 #[test]
-fn switch_when_only_the_newcomer_knows_the_final_commit() -> Result<(), Violation> {
-    check_final_commit_with_one_witness(|_, newcomer| newcomer)
+fn switch_when_only_the_newcomer_knows_the_handover() -> Result<(), Violation> {
+    check_handover_with_one_witness(|_, newcomer| newcomer)
 }
 
 /// Has operators 0 to 2 approve the parameter change `text`, and runs until it is in effect.

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Block, BlockHash, Epoch, Height, OperatorId, Period, QuorumCertificate, RegistryId, Round,
-    SealedPeriods, View, encode,
+    SealedPeriods, View, VoteData, encode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS, PERIOD_MS},
 };
 
 /// The bits of a view above these count the restarts of its epoch.
-const VIEW_BITS: u32 = 48;
+pub(crate) const VIEW_BITS: u32 = 48;
 
 /// A consensus epoch: the part of `epoch` after its restart `number`, or before any if that is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +56,10 @@ pub struct RestartDocument {
     /// `Block::activates` of the restart block. Documents of release 0.2.0 lack it.
     #[serde(default)]
     pub activates: bool,
+    /// Whether the base is a final block that awaits its handover. The document then adds no block,
+    /// and only lets the members sign that handover under `number`.
+    #[serde(default)]
+    pub is_base_final: bool,
 }
 
 impl RestartDocument {
@@ -81,7 +85,7 @@ impl RestartDocument {
             timestamp_ms: self.timestamp_ms,
             proposer: OperatorId(0),
             parent,
-            is_final: false,
+            is_final: self.is_base_final,
             activates: self.activates,
             batches: Vec::new(),
         }
@@ -90,6 +94,17 @@ impl RestartDocument {
     /// Returns the hash of the restart block, which covers every field.
     pub fn compute_hash(&self) -> BlockHash {
         self.build_block().compute_hash(&self.registry_id)
+    }
+
+    /// Returns the vote of an endorsement. It commits the restart block, or else the final base.
+    pub fn build_vote(&self) -> VoteData {
+        let block = self.build_block();
+        match self.is_base_final {
+            true => {
+                VoteData::from_last_block(block.round.get_next(), self.base_height, self.base_hash)
+            }
+            false => VoteData::from_last_block(block.round, block.height, self.compute_hash()),
+        }
     }
 
     /// Returns the Unix time before which the restarted registry signs no period.

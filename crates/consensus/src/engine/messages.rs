@@ -46,6 +46,9 @@ impl Consensus {
             }
             Body::Proposal(proposal) => self.handle_proposal(now, sender, proposal),
             Body::Vote { data, signature } => self.handle_vote(sender, data, signature),
+            Body::Handover { data, signature } => {
+                self.handover.record_vote(sender, data, signature)
+            }
             Body::Certificate(certificate) => {
                 _ = self.handle_certificate(now, sender, &certificate)
             }
@@ -224,7 +227,7 @@ impl Consensus {
         if !is_from_leader
             || block.round.view != self.get_view()
             || block.epoch != self.safety.epoch
-            || self.has_ended()
+            || !self.is_ordering()
         {
             return;
         }

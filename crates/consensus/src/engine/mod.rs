@@ -2,6 +2,7 @@
 
 mod batches;
 mod certificates;
+mod handover;
 mod messages;
 mod newcomer;
 mod takeover;
@@ -121,6 +122,7 @@ pub struct Consensus {
     latency: Latency,
     omissions: OmissionMonitor,
     evidence: VoteEvidence,
+    handover: handover::HandoverVotes,
     /// Set until the vote log is known to be complete.
     probe: Option<Probe>,
     schedule: LeaderSchedule,
@@ -196,6 +198,7 @@ impl Consensus {
             latency: Latency::new(member_count),
             omissions: OmissionMonitor::default(),
             evidence: VoteEvidence::new(member_count),
+            handover: handover::HandoverVotes::new(member_count),
             schedule: start.schedule,
             certified_leader: None,
             previous_leader: None,
@@ -355,7 +358,7 @@ impl Consensus {
         }
     }
 
-    /// Returns whether this epoch's final block is committed.
+    /// Returns whether this epoch's final block is committed with its handover.
     pub fn has_ended(&self) -> bool {
         self.chain.committed.epoch != self.context.committee.epoch
     }
@@ -458,7 +461,7 @@ impl Consensus {
         let now_ms = now.monotonic_ms;
         self.last_poll = now;
         self.lanes.is_window_closed = self.is_execution_behind();
-        if !self.has_ended() {
+        if self.is_ordering() {
             let own = self.context.own_member.filter(|_| self.probe.is_none());
             if let Some(own) = self.context.own_member {
                 self.own_lane.insert_restored_batches(
@@ -479,7 +482,7 @@ impl Consensus {
             self.request_missing_block(now);
             self.advance_leader(now);
         }
-        if !self.has_ended() {
+        if self.is_ordering() {
             self.advance_voter(now);
             self.start_verification(now);
             if now_ms >= self.next_tick_ms {
@@ -487,6 +490,7 @@ impl Consensus {
                 self.run_timers(now);
             }
         }
+        self.advance_handover(now);
         if let Some(leader) = self.due_report.take() {
             self.context
                 .send_message(leader, Body::Report(self.build_progress(now_ms)));
@@ -525,10 +529,7 @@ impl Consensus {
             .broadcast_message(Body::Progress(self.build_progress(now_ms)));
     }
 
-    fn run_timers(&mut self, now: Now) {
-        let now_ms = now.monotonic_ms;
-        self.latency.remove_expired_writes(now_ms);
-        (self.lanes.window_scale).increase_if_due(&self.context.timing, now_ms);
+    fn advance_probe(&mut self, now_ms: u64) {
         if self
             .probe
             .take_if(|probe| {
@@ -540,6 +541,13 @@ impl Consensus {
             self.monitor.restart_deadlines(now_ms);
             self.broadcast_progress(now_ms);
         }
+    }
+
+    fn run_timers(&mut self, now: Now) {
+        let now_ms = now.monotonic_ms;
+        self.latency.remove_expired_writes(now_ms);
+        (self.lanes.window_scale).increase_if_due(&self.context.timing, now_ms);
+        self.advance_probe(now_ms);
         self.repair.scan_lanes(
             &mut self.context,
             now_ms,
@@ -571,10 +579,8 @@ impl Consensus {
             .and_then(|leader| leader.try_certify(&mut self.context, now.monotonic_ms))
         {
             let has_committed_requests = self.adopt_certificate(now, &certificate);
-            if self.has_ended() {
-                return self
-                    .context
-                    .broadcast_message(Body::Certificate(certificate));
+            if !self.is_ordering() {
+                return;
             }
             if let Some(leader) = self
                 .leader

@@ -5,7 +5,6 @@
 //! enter a later view at any time. `docs/simulator.md` lists the bounds and the invariants.
 
 mod cancellation;
-mod deferral;
 mod restart;
 mod restore;
 mod safety;

@@ -7,7 +7,6 @@
 
 mod following;
 mod halt_proofs;
-mod handover;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};

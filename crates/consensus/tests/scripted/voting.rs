@@ -132,7 +132,7 @@ fn require_opening_within_first_rounds_of_view() {
 }
 
 #[test]
-fn end_epoch_at_final_block() {
+fn end_epoch_at_the_handover_of_a_final_block() {
     let mut harness = Harness::start_fresh(3);
     harness
         .consensus
@@ -156,8 +156,27 @@ fn end_epoch_at_final_block() {
             votes: sign_jointly(&[0, 1, 2], Statement::Vote(data)),
         }),
     );
+    assert_eq!(harness.consensus.find_final_block().unwrap().0, &last);
+    let handover = vidalia_types::Handover {
+        id: last.get_restart_id(),
+        height: last.height,
+        hash: data.block_hash,
+    };
+    let mut other_restart = handover;
+    other_restart.id.number += 1;
+    harness.consensus.sign_handover(handover);
+    for (sender, statement) in [(0, handover), (1, other_restart), (2, handover)] {
+        assert!(!harness.consensus.has_ended() && harness.commits.is_empty());
+        let data = statement.build_vote();
+        let signature = sign_jointly(&[sender], Statement::Vote(data)).signature;
+        harness.deliver_message(sender, Body::Handover { data, signature });
+    }
     assert!(harness.consensus.has_ended());
     assert_eq!(harness.commits.len(), 1);
+    assert_eq!(
+        harness.commits[0].certificate.unwrap().data,
+        handover.build_vote()
+    );
 }
 
 #[test]

@@ -16,7 +16,10 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
     .filter(|holder| holder.certified.height.0 > 0)
     .ok_or(RestartError::NoBlock)?;
     // An uncommitted block may conflict with the lost ones, and would end periods with other roots.
-    let has_loss = (reports.iter()).any(|report| report.signed_height > holder.certified.height);
+    // No block follows a final base, so such a document can declare no loss and no reset.
+    let is_base_final = holder.certified.awaits_handover;
+    let has_loss = !is_base_final
+        && (reports.iter()).any(|report| report.signed_height > holder.certified.height);
     let (base, uncommitted_blocks) = if has_loss {
         let committed = reports.iter().map(|report| report.committed);
         (committed.max().unwrap_or_default(), ByteString::default())
@@ -30,6 +33,7 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
         base_hash: base.hash,
         timestamp_ms: base.timestamp_ms,
         activates: true,
+        is_base_final,
         ..RestartDocument::default()
     };
     let mut periods = base.get_period()..base.get_period().get_next();
@@ -43,13 +47,13 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
         } else if report.epoch == base.epoch {
             document.number = document.number.max(report.restart_number.saturating_add(1));
         }
-        if report.signed_height > base.height {
+        if has_loss && report.signed_height > base.height {
             document.lost_height = document.lost_height.max(report.signed_height);
             periods.end = periods.end.max(report.signed_period.get_next());
         }
     }
     let reset = (reports.iter().filter_map(|report| report.time_reset))
-        .filter(|reset| reset.first_period < periods.start)
+        .filter(|reset| !is_base_final && reset.first_period < periods.start)
         .min_by_key(|reset| reset.timestamp_ms);
     if let Some(reset) = reset {
         (document.timestamp_ms, periods.start) = (reset.timestamp_ms, reset.first_period);
@@ -64,6 +68,7 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
             || (report.epoch == base.epoch && report.restart_number > base.get_restart_id().number)
     };
     if lead_ms > MAX_CHECKPOINT_LAG_MS
+        && !is_base_final
         && document.excluded_periods.is_empty()
         && !reports.iter().any(needs_document)
     {

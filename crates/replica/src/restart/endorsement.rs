@@ -8,7 +8,7 @@ use vidalia_consensus::{CONSENSUS_DST, Statement};
 use vidalia_crypto::{SignatureScheme, VerifyingKey};
 use vidalia_types::{
     BlsSignature, Committee, ComplaintCertificate, FileVersion, Multisignature, QuorumCertificate,
-    RegistryId, RestartDocument, VoteData,
+    RegistryId, RestartDocument,
 };
 
 use super::{
@@ -16,20 +16,8 @@ use super::{
     files::Endorsement,
 };
 
-/// Returns the vote that commits the restart block. Like one after a final block, it names it twice.
-fn build_vote(document: &RestartDocument) -> VoteData {
-    let (block, hash) = (document.build_block(), document.compute_hash());
-    VoteData {
-        round: block.round.get_next(),
-        height: block.height,
-        block_hash: hash,
-        parent_round: block.round,
-        parent_hash: hash,
-    }
-}
-
 fn build_messages(document: &RestartDocument) -> [Vec<u8>; 2] {
-    let vote = build_vote(document);
+    let vote = document.build_vote();
     [Statement::Vote(vote), Statement::Complaint(vote.round.view)]
         .map(|statement| statement.build_message(&document.registry_id, document.epoch))
 }
@@ -56,7 +44,7 @@ pub(super) fn combine_endorsements(
     document: &RestartDocument,
     endorsements: &[Endorsement],
 ) -> RestartResult<(QuorumCertificate, ComplaintCertificate)> {
-    let (data, messages) = (build_vote(document), build_messages(document));
+    let (data, messages) = (document.build_vote(), build_messages(document));
     let mut verified = BTreeMap::new();
     for endorsement @ &Endorsement {
         operator,
@@ -74,7 +62,7 @@ pub(super) fn combine_endorsements(
         if !is_valid {
             return Err(RestartError::InvalidEndorsement {
                 operator,
-                document_hash: data.block_hash,
+                document_hash: document.compute_hash(),
             });
         }
         verified.insert(index, endorsement);

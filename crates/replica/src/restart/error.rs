@@ -42,6 +42,10 @@ pub enum RestartError {
     )]
     OmittedBlock { height: Height },
     #[error(
+        "this operator may have signed the handover of the final block at height {height}, so it endorses only a document with that base; draft one with the report of an operator that holds that block, or apply a document that a quorum has endorsed"
+    )]
+    OmittedFinalBlock { height: Height },
+    #[error(
         "this operator's log ends at height {height}, which does not lead to the base block; run it beside the operator that holds that block until it has caught up, or apply the document that this holder has applied"
     )]
     MissingBase { height: Height },

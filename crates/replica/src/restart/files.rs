@@ -13,7 +13,7 @@ pub const UNKNOWN_HEIGHT: Height = Height(u64::MAX);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BlockSummary {
-    /// A final block counts as round 0.0 of the next epoch.
+    /// An executed final block counts as round 0.0 of the next epoch.
     pub epoch: Epoch,
     pub view: View,
     pub index: u64,
@@ -21,6 +21,9 @@ pub struct BlockSummary {
     pub height: Height,
     pub hash: BlockHash,
     pub timestamp_ms: u64,
+    /// Set for a final block that has a commit but is not executed. It has the round of that commit.
+    #[serde(default)]
+    pub awaits_handover: bool,
 }
 
 impl BlockSummary {
@@ -36,6 +39,7 @@ impl BlockSummary {
             height: block.height,
             hash: block.compute_hash(registry_id),
             timestamp_ms: block.timestamp_ms,
+            awaits_handover: false,
         }
     }
 
@@ -57,6 +61,7 @@ impl From<&ChainPosition> for BlockSummary {
             height: position.height,
             hash: position.block_hash,
             timestamp_ms: position.timestamp_ms,
+            awaits_handover: false,
         }
     }
 }

@@ -7,7 +7,7 @@ use vidalia_ledger::{Ledger, LedgerContext, read_manifests};
 use vidalia_storage::{LogReader, Recovered, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, BlockHash, ByteString, Height, ParsedBatch, Period, QuorumCertificate,
-    RegistryId, decode, encode,
+    RegistryId, Round, decode, encode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
 };
 
@@ -21,7 +21,7 @@ pub(super) struct LocalChain {
     registry_id: RegistryId,
     log: LogReader,
     pub committed: BlockSummary,
-    /// Consecutive from `committed`, and not final.
+    /// Consecutive from `committed`. The last one is final only if `certificate` commits it.
     pub uncommitted: Vec<VotedBlock>,
     /// Names the last of `uncommitted`. Its votes are not verified.
     pub certificate: QuorumCertificate,
@@ -61,7 +61,18 @@ impl LocalChain {
 
     pub fn get_last_block(&self) -> BlockSummary {
         (self.uncommitted.last()).map_or(self.committed, |(block, _)| {
-            BlockSummary::new(&self.registry_id, block)
+            let summary = BlockSummary::new(&self.registry_id, block);
+            let Round { view, index } = self.certificate.data.parent_round;
+            match block.is_final {
+                true => BlockSummary {
+                    epoch: block.epoch,
+                    view,
+                    index,
+                    awaits_handover: true,
+                    ..summary
+                },
+                false => summary,
+            }
         })
     }
 
@@ -98,16 +109,18 @@ impl LocalChain {
     }
 
     /// Adds those of `blocks` that lead from `committed` to the block of `certificate`, or to the
-    /// parent of a final block on that path. It adds none unless the path is complete.
+    /// parent of a final block that it does not commit. It adds none unless the path is complete.
     fn add_ancestry(&mut self, blocks: &[VotedBlock], mut certificate: QuorumCertificate) {
         let (mut ancestry, mut hash) = (Vec::new(), certificate.data.block_hash);
         for entry @ (block, _) in blocks.iter().rev() {
             if hash != self.committed.hash && block.compute_hash(&self.registry_id) == hash {
-                hash = block.parent.data.block_hash;
                 ancestry.push(entry.clone());
-                if block.is_final {
+                if block.is_final
+                    && (ancestry.len() > 1 || certificate.get_committed_hash() != Some(hash))
+                {
                     (ancestry, certificate) = (Vec::new(), block.parent);
                 }
+                hash = block.parent.data.block_hash;
             }
         }
         if hash == self.committed.hash {
@@ -129,8 +142,13 @@ impl LocalChain {
                 .ok_or(RestartError::InvalidBlocks)?;
             self.add_ancestry(&blocks, certificate);
         }
-        let last = self.get_last_block();
-        Ok((last.height, last.hash) == (file.document.base_height, file.document.base_hash))
+        let (last, document) = (self.get_last_block(), &file.document);
+        Ok((last.height, last.hash, last.awaits_handover)
+            == (
+                document.base_height,
+                document.base_hash,
+                document.is_base_final,
+            ))
     }
 
     pub fn encode_blocks(&self) -> ByteString {

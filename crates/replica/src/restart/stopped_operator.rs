@@ -4,11 +4,12 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::SignatureScheme;
+use vidalia_guard::ChainGuard;
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{ArchiveStore, BlockLog, FileSystem, Record, Recovered};
 use vidalia_types::{
-    Committee, ComplaintCertificate, FileVersion, Period, QuorumCertificate, RegistryId,
-    RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
+    Committee, ComplaintCertificate, Exclusions, FileVersion, Job, Period, QuorumCertificate,
+    RegistryId, RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
 };
 
 use super::{
@@ -157,7 +158,7 @@ impl StoppedOperator {
         let document = &file.document;
         if self.record.as_ref() != Some(document) {
             (document.activates.then_some(())).ok_or(RestartError::NoActivation)?;
-            self.check_committee(document)?;
+            self.check_scope(document)?;
             let (latest, operator) = (self.get_latest_id(), self.secrets.identity.id);
             (self.committee.find_index(operator)).ok_or(RestartError::NotMember(operator))?;
             if document.get_id() <= latest {
@@ -168,6 +169,10 @@ impl StoppedOperator {
                 document.number.into(),
                 1..=u64::from(latest.number) + MAX_NUMBER_STEP,
             )?;
+            let guard = ChainGuard::new(self.signed_block_file.get_block(), None);
+            if let Some(height) = guard.find_abandoned_final_height(document) {
+                return Err(RestartError::OmittedFinalBlock { height });
+            }
             self.check_base(file)?;
             self.check_signed_block(document)?;
             self.check_times(document, now_ms)?;
@@ -176,10 +181,18 @@ impl StoppedOperator {
         Ok(sign_endorsement(&*self.scheme, &self.secrets, document))
     }
 
-    fn check_committee(&self, document: &RestartDocument) -> RestartResult<()> {
+    fn check_scope(&self, document: &RestartDocument) -> RestartResult<()> {
         if document.registry_id != self.registry_id {
             let (expected, actual) = (self.registry_id, document.registry_id);
             return Err(RestartError::OtherRegistry { expected, actual });
+        }
+        // No block follows a final base, so nothing can record a loss or a reset.
+        if document.is_base_final {
+            check_range(
+                "excluded_periods.end",
+                document.excluded_periods.end.0,
+                0..=0,
+            )?;
         }
         let (expected, actual) = (self.committee.epoch, document.epoch);
         ((expected == actual).then_some(())).ok_or(RestartError::OtherEpoch { expected, actual })
@@ -234,7 +247,9 @@ impl StoppedOperator {
             signed.period,
         );
         let is_declared = self.is_copy_declared(document);
-        if (is_kept || is_lost) && is_declared && signed.get_restart_id() <= base.get_restart_id() {
+        let has_restart =
+            signed.get_restart_id() <= base.get_restart_id() || signed.hash == base.hash;
+        if (is_kept || is_lost) && is_declared && has_restart {
             return Ok(());
         }
         Err(RestartError::OmittedBlock {
@@ -296,7 +311,7 @@ impl StoppedOperator {
 
     /// Commits the restart of `file` if `endorsements` are a quorum's. It may be repeated, and only
     /// the first time lets an operator that has lost its votes vote again. Returns whether the log
-    /// has the restart block; otherwise the operator fetches it.
+    /// has the restart block, or the final base; otherwise the operator fetches it.
     ///
     /// An operator that has endorsed a later document keeps abstaining. It needs the restart block
     /// because those that have applied `file` endorse only its descendants.
@@ -306,7 +321,7 @@ impl StoppedOperator {
         endorsements: &[Endorsement],
     ) -> RestartResult<bool> {
         let (document, id) = (&file.document, file.document.get_id());
-        self.check_committee(document)?;
+        self.check_scope(document)?;
         let (certificate, view_certificate) =
             combine_endorsements(&*self.scheme, &self.committee, document, endorsements)?;
         if id < self.get_reached_id() {
@@ -319,7 +334,10 @@ impl StoppedOperator {
         let was_logged = self.chain.committed.get_restart_id() == id;
         let has_base = self.chain.try_extend_to_base(file)?;
         let mut records = Vec::new();
-        if has_base {
+        if has_base && document.is_base_final {
+            let blocks = self.chain.uncommitted.drain(..);
+            records.extend(blocks.map(|(block, batches)| Record::Voted { block, batches }));
+        } else if has_base {
             let blocks = self.chain.uncommitted.drain(..).map(|entry| (entry, None));
             let blocks = blocks.chain([((block.clone(), Vec::new()), Some(certificate))]);
             records.extend(
@@ -344,15 +362,25 @@ impl StoppedOperator {
         }
         self.log.append(&records, true)?;
         if is_first_time {
+            self.remove_superseded_exclusions(document)?;
             // A copy may be from before an earlier application of this document.
             let should_remain_copy = !self.is_copy_declared(document);
-            let signed = SignedBlock::new(&block, certificate.data.block_hash);
-            self.committee_file
-                .replace_block(signed.height, signed.hash)?;
+            let signed = SignedBlock::from_document(document);
+            if !document.is_base_final {
+                (self.committee_file).replace_block(signed.height, signed.hash)?;
+            }
             self.signed_block_file
                 .replace_block(signed, should_remain_copy)?;
         }
         Ok(has_base || was_logged)
+    }
+
+    /// A stored exclusion above the base is that of a superseded document, and would hide snapshots.
+    fn remove_superseded_exclusions(&self, document: &RestartDocument) -> RestartResult<()> {
+        let mut file =
+            ValueFile::<Exclusions>::open_file(self.secrets_directory.clone(), self.registry_id)?;
+        (file.edit_value().0).retain(|exclusion| exclusion.height <= document.base_height);
+        Ok(file.try_start_write(0).map_or(Ok(()), Job::run)?)
     }
 
     /// The operator may already have followed its peers into later views.

@@ -6,10 +6,7 @@ use vidalia_types::{
     ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, RestartId,
 };
 
-use super::{
-    Running, completion::RunningCompletion, epoch_anchor::EpochAnchor,
-    final_blocks::find_final_commit_height,
-};
+use super::{Running, completion::RunningCompletion, epoch_anchor::EpochAnchor};
 use crate::{host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
@@ -81,11 +78,6 @@ impl Running {
             }
             // Only catch-up checks that a restart has taken effect.
             Body::Block(block) if block.round.is_restart() => return,
-            body if find_final_commit_height(body)
-                .is_some_and(|height| !self.may_commit_final_height(host, height)) =>
-            {
-                return;
-            }
             _ => {}
         }
         if !self.is_epoch_outdated(host)
@@ -122,27 +114,17 @@ impl Running {
         page: catch_up::BlockPage,
         committed: Height,
     ) {
-        if self.takeover_check.accept_response(from, last) {
-            return self.handle_descendants(host, from, &page, committed);
-        }
         if let (None, Some(anchor)) = (last, &mut self.epoch_anchor)
             && anchor.try_lower_block(host, from, &page)
         {
             return (self.catch_up).require_block(anchor.known.height, anchor.known.block_hash);
         }
         // A page with `last` ends at a hash that is already trusted.
-        let refused_block = (page.blocks.last().cloned())
-            .filter(|block| last.is_none() && !self.may_follow_block(host, block));
-        // The last block of a page that is not adjacent would become a trusted hash.
-        let next_height = committed.get_next();
-        let is_adjacent = (page.blocks.first()).is_some_and(|block| block.height <= next_height);
-        match &refused_block {
-            Some(block) if block.round.is_restart() => return,
-            Some(block) if block.height == next_height || !is_adjacent => {
-                return self.request_descendants(host, now, from, block);
-            }
-            Some(block) if !self.needs_ancestors(now, from, block) => return,
-            _ => {}
+        if let (None, Some(block)) = (last, page.blocks.last())
+            && block.round.is_restart()
+            && !self.may_follow_restart(host, block)
+        {
+            return;
         }
         let Some(consensus) = &mut self.consensus else {
             return;
@@ -153,15 +135,11 @@ impl Running {
             RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
                 && consensus.verify_commit(now, certificate)
         };
-        let Some(mut page) =
+        let Some(page) =
             (self.catch_up).handle_page(now.monotonic_ms, (from, last), page, committed, verify)
         else {
             return;
         };
-        if refused_block.is_some() {
-            page.blocks.pop();
-            page.certificate = None;
-        }
         if !consensus.commit_verified_blocks(now, page.blocks, page.certificate) {
             tracing::error!(operator = %from, %committed, "committed blocks of a peer conflict with the own chain");
         }

@@ -70,7 +70,7 @@ impl EpochAnchor {
             return false;
         }
         let hash = block.compute_hash(&local.registry_id);
-        let is_committed = certificate.get_committed_hash() == Some(hash)
+        let is_committed = certificate.is_commit_of(block, hash)
             && verify_certificate(&*local.scheme, committee, &local.registry_id, certificate);
         if is_committed {
             (self.known.height, self.known.block_hash) = (block.height, hash);

@@ -1,7 +1,6 @@
 //! From committed blocks to the log, the ledger and sealed periods.
 
 use vidalia_consensus::CommittedBlock;
-use vidalia_governance::compute_max_final_height;
 use vidalia_storage::Record;
 use vidalia_types::{Height, Now, SealedPeriods};
 
@@ -150,19 +149,6 @@ impl Running {
             self.summary.height,
             restart_id,
         );
-    }
-
-    pub(super) fn report_executed_state(&mut self, host: &mut Host, now: Now) {
-        let is_switch_ready = self.try_record_successor(host)
-            && self.governance.is_switch_ready()
-            && !(self.may_have_undone_cancellation(host) && self.should_defer_switch(host, now));
-        let max_final_height =
-            (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
-        if let Some(consensus) = &mut self.consensus {
-            let schedule = self.governance.get_leader_schedule();
-            consensus.set_max_final_height(max_final_height);
-            consensus.set_executed_state(now, self.summary.height, schedule, is_switch_ready);
-        }
     }
 
     /// The group has signed the snapshot, so a log that does not continue it is of another chain.

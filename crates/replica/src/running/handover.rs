@@ -1,89 +1,53 @@
-//! Makes sure that the next committee obtains the last blocks of the previous one.
+//! The end of an epoch: the final block, its handover, and the next committee's copy of both.
 
-use vidalia_consensus::{Body, Message};
-use vidalia_types::{Committee, Height, Now, OperatorId, RestartId};
+use vidalia_governance::compute_max_final_height;
+use vidalia_types::{Committee, Height, Now, OperatorId, ProtocolVersion, RestartId};
 
 use super::Running;
-use crate::{finished_handover::FinishedHandover, host::Host, successor::Successor};
+use crate::{finished_handover::FinishedHandover, host::Host};
 
 impl Running {
     /// Returns the next committee, if it has other members and the switch to it is ready.
-    pub(super) fn find_ready_successor(&self) -> Option<&Committee> {
+    fn find_ready_successor(&self) -> Option<&Committee> {
         let ceremony = self.governance.get_running_ceremony()?;
         (ceremony.is_switch_ready && self.governance.is_membership_change(ceremony))
             .then_some(&*ceremony.committee)
     }
 
-    /// Stores the ready successor, or the cancellation of the stored one. Returns false while a
-    /// ready successor is not durable.
-    pub(super) fn try_record_successor(&self, host: &mut Host) -> bool {
-        let Some(ceremony) = self.governance.get_running_ceremony() else {
-            return true;
+    /// Tells consensus the executed height, and up to which height a block may be final.
+    pub(super) fn report_executed_state(&mut self, host: &Host, now: Now) {
+        let max_final_height =
+            (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
+        let (Some(consensus), governance) = (&mut self.consensus, &self.governance) else {
+            return;
         };
-        let (ready, round) = (self.find_ready_successor(), self.executed_round);
-        let restart_number = self.get_executed_restart_id().number;
-        let successor = Successor::new(ceremony.id, restart_number, ready);
-        let file = &mut host.successor_file;
-        // Only a block after the restart block shows that the stored committee has not taken over.
-        if !round.is_restart() && successor.should_replace(file.get_value()) {
-            *file.edit_value() = successor.clone();
+        let view_id = RestartId::from_view(governance.get_committee().epoch, consensus.get_view());
+        // After a restart, the block that activates version 4 cancels the ceremony too.
+        let is_switch_ready = governance.is_switch_ready()
+            && host.guard.may_vote_for_final_block(view_id)
+            && (view_id.number == 0 || governance.get_rules().has_version(ProtocolVersion::V4));
+        let schedule = governance.get_leader_schedule();
+        consensus.set_max_final_height(max_final_height);
+        consensus.set_executed_state(now, self.summary.height, schedule, is_switch_ready);
+    }
+
+    /// Proposes no final block while too few of the next committee follow the chain, because their
+    /// reports of readiness may be as old as `switch_deadline_ms`. Signs the handover once it may.
+    pub(super) fn poll_switch(&mut self, host: &Host, now: Now) {
+        if self.governance.is_switch_ready() {
+            self.report_executed_state(host, now);
         }
-        ready.is_none() || (*file.get_value() == successor && file.is_durable())
-    }
-
-    /// Returns the committee of a ready switch that changes the members or follows a restart.
-    pub(super) fn find_deferrable_committee(&self, host: &Host) -> Option<&Committee> {
-        match self.may_have_undone_cancellation(host) {
-            true => Some(&self.governance.get_running_ceremony()?.committee),
-            false => self.find_ready_successor(),
+        let is_deferred = self.find_ready_successor().is_some_and(|committee| {
+            let followers =
+                (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
+            !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
+        });
+        if let Some(consensus) = &mut self.consensus {
+            consensus.set_switch_deferred(now, is_deferred);
+            if let Some(handover) = host.guard.find_handover() {
+                consensus.sign_handover(handover);
+            }
         }
-    }
-
-    /// Returns whether such a switch is ready, but too few of the next committee follow
-    /// the chain. Their reports of readiness may be as old as `switch_deadline_ms`.
-    pub(super) fn should_defer_switch(&self, host: &Host, now: Now) -> bool {
-        let (id, claims) = (host.guard.get_restart_id(), self.catch_up.get_claims());
-        self.find_deferrable_committee(host)
-            .is_some_and(|committee| {
-                let followers = (claims.iterate_holders(now.monotonic_ms, Height(1)))
-                    .filter(|peer| self.restart_claims.has_passed_restart(*peer, id))
-                    .chain((!self.has_outdated_report(host)).then_some(host.local.id));
-                if self.is_switch_older_than_exclusion() {
-                    let followers = Vec::from_iter(followers);
-                    return (committee.members.iter())
-                        .any(|member| !followers.contains(&member.id));
-                }
-                !committee.count_members(followers).has_quorum()
-            })
-    }
-
-    /// Returns whether the agreement of a ready change of the members precedes the last exclusion.
-    /// Lost blocks may have cancelled it, and a quorum of reports could then hide `f` erased shares.
-    fn is_switch_older_than_exclusion(&self) -> bool {
-        let agreement = (self.find_ready_successor())
-            .and_then(|_| self.governance.get_running_ceremony()?.agreement);
-        // A reset of block time can leave an earlier agreement in the future.
-        (agreement.zip(self.governance.get_exclusions().0.last())).is_some_and(
-            |((_, agreed_ms), exclusion)| {
-                agreed_ms <= exclusion.timestamp_ms || agreed_ms > self.summary.timestamp_ms
-            },
-        )
-    }
-
-    /// Returns whether a restart may have undone the cancellation of the ceremony whose switch is ready.
-    pub(super) fn may_have_undone_cancellation(&self, host: &Host) -> bool {
-        host.guard.get_restart_id().number > 0
-            && (self.governance.get_running_ceremony())
-                .is_some_and(|ceremony| ceremony.is_switch_ready)
-    }
-
-    /// A restart under protocol version 2 keeps the reports, also if it has undone version 3. A state
-    /// from before the restart block may not name the ceremony yet.
-    fn has_outdated_report(&self, host: &Host) -> bool {
-        let committed_id = host.guard.get_restart_id();
-        committed_id.number > 0
-            && (self.get_executed_restart_id() < committed_id
-                || host.ceremony.has_lost_next_share(&self.governance))
     }
 
     pub(super) fn get_executed_restart_id(&self) -> RestartId {
@@ -91,15 +55,6 @@ impl Running {
             self.governance.get_committee().epoch,
             self.executed_round.view,
         )
-    }
-
-    /// Makes the progress in `message` name no block if this operator must not count toward the switch.
-    pub(super) fn retract_outdated_report(&self, host: &Host, message: &mut Message) {
-        if let Body::Progress(progress) = &mut message.body
-            && self.has_outdated_report(host)
-        {
-            progress.committed_height = Height(0);
-        }
     }
 
     /// Records the report of `peer`, which regards this operator as a former one, of its `height`.

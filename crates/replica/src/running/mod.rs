@@ -6,7 +6,6 @@ mod components;
 mod download;
 mod epoch_anchor;
 mod execution;
-mod final_blocks;
 mod forwarding;
 mod halts;
 mod handover;
@@ -18,7 +17,6 @@ mod restrictions;
 mod signed_chain;
 mod signing;
 mod snapshots;
-mod takeover_check;
 mod task_state;
 mod unconfirmed_state;
 mod versions;
@@ -67,7 +65,6 @@ pub(crate) struct Running {
     known_epoch: Option<KnownEpoch>,
     /// Set while the state is of an earlier epoch than `committee.public`.
     epoch_anchor: Option<epoch_anchor::EpochAnchor>,
-    takeover_check: takeover_check::TakeoverCheck,
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
     executor: Executor,
@@ -140,7 +137,6 @@ impl Running {
             download: None,
             known_epoch: None,
             epoch_anchor: None,
-            takeover_check: takeover_check::TakeoverCheck::new(),
             successors: BTreeSet::new(),
             executor: Executor::new(
                 ledger,
@@ -354,12 +350,8 @@ impl Running {
             self.poll_catch_up(host, now);
             return None;
         }
-        if self.find_deferrable_committee(host).is_some() {
-            self.report_executed_state(host, now);
-        }
-        let should_defer_switch = self.should_defer_switch(host, now);
+        self.poll_switch(host, now);
         if let Some(consensus) = &mut self.consensus {
-            consensus.set_switch_deferred(now, should_defer_switch);
             consensus.set_abstaining(!self.serving_state.has_capability(Capability::Vote));
         }
         self.poll_ceremony(host, now);
@@ -398,11 +390,9 @@ impl Running {
             match action {
                 vidalia_consensus::Action::Send { to, mut message } => {
                     host.report_endorsed_view(&mut message);
-                    self.retract_outdated_report(host, &mut message);
                     host.send_message(to, Message::Consensus(message))
                 }
-                vidalia_consensus::Action::SendToFollowers(committee, mut message) => {
-                    self.retract_outdated_report(host, &mut message);
+                vidalia_consensus::Action::SendToFollowers(committee, message) => {
                     host.send_to_followers(&committee, &Message::Consensus(message))
                 }
                 vidalia_consensus::Action::Persist {

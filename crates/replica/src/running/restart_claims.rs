@@ -38,31 +38,9 @@ impl RestartClaims {
         (self.0.iter()).filter_map(move |(peer, claim)| is_match(claim).then_some(*peer))
     }
 
-    /// Returns whether `peer` has committed the restart `id`, or `id` names no restart.
-    pub fn has_passed_restart(&self, peer: OperatorId, id: RestartId) -> bool {
-        id.number == 0
-            || self
-                .0
-                .get(&peer)
-                .is_some_and(|claim| claim.committed_id >= id)
-    }
-
     /// Returns the peers that are in a view of consensus epoch `id`, and have endorsed no later one.
     pub fn iterate_supporters(&self, id: RestartId) -> impl Iterator<Item = OperatorId> {
         self.iterate_peers(move |claim| claim.view_id == id)
-    }
-
-    /// Returns the peers whose last committed block follows no restart after `id`, or is a final block
-    /// at `final_height`. A higher block of a later epoch may follow any restart.
-    pub fn iterate_unrestarted_peers(
-        &self,
-        id: RestartId,
-        final_height: Height,
-    ) -> impl Iterator<Item = OperatorId> {
-        self.iterate_peers(move |claim| {
-            claim.committed_id <= id
-                || (claim.committed_id.epoch > id.epoch && claim.committed_height == final_height)
-        })
     }
 
     /// Returns the peers whose last committed block is below `height`, but after consensus epoch `id`.

@@ -1,29 +1,11 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_types::{Block, Height, Now, Round};
+use vidalia_types::{Block, Now, Round};
 
 use super::{Running, components::create_signer};
-use crate::{host::Host, old_statements::BacklogScan, successor::Successor};
+use crate::{host::Host, old_statements::BacklogScan};
 
 impl Running {
-    /// Returns whether a switch is ready after a restart that no quorum of the next committee has
-    /// committed. The restart may have abandoned a final block from which that committee signs.
-    pub(super) fn is_restart_unconfirmed(&self, host: &Host) -> bool {
-        let (id, claims) = (host.guard.get_restart_id(), &self.restart_claims);
-        // Lost blocks may have made a switch ready.
-        let recorded =
-            Some(host.successor_file.get_value()).filter(|successor| successor.epoch > id.epoch);
-        let lacks_quorum = |successor: &Successor| {
-            let followers = claims.iterate_followers(id, Height(0));
-            successor.lacks_quorum(&followers.chain([host.local.id]).collect())
-        };
-        // A later block shows that a quorum has ruled out a takeover.
-        id.number > 0
-            && host.guard.get_latest_block().round.is_restart()
-            && (recorded.is_some_and(lacks_quorum)
-                || (self.find_ready_successor()).is_some_and(|ready| lacks_quorum(&ready.into())))
-    }
-
     /// Returns whether the state may be one that a restart has declared lost. An operator that has
     /// left follows no more blocks, so it would not notice. No loss reaches back beyond a switch.
     pub(super) fn has_unconfirmed_blocks(&self, host: &Host) -> bool {
@@ -33,7 +15,7 @@ impl Running {
 
     /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
     /// members can complete those of a superseded document, but no quorum then reports its view.
-    fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
+    pub(super) fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
         let (id, claims) = (block.get_restart_id(), &self.restart_claims);
         let committee = self.governance.get_committee();
         let supporters = claims.iterate_supporters(id).chain([host.local.id]);
@@ -41,12 +23,6 @@ impl Running {
             && (committee.count_members(claims.iterate_followers(id, block.height)))
                 .has_honest_member()
             && committee.count_members(supporters).has_quorum()
-    }
-
-    /// Returns whether catch-up may commit `block` on its own certificate.
-    pub(super) fn may_follow_block(&self, host: &Host, block: &Block) -> bool {
-        (!block.round.is_restart() || self.may_follow_restart(host, block))
-            && (!block.is_final || self.may_follow_final_block(host, block))
     }
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,

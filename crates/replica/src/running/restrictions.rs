@@ -77,7 +77,6 @@ impl Running {
         let view_id = RestartId::from_view(committee.epoch, consensus.get_view());
         #[rustfmt::skip]
         let observations = [
-            (Restriction::RestartUnconfirmed, is_member && self.is_restart_unconfirmed(host)),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::HandoverPending, self.is_handover_pending(host)),

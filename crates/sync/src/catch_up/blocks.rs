@@ -209,8 +209,7 @@ impl BlockFetcher {
         if top.height <= committed {
             return Ok(None);
         }
-        let offered =
-            (page.certificate).filter(|offered| offered.get_committed_hash() == Some(*hash));
+        let offered = (page.certificate).filter(|offered| offered.is_commit_of(top, *hash));
         let final_block = lower_blocks
             .iter()
             .find(|(_, block)| block.is_final && block.height > committed);

@@ -76,11 +76,15 @@ fn build_chain(
             });
             let hash = block.compute_hash(&REGISTRY_ID);
             position.advance_to(&block, hash);
-            let data = VoteData {
-                round: block.round.get_next(),
-                parent_round: block.round,
-                parent_hash: hash,
-                ..VoteData::default()
+            let (id, height) = (block.get_restart_id(), block.height);
+            let data = match block.is_final {
+                true => vidalia_types::Handover { id, height, hash }.build_vote(),
+                false => VoteData {
+                    round: block.round.get_next(),
+                    parent_round: block.round,
+                    parent_hash: hash,
+                    ..VoteData::default()
+                },
             };
             chain.push(CommittedBlock {
                 certificate: is_last.then(|| sign_vote(block.epoch, data)),

@@ -179,6 +179,9 @@ fn describe_document(document: &RestartDocument) -> String {
         document.base_height,
         format_time(document.timestamp_ms)
     );
+    if document.is_base_final {
+        text += "\nthat block is final; the document only completes the switch to the next epoch";
+    }
     if document.lost_height.0 > 0 {
         text += &format!(
             "\nLOST: heights {} to {}; their requests are undone, even if acknowledged",

@@ -1,44 +1,9 @@
 //! Restart documents after the cancellation of a ready switch.
 
-use std::{cell::Cell, rc::Rc};
-
-use vidalia_consensus::Body;
 use vidalia_governance::{Change, GovernanceOperation, Proposal};
 
 use super::*;
 use crate::handover::open_with_deferred_switch;
-
-#[test]
-fn keep_record_of_later_attempt_after_restoring_a_cancelled_switch() -> Result<(), Violation> {
-    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
-    let (mut cluster, cancelled) = open_with_deferred_switch(&scenario)?;
-    let mut backups = copy_disks(&mut cluster, &members);
-    let added = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
-    // The checker allows one block at each height.
-    for operator in members.iter().chain(&cancelled).chain(&added) {
-        cluster.mark_byzantine(*operator);
-    }
-    cluster.propose_membership(&added, &cancelled);
-    let leader = withhold_final_commit(&mut cluster)?;
-    let endorsers = &members - &[leader].into();
-    stop_operators(&mut cluster, &endorsers);
-    cluster.set_filter(|_| Delivery::Deliver);
-    run_until_signing(&mut cluster, &added)?;
-    stop_operators(&mut cluster, &(&added | &[leader].into()));
-    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
-    backups.remove(leader.0.into());
-    halt_after_restore(&mut cluster, &endorsers, backups)?;
-    cluster.restart_registry(&endorsers)?;
-    start_operators(&mut cluster, &(&endorsers | &cancelled))?;
-    cluster.run_for(30_000)?;
-    for operator in endorsers {
-        assert!(
-            has_restriction(&cluster, operator, Restriction::RestartUnconfirmed),
-            "operator {operator} resumes although the next committee has signed"
-        );
-    }
-    Ok(())
-}
 
 fn replace_with_stopped_newcomers(cluster: &mut Cluster, removed: &OperatorSet) {
     let added = OperatorSet::from_iter(removed.iter().map(|_| cluster.create_newcomer()));
@@ -58,8 +23,8 @@ fn resume_by_a_restart_document_without_newcomers_of_a_cancelled_switch() -> Res
     cluster.restart_registry(&members)?;
     start_operators(&mut cluster, &members)?;
     run_until_signing(&mut cluster, &members)?;
-    let replacements = list_operators(8..12);
-    start_operators(&mut cluster, &replacements)?;
+    let replacements = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    cluster.propose_membership(&replacements, &members);
     run_until_signing(&mut cluster, &replacements)
 }
 
@@ -175,36 +140,21 @@ fn reshare_after_a_refresh_whose_shares_are_missing() -> Result<(), Violation> {
     })
 }
 
+/// The newcomers have their shares and run, but abandoned blocks could have made them erase those.
 #[test]
-fn report_no_height_between_the_commit_and_the_execution_of_a_restart() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
-    let (quorum, follower) = (list_operators(0..3), OperatorId(3));
-    cluster.stop_operator(follower);
-    halt_by_wiping(&mut cluster, &quorum, 1)?;
-    let (file, _) = cluster.restart_registry(&quorum)?;
-    let max_height = Rc::new(Cell::new(None));
-    let recorded_height = max_height.clone();
-    // The follower receives blocks, but no batches and no snapshot.
-    cluster.set_filter(move |envelope| match envelope.message {
-        Message::Consensus(vidalia_consensus::Message {
-            body: Body::Progress(progress),
-            ..
-        }) => {
-            if envelope.from == follower && progress.restart_number > 0 {
-                recorded_height.set(recorded_height.get().max(Some(progress.committed_height)));
-            }
-            Delivery::Deliver
-        }
-        Message::CatchUp(vidalia_sync::catch_up::Message::Blocks { .. }) => Delivery::Deliver,
-        _ if envelope.to == follower => Delivery::Drop,
-        _ => Delivery::Deliver,
-    });
-    start_operators(&mut cluster, &all)?;
-    cluster.run_for(10_000)?;
-    let status = cluster.get_frontend(follower).unwrap().get_status();
-    assert!(status.height < file.document.base_height);
-    assert_eq!(max_height.get(), Some(Height(0)));
+fn cancel_ready_switch_and_retire_its_newcomers_after_a_restart() -> Result<(), Violation> {
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let (mut cluster, newcomers) = open_with_deferred_switch(&scenario)?;
+    halt_by_wiping(&mut cluster, &members, 2)?;
+    stop_approvals(&mut cluster);
+    let (file, _) = cluster.restart_registry(&members)?;
+    assert!(file.document.excluded_periods.is_empty());
     cluster.set_filter(|_| Delivery::Deliver);
-    run_until_signing(&mut cluster, &all)
+    start_operators(&mut cluster, &(&members | &newcomers))?;
+    cluster.run_until(30_000, |cluster| {
+        cluster.get_governance(OBSERVER).is_some() && get_epoch(cluster, OBSERVER) > 1
+    })?;
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    assert!(newcomers.iter().all(|id| governance.is_retired(*id)));
+    run_until_signing(&mut cluster, &members)
 }

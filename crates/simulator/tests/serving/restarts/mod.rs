@@ -5,6 +5,7 @@ mod activation;
 mod cancelled_switches;
 mod copied_secrets;
 mod corrupt_files;
+mod final_bases;
 mod incomplete_copies;
 mod loss_restarts;
 mod lost_snapshots;
@@ -380,17 +381,10 @@ fn discard_lost_blocks(
 
 /// Requests a resharing, and runs until the observer has switched.
 fn reshare_key(cluster: &mut Cluster) -> Result<(), Violation> {
-    let get_epoch = |cluster: &Cluster| {
-        cluster
-            .get_governance(OBSERVER)
-            .unwrap()
-            .get_committee()
-            .epoch
-    };
-    let epoch = get_epoch(cluster);
+    let epoch = vidalia_types::Epoch(get_epoch(cluster, OBSERVER));
     let operation = vidalia_governance::GovernanceOperation::RequestReshare { epoch };
     assert!(cluster.submit_governance(OBSERVER, OBSERVER, &operation)?);
-    cluster.run_until(80_000, |cluster| get_epoch(cluster) > epoch)
+    cluster.run_until(80_000, |cluster| get_epoch(cluster, OBSERVER) > epoch.0)
 }
 
 fn copy_disks(cluster: &mut Cluster, operators: &OperatorSet) -> Vec<Disks> {
@@ -408,181 +402,44 @@ fn restore_disks(cluster: &mut Cluster, operators: &OperatorSet, backups: Vec<Di
     }
 }
 
-#[test]
-fn recover_operator_that_followed_the_commit_of_an_abandoned_final_block() -> Result<(), Violation>
-{
-    recover_followers_of_abandoned_final_block(1)
-}
-
-#[test]
-fn recover_after_most_endorsers_followed_an_abandoned_final_block() -> Result<(), Violation> {
-    recover_followers_of_abandoned_final_block(2)
-}
-
-#[test]
-fn follow_final_block_from_one_holder_after_endorsing_a_document() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let mut cluster = Cluster::open(&scenario)?;
-    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 4)?;
-    let (file, holder) = (cluster.draft_restart(&members)?, *members.first().unwrap());
-    for id in members.iter().skip(1) {
-        endorse_document(&cluster, id.0, &file)?;
-    }
-    follow_withheld_commit(&mut cluster, &[holder].into(), &members)?;
-    stop_operators(&mut cluster, &[faulty, holder].into());
-    assert_refusal(
-        endorse_document(&cluster, holder.0, &file),
-        "base block in epoch 2",
-    );
-    start_operators(&mut cluster, &honest)?;
-    run_until_signing(&mut cluster, &honest)
-}
-
-#[test]
-fn halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 7);
-    let mut cluster = Cluster::open(&scenario)?;
-    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 7)?;
-    let holder = *members.last().unwrap();
-    // The checker allows one block at each height, and these operators execute the final block.
-    cluster.mark_byzantine(faulty);
-    cluster.mark_byzantine(holder);
-    follow_withheld_commit(&mut cluster, &[holder].into(), &members)?;
-    stop_operators(&mut cluster, &[faulty, holder].into());
-    let (file, endorsements) = cluster.restart_registry(&(&members - &[holder].into()))?;
-    assert!(file.document.excluded_periods.is_empty());
-    // Without step 6 of the runbook, the newcomer may fetch the abandoned block from the holder.
-    for newcomer in &honest - &members {
-        (cluster.open_stopped_operator(newcomer)?).apply_document(&file, &endorsements)?;
-    }
-    start_operators(&mut cluster, &honest)?;
-    cluster.run_for(40_000)?;
-    assert!(has_restriction(
-        &cluster,
-        holder,
-        Restriction::ConflictingChain
-    ));
-    cluster.stop_operator(holder);
-    cluster.start_operator(holder)?;
-    cluster.run_for(20_000)?;
-    assert!(has_restriction(
-        &cluster,
-        holder,
-        Restriction::ConflictingChain
-    ));
-
-    cluster.stop_operator(holder);
-    cluster.get_disks(holder).wipe_data();
-    cluster.start_operator(holder)?;
-    cluster.run_for(20_000)?;
-    let log = cluster.get_frontend(holder).unwrap().get_log();
-    let (block, _) = log
-        .read_block(file.document.base_height.get_next())
-        .unwrap()
-        .unwrap();
-    assert!(block.round.is_restart());
-    run_until_signing(&mut cluster, &honest)
-}
-
 /// Admits a newcomer, and stops all operators except the leader that alone has the final commit.
-/// Returns that leader, the other members, and those members with the newcomer.
+/// Returns that leader, the other members and the newcomer. No administrator approves again.
 fn halt_before_final_commit(
     cluster: &mut Cluster,
     member_count: u16,
-) -> Result<(OperatorId, OperatorSet, OperatorSet), Violation> {
+) -> Result<(OperatorId, OperatorSet, OperatorId), Violation> {
     let newcomer = cluster.create_newcomer();
     cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
     let faulty = withhold_final_commit(cluster)?;
     let members = &list_operators(0..member_count) - &[faulty].into();
-    let honest = &members | &[newcomer].into();
-    stop_operators(cluster, &honest);
+    stop_operators(cluster, &(&members | &[newcomer].into()));
     cluster.set_filter(|_| Delivery::Deliver);
-    Ok((faulty, members, honest))
+    stop_approvals(cluster);
+    Ok((faulty, members, newcomer))
 }
 
-/// Starts `followers`, and delivers to them a delayed report of each of `members`, so that they
-/// accept the final commit.
-fn follow_withheld_commit(
-    cluster: &mut Cluster,
-    followers: &OperatorSet,
-    members: &OperatorSet,
-) -> Result<(), Violation> {
-    start_operators(cluster, followers)?;
-    cluster.run_for(1_000)?;
-    for follower in followers {
-        let epoch = cluster
-            .get_governance(*follower)
-            .unwrap()
-            .get_committee()
-            .epoch;
-        for from in members - followers {
-            let body = vidalia_consensus::Body::Progress(Default::default());
-            let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
-            cluster.deliver_input(
-                follower.0.into(),
-                vidalia_replica::Input::Message { from, message },
-            )?;
-        }
-    }
-    cluster.run_for(5_000)
+fn stop_approvals(cluster: &mut Cluster) {
+    cluster.propose_membership(&OperatorSet::new(), &OperatorSet::new());
 }
 
-/// Shows the withheld commit to `follower_count` of the three endorsers, and follows the runbook.
-fn recover_followers_of_abandoned_final_block(follower_count: usize) -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let mut cluster = Cluster::open(&scenario)?;
-    let (faulty, members, honest) = halt_before_final_commit(&mut cluster, 4)?;
-    let followers = OperatorSet::from_iter(members.iter().copied().take(follower_count));
-    // The checker allows one block at each height, and these operators execute the final block.
-    (&followers | &[faulty].into())
-        .into_iter()
-        .for_each(|id| cluster.mark_byzantine(id));
-    let file = cluster.draft_restart(&members)?;
-    let endorsements = Vec::from_iter(
-        members
-            .iter()
-            .map(|id| endorse_document(&cluster, id.0, &file).unwrap()),
-    );
-    let apply_document = |cluster: &Cluster, id| {
-        (cluster.open_stopped_operator(id)?).apply_document(&file, &endorsements)
-    };
-    follow_withheld_commit(&mut cluster, &followers, &members)?;
-    stop_operators(&mut cluster, &followers);
-
-    let name = "committee.public";
-    let source = cluster
-        .get_disks(*members.last().unwrap())
-        .secrets
-        .open_file(name);
-    let bytes = source.unwrap().unwrap().read_all().unwrap();
-    for follower in followers {
-        let report =
-            (cluster.open_stopped_operator(follower)?).build_report(cluster.get_unix_ms())?;
-        assert_eq!(
-            report.committed.height,
-            file.document.base_height.get_next()
-        );
-        assert!(report.signed_height <= file.document.base_height);
-        cluster.get_disks(follower).wipe_data();
-        assert_refusal(apply_document(&cluster, follower), "base block in epoch 2");
-        let secrets = &cluster.get_disks(follower).secrets;
-        replace_file(secrets, name, |file| file.append(&bytes)).unwrap();
-    }
-    for operator in &honest {
-        apply_document(&cluster, *operator)?;
-    }
-    start_operators(&mut cluster, &honest)?;
-    run_until_signing(&mut cluster, &honest)
+fn get_epoch(cluster: &Cluster, operator: OperatorId) -> u32 {
+    let governance = cluster.get_governance(operator).unwrap();
+    governance.get_committee().epoch.0
 }
 
-/// Runs until a leader has committed a final block, drops its messages from then on, and returns it.
+fn is_member(cluster: &Cluster, operator: OperatorId, member: OperatorId) -> bool {
+    let governance = cluster.get_governance(operator).unwrap();
+    governance.get_committee().find_index(member).is_some()
+}
+
+/// Runs until a leader has the commit of a final block, drops its messages from then on, and returns it.
 fn withhold_final_commit(cluster: &mut Cluster) -> Result<OperatorId, Violation> {
     let leader = Arc::new(OnceLock::new());
     let filtered_sender = leader.clone();
     cluster.set_filter(move |envelope| {
         if let Message::Consensus(message) = envelope.message
             && let vidalia_consensus::Body::Certificate(certificate) = &message.body
-            && certificate.data.block_hash == certificate.data.parent_hash
+            && certificate.is_final_commit()
         {
             filtered_sender.get_or_init(|| envelope.from);
         }

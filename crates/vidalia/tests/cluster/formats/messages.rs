@@ -168,6 +168,10 @@ fn encode_consensus_messages() -> Samples {
         })),
         Body::Report(progress),
         Body::ComplaintNotice(View(3)),
+        Body::Handover {
+            data: VOTE,
+            signature,
+        },
     ];
     encode_values("consensus", &bodies)
 }

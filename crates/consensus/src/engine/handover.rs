@@ -1,0 +1,98 @@
+//! From the commit of a final block to the handover that ends the epoch.
+//!
+//! No leader takes part. Each member stops voting, and repeats the commit and its own signature to
+//! all until it has a quorum's. The caller decides whether it may sign.
+
+use vidalia_crypto::ShareSet;
+use vidalia_types::{Block, BlsSignature, Handover, Now, QuorumCertificate, VoteData};
+
+use super::Consensus;
+use crate::{Body, Statement, safety};
+
+pub(super) struct HandoverVotes {
+    /// Each member's last vote, which may arrive before the own one exists.
+    received: Vec<Option<(VoteData, BlsSignature)>>,
+    /// The own vote, and the signatures on it.
+    own: Option<(VoteData, BlsSignature, ShareSet)>,
+    resend_ms: u64,
+}
+
+impl HandoverVotes {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            received: vec![None; member_count],
+            own: None,
+            resend_ms: 0,
+        }
+    }
+
+    pub fn record_vote(&mut self, member: usize, data: VoteData, signature: BlsSignature) {
+        self.received[member] = Some((data, signature));
+    }
+}
+
+impl Consensus {
+    /// Returns the final block that awaits its handover, and the certificate that commits it.
+    pub fn find_final_block(&self) -> Option<(&Block, QuorumCertificate)> {
+        self.chain.find_final_block()
+    }
+
+    /// Returns whether no final block is known to be committed.
+    pub(super) fn is_ordering(&self) -> bool {
+        !self.has_ended() && self.find_final_block().is_none()
+    }
+
+    /// Returns whether this operator is a member that is known to have forgotten nothing.
+    pub fn may_sign_handover(&self) -> bool {
+        self.context.own_member.is_some() && self.is_vote_log_confirmed()
+    }
+
+    /// Signs `handover`, if this operator may and has not done so.
+    pub fn sign_handover(&mut self, handover: Handover) {
+        let member = self.context.own_member.filter(|_| self.may_sign_handover());
+        let (data, votes) = (handover.build_vote(), &mut self.handover);
+        if let Some(member) = member
+            && handover.id.epoch == self.context.committee.epoch
+            && votes.own.as_ref().is_none_or(|(own, ..)| *own != data)
+        {
+            let signature = self.context.sign_statement(Statement::Vote(data));
+            votes.record_vote(member, data, signature);
+            (votes.own, votes.resend_ms) = (Some((data, signature, ShareSet::new())), 0);
+        }
+    }
+
+    pub(super) fn advance_handover(&mut self, now: Now) {
+        let Some((_, commit)) = self.find_final_block() else {
+            return;
+        };
+        let now_ms = now.monotonic_ms;
+        self.advance_probe(now_ms);
+        if self.context.own_member.is_some()
+            && safety::try_lock_final_commit(&mut self.safety, commit)
+        {
+            self.context.persist_state(&self.safety, None, None);
+        }
+        if now_ms >= self.handover.resend_ms && self.context.own_member.is_some() {
+            self.handover.resend_ms = now_ms + self.context.timing.resend_ms;
+            self.context.broadcast_message(Body::Certificate(commit));
+            if let Some((data, signature, _)) = self.handover.own {
+                (self.context).broadcast_message(Body::Handover { data, signature });
+            }
+        }
+        if let Some(certificate) = self.try_certify_handover() {
+            self.adopt_certificate(now, &certificate);
+            (self.context).broadcast_message(Body::Certificate(certificate));
+        }
+    }
+
+    fn try_certify_handover(&mut self) -> Option<QuorumCertificate> {
+        let (data, _, shares) = self.handover.own.as_mut()?;
+        for (member, vote) in self.handover.received.iter_mut().enumerate() {
+            if let Some((_, signature)) = vote.take_if(|(received, _)| received == data) {
+                shares.insert(member, signature);
+            }
+        }
+        let votes = self.context.try_aggregate(Statement::Vote(*data), shares)?;
+        Some(QuorumCertificate { data: *data, votes })
+    }
+}
