@@ -17,11 +17,11 @@ use crate::{
     ConfigurationError, Statistics,
     clock::OffsetCache,
     coalescing::Coalescer,
-    committee::Members,
     failover::{
         Plan,
         driver::{Driver, Exchange},
     },
+    members::Members,
     operator_time::FloorCache,
     transport::Transport,
     upload_window::UploadWindow,

@@ -1,86 +1,23 @@
-//! The members' identity keys, proved under the group key. One operator can list several URLs of its
-//! own in a registry file, but cannot sign for other members.
+//! Reads the proof of the current members (`docs/protocol/clients.md`).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, timeout_at};
-use vidalia_types::{
-    Committee, PublicKey, RegistryId, get_quorum,
-    signed_answer::{ANSWER_NAMESPACE, build_answer_message},
-    signed_history::CommitteeProof,
-};
-use vidalia_verify::{GroupKey, MAX_CHECKPOINT_AGE_MS, verify_committee_proof};
+use vidalia_types::{PublicKey, RegistryId, get_quorum, signed_history::CommitteeProof};
+use vidalia_verify::MAX_CHECKPOINT_AGE_MS;
 
 use crate::{
     Client, ReadError,
     failover::driver::{Driver, Exchange, Verdict},
+    members::{Members, ProvedCommittee},
     read_exchange::Read,
     tally::Tally,
-    transport::{Call, Reply, Statement, Transport, parse_json},
+    transport::{Call, Reply},
 };
 
 const COMMITTEE_PATH: &str = "/v1/committee/proof";
 /// Time after which the committee is read again.
 const COMMITTEE_LIFETIME: Duration = Duration::from_secs(60);
-
-/// The members under a verified checkpoint.
-pub(crate) struct ProvedCommittee {
-    proof: CommitteeProof,
-    committee: Committee,
-}
-
-impl ProvedCommittee {
-    fn verify_body(group_key: &GroupKey, body: &[u8]) -> Result<Self, Verdict> {
-        let proof = parse_json(body).map_err(Verdict::Invalid)?;
-        let committee = verify_committee_proof(group_key, &proof)?;
-        Ok(Self { proof, committee })
-    }
-
-    pub fn get_member_count(&self) -> usize {
-        self.committee.members.len()
-    }
-
-    fn list_identity_keys(&self) -> Vec<PublicKey> {
-        Vec::from_iter((self.committee.members.iter()).map(|member| member.identity_key))
-    }
-
-    /// Returns the index of the member that has signed `statement`.
-    pub fn verify_statement(&self, statement: Option<&Statement>) -> Result<usize, Verdict> {
-        let build_error = |text: &str| Verdict::Invalid(text.to_owned());
-        let statement = statement.ok_or_else(|| build_error("the answer has no signature"))?;
-        let (key, signature) = (statement.signer.identity_key, statement.signer.signature);
-        let index = (self.committee.members.iter())
-            .position(|member| member.identity_key == key)
-            .ok_or_else(|| build_error("the answer's identity key belongs to no member"))?;
-        let message = build_answer_message(
-            &self.proof.governance.state.registry_id,
-            &statement.call_hash,
-            statement.status,
-            &statement.body_hash,
-        );
-        vidalia_crypto::verify_signature(&key, ANSWER_NAMESPACE, &message, &signature)
-            .then_some(index)
-            .ok_or_else(|| build_error("the answer's signature is invalid"))
-    }
-
-    /// Returns a driver of the members' own URLs if `listed` has too few URLs to reach a quorum.
-    fn create_member_driver(&self, listed: &Driver) -> Option<Driver> {
-        if listed.transport.get_operator_count() >= get_quorum(self.get_member_count()) {
-            return None;
-        }
-        let urls =
-            (self.committee.members.iter()).map(|member| member.api_url.trim_end_matches('/'));
-        Some(listed.create_sibling(Transport::new(BTreeSet::from_iter(urls), &[]).ok()?))
-    }
-}
-
-/// The current committee, and where calls with a nonce go.
-pub(crate) struct Members {
-    pub committee: ProvedCommittee,
-    /// Replaces the driver of the registry file.
-    pub driver: Option<Driver>,
-    confirmed_at: Instant,
-}
 
 /// Finds a proof that is fresh, or that a quorum of its own members states in a halt.
 struct CommitteeExchange<'a> {

@@ -32,6 +32,7 @@ mod error;
 pub mod failover;
 mod freshness;
 mod listings;
+mod members;
 mod operator_time;
 mod portfolios;
 mod prior_versions;

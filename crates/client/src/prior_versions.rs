@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
     ReceiptId,
     api::ReceiptsRequest,
@@ -16,15 +16,37 @@ use vidalia_types::{
 use crate::{
     Client, ReadError,
     failover::driver::Verdict,
+    operator_time::has_clock_stepped,
     read_exchange::{Read, Source},
     transport::{Call, parse_json},
 };
 
 /// No pledge gives a receipt this version, so the ledger rejects a release or enforcement that names it.
-const UNPLEDGED_VERSION: u32 = u32::MAX;
+pub(crate) const UNPLEDGED_VERSION: u32 = u32::MAX;
+/// The first interval at which members are asked again after an uncertain report. It then doubles.
+const FIRST_ROUND_DURATION: Duration = Duration::from_millis(100);
 /// Time after which a read no longer waits for a quorum, and the interval at which it then checks.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The device's two clocks at the start of a call.
+#[derive(Clone, Copy)]
+pub(crate) struct CallStart {
+    pub instant: Instant,
+    pub device_ms: u64,
+}
+
+impl CallStart {
+    /// Returns the longest time that may have passed. The monotonic clock stops while the device is
+    /// suspended.
+    fn bound_elapsed_time(self, device_ms: u64) -> Duration {
+        let device_time = Duration::from_millis(device_ms.saturating_sub(self.device_ms));
+        match has_clock_stepped((self.instant, self.device_ms), device_ms) {
+            true => self.instant.elapsed().max(device_time),
+            false => self.instant.elapsed(),
+        }
+    }
+}
 
 /// Whether a member had its version of a receipt when the call began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,9 +127,8 @@ impl ReportTable {
         &mut self,
         source: Source,
         body: &[u8],
-        started_at: Instant,
+        (sent, received): (Duration, Duration),
     ) -> Result<(), String> {
-        let (sent, received) = (source.sent_at - started_at, started_at.elapsed());
         let AgesResponse { ages } = parse_json(body)?;
         if ages.len() != self.receipts.len() {
             return Err(format!(
@@ -121,6 +142,11 @@ impl ReportTable {
             reports.add_report(source.index, Report::classify_age(age, sent, received));
         }
         Ok(())
+    }
+
+    fn has_uncertain_report(&self) -> bool {
+        let mut reports = self.receipts.iter().flat_map(|reports| reports.0.values());
+        reports.any(|report| matches!(report, Report::Uncertain(_)))
     }
 
     fn select_versions(&self, needs_quorum: bool) -> Option<Vec<Option<u32>>> {
@@ -137,7 +163,12 @@ impl Client {
         ids: &[ReceiptId],
         started_at: Instant,
     ) -> Result<Vec<u32>, ReadError> {
-        let fetch_page = |ids| self.fetch_prior_versions(ids, started_at);
+        let elapsed_ms = started_at.elapsed().as_millis() as u64;
+        let start = CallStart {
+            instant: started_at,
+            device_ms: self.get_device_ms().saturating_sub(elapsed_ms),
+        };
+        let fetch_page = |ids| self.fetch_prior_versions(ids, start);
         let pages = try_join_all(ids.chunks(MAX_AGE_RECEIPTS).map(fetch_page)).await?;
         let versions = pages.into_iter().flatten();
         Ok(Vec::from_iter(
@@ -145,28 +176,32 @@ impl Client {
         ))
     }
 
-    /// Returns for each of `ids` a version that existed at `started_at`, or `None` if it has changed since.
+    /// Returns for each of `ids` a version that existed at `start`, or `None` if it has changed since.
     pub(crate) async fn fetch_prior_versions(
         &self,
         ids: &[ReceiptId],
-        started_at: Instant,
+        start: CallStart,
     ) -> Result<Vec<Option<u32>>, ReadError> {
-        let table = Mutex::new(ReportTable {
+        let table = &Mutex::new(ReportTable {
             member_count: 1,
             receipts: vec![Reports::default(); ids.len()],
         });
-        let receipts = ids.to_vec();
-        let call = Call::build_json_post(
-            "/v1/receipts/ages".to_owned(),
-            &ReceiptsRequest { receipts },
-        );
-        let read = self.run_read(Read::new(call).with_agreement(), |source, body| {
-            let mut table = table.lock();
-            (table.add_response(source, body, started_at)).map_err(Verdict::Invalid)?;
-            table.select_versions(true).ok_or_else(|| {
-                Verdict::Unconfirmed("nothing changed: too few members state that the receipt's version is older than the call; check its holder".to_owned())
-            })
-        });
+        // The first read stays open for slow members, and does not return to those that have answered.
+        let repeat_read = async {
+            let mut duration = FIRST_ROUND_DURATION;
+            loop {
+                let round = async {
+                    while !table.lock().has_uncertain_report() {
+                        sleep(CHECK_INTERVAL).await;
+                    }
+                    timeout(duration, self.collect_reports(ids, start, table)).await
+                };
+                if let Ok(result) = round.await {
+                    return result;
+                }
+                duration *= 2;
+            }
+        };
         let select_without_quorum = async {
             sleep(QUORUM_TIMEOUT).await;
             loop {
@@ -176,10 +211,42 @@ impl Client {
                 sleep(CHECK_INTERVAL).await;
             }
         };
-        tokio::select! {
-            result = read => result,
+        let result = tokio::select! {
+            result = self.collect_reports(ids, start, table) => result,
+            result = repeat_read => result,
             versions = select_without_quorum => Ok(versions),
-        }
+        };
+        result.map_err(|error| match error {
+            ReadError::Unavailable { last_error } => ReadError::Unavailable {
+                last_error: format!("nothing changed: the receipt's version may be newer than the call; check its holder ({last_error})"),
+            },
+            error => error,
+        })
+    }
+
+    /// Adds the members' reports to `table` until a quorum agrees.
+    async fn collect_reports(
+        &self,
+        ids: &[ReceiptId],
+        start: CallStart,
+        table: &Mutex<ReportTable>,
+    ) -> Result<Vec<Option<u32>>, ReadError> {
+        let receipts = ids.to_vec();
+        let call = Call::build_json_post(
+            "/v1/receipts/ages".to_owned(),
+            &ReceiptsRequest { receipts },
+        );
+        self.run_read(Read::new(call).with_agreement(), |source, body| {
+            let times = (
+                source.sent_at - start.instant,
+                start.bound_elapsed_time(self.get_device_ms()),
+            );
+            let mut table = table.lock();
+            (table.add_response(source, body, times)).map_err(Verdict::Invalid)?;
+            (table.select_versions(true))
+                .ok_or_else(|| Verdict::Unconfirmed("too few members agree on its age".to_owned()))
+        })
+        .await
     }
 }
 

@@ -11,11 +11,11 @@ use vidalia_types::{
 
 use crate::{
     Client, ReadError,
-    committee::ProvedCommittee,
     failover::{
         Plan, Traffic,
         driver::{Driver, Exchange, Verdict},
     },
+    members::ProvedCommittee,
     tally::Tally,
     transport::{Call, Reply},
 };

@@ -10,6 +10,7 @@ use vidalia_types::{
 
 use crate::{
     Client, ReadError, SubmitError,
+    prior_versions::{CallStart, UNPLEDGED_VERSION},
     request::{SignedRequest, UnsignedRequest},
 };
 
@@ -92,13 +93,16 @@ impl Client {
         build_operation: impl Fn(VersionedReceipt) -> Operation,
         mut record_request: impl FnMut(&SignedRequest),
     ) -> Result<Acknowledgment, SubmitError> {
-        let started_at = Instant::now();
+        let start = CallStart {
+            instant: Instant::now(),
+            device_ms: self.get_device_ms(),
+        };
         let build_version = |version| build_operation(VersionedReceipt { id, version });
         let sign_operation =
             |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
         let is_pledge_end = ends_pledge(&build_version(0));
         let version = match is_pledge_end {
-            true => self.fetch_pledge_versions(&[id], started_at).await?[0],
+            true => self.fetch_prior_versions(&[id], start).await?[0].unwrap_or(UNPLEDGED_VERSION),
             false => self.fetch_unverified_version(id).await?,
         };
         let request = sign_operation(build_version(version)).await?;
@@ -107,7 +111,7 @@ impl Client {
         if is_pledge_end || acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
-        let prior = self.fetch_prior_versions(&[id], started_at).await;
+        let prior = self.fetch_prior_versions(&[id], start).await;
         let prior = prior.ok().and_then(|versions| versions[0]);
         let Some(version) = prior.filter(|prior| *prior != version) else {
             return Ok(acknowledgment);

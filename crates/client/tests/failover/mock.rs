@@ -62,6 +62,8 @@ pub enum Behavior {
     DelayedStatus,
     /// Is honest, and responds after 3 s.
     Delayed,
+    /// Its first report of an age settles nothing, as after a delay. Then it is honest.
+    UncertainOnce,
 }
 
 /// The committee that an operator proves.
@@ -227,7 +229,7 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
         (_, ["requests", _]) => build_refusal(ErrorCode::NotFound),
         (_, ["requests", _, "history"]) => report_history(behavior),
         (_, ["changes"]) => list_changes(uri),
-        (_, ["receipts", "ages"]) => report_ages(is_genuine),
+        (_, ["receipts", "ages"]) => report_ages(operator, behavior),
         (_, ["status"]) => report_time(behavior).await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
@@ -273,10 +275,14 @@ fn report_history(behavior: Behavior) -> Response {
     .into_response()
 }
 
-fn report_ages(is_genuine: bool) -> Response {
+fn report_ages(operator: &Operator, behavior: Behavior) -> Response {
+    let is_uncertain = matches!(behavior, Behavior::UncertainOnce);
+    if is_uncertain {
+        *operator.behavior.lock() = Behavior::Honest;
+    }
     let age = VersionAge {
-        version: RECEIPT_VERSION + u32::from(!is_genuine),
-        age_ms: MAX_VERSION_AGE_MS,
+        version: RECEIPT_VERSION + u32::from(matches!(behavior, Behavior::Forging)),
+        age_ms: if is_uncertain { 0 } else { MAX_VERSION_AGE_MS },
         is_exact: false,
     };
     Json(AgesResponse {

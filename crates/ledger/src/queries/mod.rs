@@ -12,7 +12,7 @@ pub(crate) use holdings::Holdings;
 pub(crate) use recent_changes::RecentChanges;
 pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;
-use vidalia_types::{AccountId, Receipt, ReceiptId, SiteId, queries::SiteQuota};
+use vidalia_types::{AccountId, Height, Receipt, ReceiptId, SiteId, queries::SiteQuota};
 
 use crate::{LedgerError, LedgerReader, LedgerResult, quotas::compute_lifetime_limit};
 
@@ -51,6 +51,19 @@ impl LedgerReader {
             .into_iter()
             .filter_map(|id| tables.get_receipt(ReceiptId(id.into())))
             .collect())
+    }
+
+    /// Returns since when receipt `id` has had its latest version, or `None` if it does not exist.
+    pub fn find_version_height(&self, id: ReceiptId) -> Option<VersionHeight> {
+        let tables = self.shared.tables.read();
+        let version = tables.get_receipt(id)?.version;
+        let unknown = (Height(u64::MAX), false);
+        let (height, is_exact) = tables.recent_changes.find_height(id).unwrap_or(unknown);
+        Some(VersionHeight {
+            version,
+            height,
+            is_exact,
+        })
     }
 
     pub fn get_site_quota(&self, id: SiteId) -> LedgerResult<SiteQuota> {

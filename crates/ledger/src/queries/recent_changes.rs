@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use vidalia_types::{Block, Height, ReceiptId, signed_answer::MAX_VERSION_AGE_MS};
 
-use crate::{LedgerReader, records::ReceiptTree};
+use crate::records::ReceiptTree;
 
 /// At 30,000 changes a second, a lookup scans 15 KB, and the ends of all shards fit into the L2 cache.
 const SHARD_COUNT: usize = 1_024;
@@ -50,27 +50,12 @@ impl RecentChanges {
     }
 
     /// Returns `height` and `is_exact` of a [`VersionHeight`], or `None` before the first block.
-    fn find_height(&self, id: ReceiptId) -> Option<(Height, bool)> {
+    pub(crate) fn find_height(&self, id: ReceiptId) -> Option<(Height, bool)> {
         let (first, last) = (self.blocks.front()?.0, self.blocks.back()?.0);
         let shard = &self.shards[id.0 as usize % SHARD_COUNT];
         let distance = (shard.iter().rfind(|entry| u64::from(entry.0) == id.0))
             .map(|entry| u64::from((last.0 as u32).wrapping_sub(entry.1)))
             .filter(|distance| *distance < last.0 - first.0);
         Some(distance.map_or((first, false), |distance| (Height(last.0 - distance), true)))
-    }
-}
-
-impl LedgerReader {
-    /// Returns since when receipt `id` has had its latest version, or `None` if it does not exist.
-    pub fn find_version_height(&self, id: ReceiptId) -> Option<VersionHeight> {
-        let tables = self.shared.tables.read();
-        let version = tables.get_receipt(id)?.version;
-        let unknown = (Height(u64::MAX), false);
-        let (height, is_exact) = tables.recent_changes.find_height(id).unwrap_or(unknown);
-        Some(VersionHeight {
-            version,
-            height,
-            is_exact,
-        })
     }
 }
