@@ -51,7 +51,7 @@ A rebuild for each of 61 mutations took 4 core-hours.
 | A copy of the enclosing function for each mutation | Accepts any edit, but fails on `impl Trait`. Not built. |
 | A branch at each mutated expression, selected at run time | 48 minutes of CPU time, with every seed searched from 0; 7 minutes of wall time with 8 threads for the checks |
 
-The price of the branch is that an edit must be a whole expression or statement of the same type; 17 had
+The price of the branch is that an edit must be a whole expression or statement of the same type; about 15 had
 to be rewritten. The same executable is the control, so a test must now pass without the mutation too. That
 rejected `small-window` at once: an unrelated test that matched its filter was failing. It now names one test.
 `follow-clock-steps` had not applied at 0.2.0, and nothing had noticed.
