@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_governance::{IdentityDocument, validate_genesis};
 use vidalia_ledger::{LedgerContext, compute_genesis_summary};
-use vidalia_node::{config::Config, directories::Directories};
+use vidalia_node::{config::Config, directories::Directories, witness_file::WitnessFile};
 use vidalia_storage::DiskFileSystem;
 use vidalia_system::files::write_json;
 use vidalia_types::{
@@ -32,8 +32,8 @@ pub struct OperatorContact {
     pub api_url: String,
 }
 
-/// Creates an operator in `directory`: its secrets, its initial vote log, `IDENTITY_FILE`, and
-/// `CONFIG_FILE` with the content `config`.
+/// Creates an operator in `directory`: its secrets, its initial vote log, its witness,
+/// `IDENTITY_FILE`, and `CONFIG_FILE` with the content `config`.
 pub fn initialize_operator(
     directory: &Path,
     config: &Config,
@@ -45,6 +45,7 @@ pub fn initialize_operator(
         UsageError(format!("{} already exists", config_file.display()))
     );
     let resolved = config.clone().resolve_paths(directory);
+    resolved.check_values().map_err(UsageError)?;
     let directories = Directories::open_locked(&resolved)?;
     let secrets = DiskFileSystem::open_private(&resolved.secrets_directory)?;
     let OperatorContact {
@@ -62,6 +63,7 @@ pub fn initialize_operator(
     )
     .map_err(|error| UsageError(error.to_string()))?;
     vidalia_replica::initialize_log(directories.data.clone(), directories.bulk.clone())?;
+    WitnessFile::create(&resolved, &identity)?;
     let document = IdentityDocument {
         identity,
         signature: Some(OperatorSecrets::load(&secrets)?.sign_identity()),

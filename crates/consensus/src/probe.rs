@@ -4,9 +4,6 @@
 //! seen. A vote beyond the log, or a missing log, marks the log incomplete: the operator abstains until
 //! a block beyond every round in which it can have voted is committed.
 //!
-//! Operators that were restored together hold no evidence against each other, so a `RollbackRisk`
-//! makes them wait for others.
-//!
 //! A newcomer without a log does the same before it is a member. That commit shows that the epoch
 //! had not ended when the process started, so the newcomer has voted in no later one.
 
@@ -60,22 +57,9 @@ impl VoteEvidence {
     }
 }
 
-/// What suggests that a whole operator, and not only its log, has been rolled back.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RollbackRisk {
-    /// A machine snapshot looks like a power loss. It can lack the blocks of this much time.
-    OldBlock {
-        age_ms: u64,
-    },
-    SecretsCopy,
-}
-
 pub(crate) struct Probe {
-    pub risk: RollbackRisk,
     nonce: u128,
     timeout_ms: u64,
-    /// When this operator and the repliers became a quorum.
-    quorum_ms: Option<u64>,
     resend_ms: u64,
     /// Members that replied in this epoch, and those among them that remember their own votes.
     repliers: BTreeSet<usize>,
@@ -84,10 +68,8 @@ pub(crate) struct Probe {
 }
 
 impl Probe {
-    pub fn new(context: &mut Context, now_ms: u64, risk: RollbackRisk) -> Self {
+    pub fn new(context: &mut Context, now_ms: u64) -> Self {
         Self {
-            risk,
-            quorum_ms: None,
             nonce: context.rng.random(),
             timeout_ms: now_ms + context.timing.probe_timeout_ms,
             resend_ms: now_ms,
@@ -115,9 +97,6 @@ impl Probe {
         }
         // Each member costs at most two checks, because no reply is awaited after an authoritative one.
         let is_new = self.repliers.insert(member) || reply.is_authoritative;
-        if self.repliers.len() + 1 >= context.committee.get_quorum() {
-            self.quorum_ms.get_or_insert(now_ms);
-        }
         let Some(own) = context
             .own_member
             .filter(|_| is_new && !safety.is_vote_log_incomplete)
@@ -153,19 +132,7 @@ impl Probe {
         let have_all_replied = self.repliers.len() + 1 == context.get_member_count();
         let has_timed_out =
             now_ms >= self.timeout_ms && context.count_members(&self.repliers).has_honest_member();
-        match self.risk {
-            // Every quorum that has signed a later block includes one of these members.
-            RollbackRisk::SecretsCopy => {
-                let intact = context.count_members(&self.authoritative_repliers);
-                intact.has_honest_member() && (have_all_replied || has_timed_out)
-            }
-            RollbackRisk::OldBlock { age_ms } => {
-                let wait_ms = age_ms.min(context.timing.max_joint_probe_ms);
-                let has_waited = self.quorum_ms.is_some_and(|ms| now_ms >= ms + wait_ms);
-                have_all_replied
-                    || (has_timed_out && (has_waited || !self.authoritative_repliers.is_empty()))
-            }
-        }
+        have_all_replied || has_timed_out
     }
 
     /// Repeats the question, and returns true once this operator may vote.
@@ -179,12 +146,6 @@ impl Probe {
         let other_count = context.get_member_count() - 1;
         if !safety.is_vote_log_incomplete {
             if self.has_enough_replies(context, now_ms) {
-                // The lock replaces the record of the signed block, which may have been rolled back.
-                if self.risk == RollbackRisk::SecretsCopy
-                    && safety::try_raise_lock(safety, chain.highest)
-                {
-                    context.persist_state(safety, None, None);
-                }
                 return true;
             }
         } else if let Some(fence) = self.fence {

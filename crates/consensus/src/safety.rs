@@ -128,6 +128,21 @@ pub fn compute_fence(view: View, certified_round: Round) -> Round {
     })
 }
 
+/// Makes `state` cover every forgotten vote that is part of a certificate, given the view and the
+/// `highest` certificate of `f + 1` members that complete no such certificate any more. One of them
+/// has cast the same vote. Returns the last round that the operator skips.
+pub fn skip_forgotten_rounds(state: &mut SafetyState, highest: QuorumCertificate) -> Round {
+    let fence = compute_fence(state.view_certificate.view, highest.data.round);
+    try_raise_lock(state, highest);
+    if fence > state.last_vote.round {
+        state.last_vote = VoteData {
+            round: fence,
+            ..VoteData::default()
+        };
+    }
+    fence
+}
+
 /// Ends abstention if `committed_round`, the round of a committed block, is above `fence`.
 /// `highest` is a certificate of at least `committed_round`.
 pub fn try_pass_fence(

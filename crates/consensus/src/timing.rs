@@ -59,9 +59,6 @@ pub(crate) struct Timing {
     pub block_request_ms: u64,
     /// How long an operator with a log waits for the slowest replies to its probe.
     pub probe_timeout_ms: u64,
-    /// The longest such wait if every member that has replied is probing too. Periods must be on
-    /// time again 10 s after an outage.
-    pub max_joint_probe_ms: u64,
     pub probe_resend_ms: u64,
 
     /// Time for a proposed batch that is in flight to arrive before it is requested from the leader.
@@ -151,7 +148,6 @@ impl Timing {
             min_certificate_gain_ms: step_ms / 5,
             block_request_ms: step_ms,
             probe_timeout_ms: 5 * step_ms,
-            max_joint_probe_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
             probe_resend_ms: 2 * step_ms,
 
             vote_fetch_delay_ms: step_ms / 2,

@@ -82,6 +82,8 @@ pub(crate) struct Voter {
     /// When to request missing batches; `None` once the candidate is voted for or dropped.
     fetch_ms: Option<u64>,
     pace: TokenBucket,
+    /// The time and the result of the last `expire_proposals`.
+    expiry: Option<(u64, u64)>,
     /// Whether this operator has voted in the epoch since it started.
     pub has_voted: bool,
 }
@@ -92,6 +94,7 @@ impl Voter {
             candidate: None,
             fetch_ms: None,
             pace: TokenBucket::new(2_000 / round_interval_ms + EXTRA_VOTES, EXTRA_VOTES),
+            expiry: None,
             has_voted: false,
         }
     }
@@ -104,6 +107,19 @@ impl Voter {
     pub fn is_vote_urgent(&self, now_ms: u64) -> bool {
         self.is_undecided()
             && (self.candidate.as_ref()).is_some_and(|candidate| now_ms >= candidate.urgent_ms)
+    }
+
+    /// Returns the greatest age of a block that gets a vote.
+    fn get_max_age_ms(&self, now_ms: u64, timeout_ms: u64) -> u64 {
+        let promised_ms = self.expiry.map(|(at_ms, age_ms)| age_ms + now_ms - at_ms);
+        (MAX_AGE_TIMEOUTS * timeout_ms).min(promised_ms.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the age above which a block gets no vote, not even after `timeout_ms` has grown.
+    pub fn expire_proposals(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
+        let max_age_ms = self.get_max_age_ms(now_ms, timeout_ms);
+        self.expiry = Some((now_ms, max_age_ms));
+        max_age_ms
     }
 
     pub fn is_undecided(&self) -> bool {
@@ -205,10 +221,11 @@ impl Voter {
                 ));
             }
         };
+        let max_age_ms = self.get_max_age_ms(now.monotonic_ms, inputs.timeout_ms);
         check_header(
             block,
             &tip,
-            compute_min_timestamp_ms(block, now, inputs.timeout_ms),
+            compute_min_timestamp_ms(block, now, inputs.timeout_ms, max_age_ms),
         )?;
         // The leader may know a commit that is still on its way here.
         if !block.batches.is_empty()
@@ -311,8 +328,8 @@ impl Voter {
 }
 
 /// Returns the oldest timestamp that `block` may have. An opening must close an overdue period.
-fn compute_min_timestamp_ms(block: &Block, now: Now, timeout_ms: u64) -> u64 {
-    let oldest_ms = now.unix_ms.saturating_sub(MAX_AGE_TIMEOUTS * timeout_ms);
+fn compute_min_timestamp_ms(block: &Block, now: Now, timeout_ms: u64, max_age_ms: u64) -> u64 {
+    let oldest_ms = now.unix_ms.saturating_sub(max_age_ms);
     if block.parent.data.round.view == block.round.view {
         return oldest_ms;
     }

@@ -22,7 +22,7 @@ use vidalia_cli::{
     },
     output::Progress,
 };
-use vidalia_node::config::Config;
+use vidalia_node::{config::Config, witness_file::WitnessFile};
 use vidalia_system::files::{read_json, write_json};
 use vidalia_types::{Genesis, OperatorId, OperatorIdentity, TestState};
 
@@ -121,6 +121,28 @@ impl ClusterLayout {
 
     pub fn load_config(&self, operator: OperatorId) -> Result<Config> {
         Ok(Config::load_file(&self.get_config_file(operator))?)
+    }
+
+    /// Returns the file whose removal has the effect of a reboot on the stopped `operator`.
+    pub fn find_witness_file(&self, operator: OperatorId) -> Result<PathBuf> {
+        let path = self
+            .get_operator_directory(operator)
+            .join(vidalia_cli::founding::IDENTITY_FILE);
+        let identity = read_json::<vidalia_governance::IdentityDocument>(&path)?.identity;
+        Ok(WitnessFile::new(&self.load_config(operator)?, &identity)?
+            .get_path()
+            .to_owned())
+    }
+
+    /// Does to the stopped cluster what a reboot does.
+    pub fn remove_witnesses(&self) -> Result<()> {
+        for operator in self.list_operators()? {
+            let path = self.find_witness_file(operator)?;
+            if path.exists() {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the operators that have a directory, members or not, in ascending order.

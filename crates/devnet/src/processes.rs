@@ -17,7 +17,7 @@ use vidalia_cli::{
     probe::Probe,
 };
 use vidalia_governance::GovernanceSummary;
-use vidalia_node::directory_lock::DirectoryLock;
+use vidalia_node::{confirm_operator, directory_lock::DirectoryLock};
 use vidalia_system::files::write_json;
 use vidalia_types::{
     Checkpoint, FileVersion, OperatorId, Period,
@@ -82,7 +82,7 @@ impl LocalCluster {
         self.children.get(&operator).map(Child::id)
     }
 
-    /// Starts every operator, waits until the committee signs, and writes the registry file.
+    /// Confirms and starts every operator, waits until the committee signs, and writes the registry file.
     pub async fn start_cluster(&mut self, progress: &Progress) -> Result<RegistryFile> {
         let operators = self.layout.list_operators()?;
         for operator in &operators {
@@ -91,6 +91,8 @@ impl LocalCluster {
                 .get_listen_addresses()
                 .into_iter()
                 .try_for_each(check_port)?;
+            // A directory that cannot be confirmed is left to the node and the other members.
+            _ = confirm_operator(&config, self.layout.get_genesis());
         }
         // Its process ids are stale, and its existence tells others that the cluster is ready.
         if self.get_registry_file().exists() {
@@ -251,6 +253,7 @@ impl LocalCluster {
             admin_url: Some(format!("http://{}", config.admin.listen_address)),
             pid: self.get_pid(operator),
             config_file: Some(self.layout.get_config_file(operator)),
+            witness_file: Some(self.layout.find_witness_file(operator)?),
             data_directory: Some(config.data_directory),
         })
     }

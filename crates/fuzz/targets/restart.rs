@@ -46,7 +46,10 @@ pub fn build_restart_target() -> Target {
                     data: copy.clone(),
                     bulk: copy.clone(),
                 };
-                StoppedOperator::open(&context, Arc::new(Bls), copy, None).unwrap()
+                let witness = Arc::new(parking_lot::Mutex::new(
+                    vidalia_replica::WitnessRecord::for_new_operator(),
+                ));
+                StoppedOperator::open(&context, Arc::new(Bls), copy, witness, None, 0).unwrap()
             };
             if open_operator()
                 .endorse_document(&file, expected.timestamp_ms)

@@ -9,7 +9,7 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId, Round,
 };
 
-use crate::{Restriction, SignedBlock};
+use crate::{Restriction, SignedBlock, witness::Confirmation};
 
 /// The last restart document that an operator has endorsed or applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,6 +76,7 @@ pub struct ChainGuard {
     pub(crate) durable: SignedBlock,
     pub(crate) endorsed: Option<EndorsedRestart>,
     pub(crate) chain: LoadedChain,
+    pub(crate) confirmation: Confirmation,
 }
 
 /// Inputs.
@@ -85,6 +86,7 @@ impl ChainGuard {
             durable,
             endorsed,
             chain: LoadedChain::default(),
+            confirmation: Confirmation::default(),
         }
     }
 
@@ -208,12 +210,13 @@ impl ChainGuard {
         ];
         (observations.into_iter())
             .filter_map(|(restriction, is_present)| is_present.then_some(restriction))
+            .chain(self.find_witness_restriction())
             .collect()
     }
 
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered
     /// a view after one that the signed block does not yet record.
-    fn is_restart_pending(&self, view_id: RestartId) -> bool {
+    pub(crate) fn is_restart_pending(&self, view_id: RestartId) -> bool {
         self.endorsed.is_some_and(|endorsed| {
             (endorsed.id, endorsed.base_height)
                 >= (self.chain.restart_id, self.chain.executed_height)
@@ -226,10 +229,10 @@ impl ChainGuard {
     }
 
     /// Returns the block that must become durable next, if there is one. Votes after a restart wait
-    /// for that write, so it needs only `is_vote_log_confirmed`, and not `may_sign`.
+    /// for that write, so it needs only `is_vote_log_confirmed`, and not `may_record`.
     pub fn find_unrecorded_block(
         &self,
-        may_sign: bool,
+        may_record: bool,
         is_vote_log_confirmed: bool,
     ) -> Option<SignedBlock> {
         let (latest, durable) = (self.chain.latest, self.durable);
@@ -239,7 +242,7 @@ impl ChainGuard {
         let is_newer = latest.height > durable.height
             || (self.chain.relation == SignedBlockRelation::Lost
                 && latest.get_restart_id() > durable.get_restart_id());
-        (!self.has_conflict() && (may_sign || has_new_restart) && is_newer).then_some(latest)
+        (!self.has_conflict() && (may_record || has_new_restart) && is_newer).then_some(latest)
     }
 
     /// Returns the block that covers the shares which may leave, given `Capability::Sign`.

@@ -63,10 +63,14 @@ impl ChainGuard {
             && get_order(block) > get_order(&self.durable)
     }
 
-    /// Returns the handover that the operator may sign, under the same condition.
+    /// Returns the handover that the operator may sign, under the same condition and with a witness.
     pub fn find_handover(&self) -> Option<Handover> {
         let (block, id) = (self.durable, self.durable.get_restart_id());
-        (block.is_final && !self.is_halted() && !self.knows_later_restart(id)).then_some(Handover {
+        (block.is_final
+            && !self.is_halted()
+            && !self.knows_later_restart(id)
+            && self.find_witness_restriction().is_none())
+        .then_some(Handover {
             id,
             height: block.height,
             hash: block.hash,

@@ -14,9 +14,11 @@ mod chain_guard;
 mod handover;
 mod serving_state;
 mod signed_block;
+mod witness;
 
 pub use chain_guard::{ChainGuard, EndorsedRestart};
 pub use serving_state::{
     Capability, Restriction, ServingConditions, ServingState, is_block_recent,
 };
 pub use signed_block::SignedBlock;
+pub use witness::{WitnessAnswer, select_vote_state};

@@ -27,6 +27,8 @@ pub enum Capability {
     Vote,
     /// Release shares of checkpoints and block signatures.
     Sign,
+    /// Store the signed block. An operator without a share does so to confirm others.
+    RecordBlock,
     /// Take part in key ceremonies, and repair terms and history.
     Maintain,
     /// Report readiness for the next committee.
@@ -92,9 +94,13 @@ pub enum Restriction {
     )]
     BlocksUnconfirmed,
     #[error(
-        "secrets_directory was copied or restored, so the operator abstains until over a third of the members that were not restored answer; if no later block was signed, stop it and run `vidalia restart accept-secrets`, which rewrites origin.public"
+        "the operator has no witness, as after a reboot, so it abstains until over a third of the members confirm it and its clock; if too few can, no disk was rolled back and the clock is right, run `vidalia restart accept-secrets`"
     )]
-    SecretsCopied,
+    WitnessMissing,
+    #[error(
+        "the operator votes again after a reboot, and signs once over a third of the members have recorded a new block"
+    )]
+    WitnessPending,
     #[error("the operator abstains until its peers show that it has forgotten no vote")]
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
@@ -130,6 +136,7 @@ impl Restriction {
     fn is_blocking(self, capability: Capability) -> bool {
         use Capability::*;
         match self {
+            _ if capability == RecordBlock => self != Self::NoShare && self.is_blocking(Sign),
             Self::BlocksUnconfirmed => matches!(capability, ReadHistory | ReadLatestCheckpoint),
             _ if capability == ReadHistory => self == Self::ConflictingChain,
             Self::ConflictingChain
@@ -151,7 +158,10 @@ impl Restriction {
             Self::NotMember | Self::HandoverPending | Self::HistoryHandoverPending => {
                 matches!(capability, Sign | AdmitClients | AdmitGovernance)
             }
-            Self::SecretsCopied => matches!(
+            Self::WitnessMissing => {
+                capability == Vote || Self::WitnessPending.is_blocking(capability)
+            }
+            Self::WitnessPending => matches!(
                 capability,
                 Sign | AdmitClients | AdmitGovernance | ReportReady | PassHealthCheck
             ),

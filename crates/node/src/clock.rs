@@ -41,9 +41,9 @@ impl Clock {
         }
     }
 
-    /// Returns the time since the boot of the machine at `now`.
-    pub fn get_uptime_ms(self, now: Now) -> u64 {
-        self.origin.as_millis() as u64 + now.monotonic_ms
+    /// Returns the time since the boot of the machine when `Now::monotonic_ms` was 0.
+    pub fn get_uptime_ms(self) -> u64 {
+        self.origin.as_millis() as u64
     }
 
     /// Returns the instant at which `Now::monotonic_ms` reaches `monotonic_ms`.

@@ -17,7 +17,8 @@ use vidalia_types::{BlsPublicKey, EscrowPublicKey, FileVersion, OperatorId, Oper
 pub const DEFAULT_API_PORT: u16 = 7000;
 pub const DEFAULT_PEER_PORT: u16 = 7001;
 pub const DEFAULT_ADMIN_PORT: u16 = 7002;
-const DEFAULT_DATA_DIRECTORY: &str = "data";
+/// `init` creates the vote log there.
+pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
 const MAX_ADMIN_CONNECTIONS: NonZero<u32> = NonZero::new(64).unwrap();
 /// Longest `coalescing_interval_ms`; a commit takes about ten intervals.
 const MAX_COALESCING_INTERVAL_MS: u64 = 20;
@@ -32,13 +33,21 @@ pub struct Config {
     pub genesis_file: PathBuf,
     /// The log and the snapshots.
     pub data_directory: PathBuf,
-    /// The default of `data_directory`, in which `init` creates the vote log.
+    /// The directory of the configuration file.
     #[serde(skip)]
-    pub initial_data_directory: Option<PathBuf>,
+    pub directory: PathBuf,
     pub secrets_directory: PathBuf,
     /// Where the secrets are stored, encrypted to `escrow_public_key`; best on another machine.
     pub escrow_directory: Option<PathBuf>,
     pub escrow_public_key: Option<EscrowPublicKey>,
+    /// By default a file in `/dev/shm/vidalia-UID`, which `WitnessFile` names.
+    pub witness_file: Option<PathBuf>,
+    /// Confirms the operator at each start without a witness, so that a registry resumes unattended
+    /// after a reboot of all. Off, because operators that are then restored from backups can fork the
+    /// registry. Turn it on if the disks are never rolled back and the clock is right at each boot
+    /// (`journal/witness.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_disk_after_reboot: bool,
     /// Terms and old history; by default `data_directory`.
     pub bulk_directory: Option<PathBuf>,
     /// The `file://` or `s3://` URL to which old history moves.
@@ -181,10 +190,12 @@ impl Config {
             operator,
             genesis_file: "genesis.json".into(),
             data_directory: DEFAULT_DATA_DIRECTORY.into(),
-            initial_data_directory: None,
+            directory: PathBuf::new(),
             secrets_directory: "secrets".into(),
             escrow_directory: None,
             escrow_public_key: None,
+            witness_file: None,
+            trust_disk_after_reboot: false,
             bulk_directory: None,
             archive_url: None,
             group_public_key: None,
@@ -254,16 +265,17 @@ impl Config {
         for path in paths
             .into_iter()
             .chain(&mut self.bulk_directory)
+            .chain(&mut self.witness_file)
             .chain(&mut self.escrow_directory)
             .chain(&mut self.peers.identity_files)
         {
             *path = base_directory.join(&*path);
         }
-        self.initial_data_directory = Some(base_directory.join(DEFAULT_DATA_DIRECTORY));
+        self.directory = base_directory.to_owned();
         self
     }
 
-    fn check_values(&self) -> Result<(), String> {
+    pub fn check_values(&self) -> Result<(), String> {
         for directory in [&self.data_directory, self.get_bulk_directory()] {
             if self.secrets_directory.starts_with(directory) {
                 return Err(format!(
@@ -288,6 +300,18 @@ impl Config {
                 "escrow_directory must be outside {}",
                 directory.display()
             ));
+        }
+        for directory in [
+            &self.data_directory,
+            self.get_bulk_directory(),
+            &self.secrets_directory,
+        ] {
+            if (self.witness_file.as_ref()).is_some_and(|path| path.starts_with(directory)) {
+                return Err(format!(
+                    "witness_file must be outside {}, so that no restore replaces it",
+                    directory.display()
+                ));
+            }
         }
         if self.prune_history && self.archive_url.is_some() {
             return Err("set either prune_history or archive_url, not both".to_owned());
@@ -325,7 +349,7 @@ mod tests {
         assert!(config.admin.listen_address.ip().is_loopback());
         let (directory, copy) = load_text(&toml::to_string(&config).unwrap());
         let expected = Config {
-            initial_data_directory: Some(directory.join("data")),
+            directory,
             ..config
         };
         assert_eq!(copy.unwrap(), expected);
@@ -348,6 +372,7 @@ mod tests {
                 ),
                 "escrow_directory must be outside",
             ),
+            ("witness_file = 'secrets/w'", "witness_file must be outside"),
             ("cpu_count = 0", "line 5"),
             ("group_public_key = 'ab'", "expected 192 hex digits"),
             ("bulk_directory = '.'", "secrets_directory must be outside"),

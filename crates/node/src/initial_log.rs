@@ -11,14 +11,14 @@ use vidalia_storage::{
 };
 
 use crate::{
-    config::Config,
+    config::{Config, DEFAULT_DATA_DIRECTORY},
     directories::Directories,
     directory_lock::{DirectoryLock, LOCK_FILE},
 };
 
 /// Returns the directory beside the configuration file, if it is not `data` and has an unused log.
 fn find_initial_log(config: &Config, data: &dyn FileSystem) -> Option<DiskFileSystem> {
-    let path = (config.initial_data_directory.as_ref()).filter(|path| path.is_dir())?;
+    let path = Some(config.directory.join(DEFAULT_DATA_DIRECTORY)).filter(|path| path.is_dir())?;
     let directory = DiskFileSystem::open(path).ok()?;
     (directory.get_location() != data.get_location() && inspect_log(&directory).ok()?.is_unused)
         .then_some(directory)

@@ -17,7 +17,6 @@ mod api;
 pub mod archive;
 mod bulk_directory;
 mod clock;
-pub mod clock_file;
 pub mod config;
 pub mod core_dumps;
 pub mod directories;
@@ -41,6 +40,7 @@ pub mod mirror_metrics;
 mod node;
 pub mod preflight;
 pub mod transport;
+pub mod witness_file;
 
 pub use error::NodeError;
-pub use node::{FINAL_OUTPUT_TIMEOUT, load_secrets, prepare_storage, run_node};
+pub use node::{FINAL_OUTPUT_TIMEOUT, confirm_operator, load_secrets, prepare_storage, run_node};

@@ -15,20 +15,21 @@ use tokio::{
 };
 use vidalia_ceremony::{CeremonyError, OperatorSecrets};
 use vidalia_ledger::LedgerContext;
-use vidalia_replica::{Core, Environment, FatalError, Input, Settings};
-use vidalia_storage::FileSystem;
+use vidalia_replica::{
+    Core, Environment, FatalError, Input, Settings, SignedBlock, accept_secrets,
+};
+use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_system::{
     files::{FileError, read_json},
     shutdown::listen_for_shutdown,
 };
-use vidalia_types::{Genesis, Now};
+use vidalia_types::{Genesis, Now, OperatorIdentity};
 
 use crate::{
     admin::build_admin_router,
     api::build_api_router,
     archive::{Archiver, ObjectArchive},
     clock::Clock,
-    clock_file::ClockFile,
     config::{ApiConfig, Config},
     core_dumps::disable_core_dumps,
     directories::Directories,
@@ -44,6 +45,7 @@ use crate::{
     metrics::NodeCollector,
     preflight::{PreflightError, check_stored_data, open_archive},
     transport::{Transport, TransportSettings, TransportStatistics},
+    witness_file::WitnessFile,
 };
 
 /// The allocator returns free memory to the kernel at four times this interval. With its default of
@@ -87,20 +89,20 @@ pub fn run_node<C: Core>(
     tracing::info!(operator = %config.operator, registry_id = %settings.registry_id, api = %config.api.listen_address, "starting");
 
     let (clock, mut metrics) = (Clock::start(), Registry::with_prefix("vidalia"));
-    let clock_file = ClockFile::open(directories.data.clone())?;
     let core = open_core(
         build_environment(
             config,
             genesis.clone(),
-            &directories,
+            (&directories, &secrets.identity),
             archive.clone(),
+            clock,
             &mut metrics,
         )?,
-        clock_file.read_start_time(clock),
+        clock.get_now(),
     )?;
     let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
     let handle = driver.get_handle().clone();
-    clock_file.spawn_writer(handle.clock.clone())?;
+    remove_obsolete_files(&directories);
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(
         genesis.compute_registry_id(),
@@ -151,6 +153,19 @@ pub fn prepare_storage(
     move_initial_log(config, directories)?;
     prepare_directories(config, &context, archive.clone())?;
     Ok(archive)
+}
+
+/// Removes the files of release 0.2.0 that the witness has replaced.
+fn remove_obsolete_files(directories: &Directories) {
+    for (directory, name) in [
+        (&directories.secrets, "origin.public"),
+        (&directories.secrets, "last-write.public"),
+        (&directories.data, "clock.json"),
+    ] {
+        if let Err(error) = directory.remove_file(name) {
+            tracing::debug!(%error, "keeping {name}");
+        }
+    }
 }
 
 /// Starts the threads that watch the disks and fill the archive, and returns what reports on them.
@@ -257,11 +272,31 @@ pub fn load_secrets(
     Ok(secrets)
 }
 
+/// Confirms the operator of `config` on its administrator's word. It may be running. Returns its
+/// signed block, and whether it was unconfirmed.
+pub fn confirm_operator(
+    config: &Config,
+    genesis: &Genesis,
+) -> Result<(SignedBlock, bool), NodeError> {
+    let path = &config.secrets_directory;
+    path.metadata()
+        .map_err(|cause| FileError::new(path, cause))?;
+    let directory: Arc<dyn FileSystem> =
+        Arc::new(DiskFileSystem::open(path).map_err(FatalError::from)?);
+    let secrets = load_secrets(config, genesis, &*directory)?;
+    let witness = WitnessFile::open(config, &secrets.identity)?;
+    Ok(
+        accept_secrets(&directory, &witness, genesis.compute_registry_id())
+            .map_err(FatalError::from)?,
+    )
+}
+
 fn build_environment(
     config: &Config,
     genesis: Arc<Genesis>,
-    directories: &Directories,
+    (directories, identity): (&Directories, &OperatorIdentity),
     archive: Option<Arc<ObjectArchive>>,
+    clock: Clock,
     metrics: &mut Registry,
 ) -> Result<Environment, FileError> {
     let settings = Settings {
@@ -273,6 +308,7 @@ fn build_environment(
         sync_bytes_per_second: config.peers.sync_bytes_per_second.map(u64::from),
         limits: Default::default(),
     };
+    let registry_id = genesis.compute_registry_id();
     Ok(Environment {
         genesis,
         operator: config.operator,
@@ -280,6 +316,13 @@ fn build_environment(
         data: directories.data.clone(),
         bulk: directories.bulk.clone(),
         secrets: directories.secrets.clone(),
+        witness: WitnessFile::open_for_operator(
+            config,
+            identity,
+            &directories.secrets,
+            registry_id,
+        )?,
+        uptime_ms: clock.get_uptime_ms(),
         settings,
         entropy: vidalia_crypto::EntropySource::System,
     })

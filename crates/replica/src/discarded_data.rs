@@ -72,7 +72,7 @@ mod tests {
         {
             let files = MemoryFileSystem::new();
             let directory: Arc<dyn FileSystem> = Arc::new(files.clone());
-            let names = ["snapshot-1", "terms-1", "clock.json"];
+            let names = ["snapshot-1", "terms-1", "registry-id"];
             for name in names {
                 replace_file(&files, name, |_| Ok(()))?;
             }

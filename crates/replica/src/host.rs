@@ -107,7 +107,6 @@ impl Host {
         let mut status = self.ceremony.get_status();
         let retries = [
             &self.signed_block_file.retry,
-            &self.signed_block_file.origin_retry,
             &self.committee_file.retry,
             &self.exclusion_file.retry,
             &self.halt_file.retry,

@@ -13,7 +13,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    Frontend, PeerDirectory, Submission, message::Message, running::completion::RunningCompletion,
+    Frontend, PeerDirectory, Submission, WitnessRecord, WitnessStore, message::Message,
+    running::completion::RunningCompletion,
 };
 
 /// Limits on numbers of blocks, equal on all operators. A node always has the defaults; the
@@ -54,6 +55,9 @@ pub struct Environment {
     /// Terms and old history; may be the same directory as `data`.
     pub bulk: Arc<dyn FileSystem>,
     pub secrets: Arc<dyn FileSystem>,
+    pub witness: Arc<dyn WitnessStore>,
+    /// The time since the boot of the machine when the monotonic clock was 0.
+    pub uptime_ms: u64,
     pub settings: Settings,
     pub entropy: EntropySource,
 }
@@ -67,6 +71,7 @@ pub(crate) enum CompletionKind {
     Served(StorageResult<crate::peer_server::Response>),
     Ceremony(vidalia_ceremony::Completion),
     SignaturesWritten(StorageResult<()>),
+    WitnessRead(StorageResult<Box<WitnessRecord>>),
     CommitteeWritten(StorageResult<()>),
     UnreplayedBlockRead(Option<Height>),
     ConflictWritten(StorageResult<()>),

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{
-    FileSystem, Recovered, StorageError, StorageResult, ignore_corruption, read_atomic_file,
-    write_atomic_file,
+    FileSystem, StorageError, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
 use vidalia_types::{
     BlockHash, BlsPublicKey, Committee, Epoch, Height, Job, OperatorId, OperatorIdentity, Queue,
@@ -119,25 +118,6 @@ impl CommitteeFile {
 
     pub fn get_content(&self) -> Option<&KnownCommittee> {
         self.content.as_ref()
-    }
-
-    /// Returns whether `operator`, whose log is `recovered`, has run as a member with a release that
-    /// writes `origin.public` at its first start. Release 0.1.0 wrote this file without an epoch.
-    pub fn expects_origin(&self, operator: OperatorId, recovered: &Recovered) -> bool {
-        match &self.content {
-            Some(content) => (content.epoch.as_ref())
-                .is_some_and(|known| known.committee.find_index(operator).is_some()),
-            None => !recovered.checkpoints.is_empty(),
-        }
-    }
-
-    /// Returns the time of the first start for a directory without an origin: `now_ms`, or 0 if
-    /// release 0.1.0 has used it, which signed without a record.
-    pub fn select_first_start_ms(&self, now_ms: u64) -> u64 {
-        match &self.content {
-            Some(KnownCommittee { epoch: None, .. }) => 0,
-            _ => now_ms,
-        }
     }
 
     /// Returns the latest epoch that this operator has reached, if it is after `epoch`.

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use vidalia_consensus::VotedBlock;
 use vidalia_governance::Governance;
+use vidalia_guard::select_vote_state;
 use vidalia_storage::{BlockLog, FileSystem, MAX_OWN_BATCHES, Record, Recovered, StorageResult};
 use vidalia_types::{Job, OperatorId, ParsedBatch, Queue, RegistryId, SafetyState, SealedPeriods};
+
+use crate::{WitnessRecord, WitnessStore};
 
 /// Creates the vote log of an operator that has never voted. An operator whose log is missing
 /// assumes that it has forgotten votes, so this must run only together with creating its keys.
@@ -30,6 +33,10 @@ pub(crate) enum Effect {
 pub(crate) struct LogWriter {
     /// Absent while a job owns it.
     log: Option<Box<BlockLog>>,
+    /// Gets each safety state before the log does.
+    witness: Arc<dyn WitnessStore>,
+    has_new_safety: bool,
+    should_confirm_witness: bool,
     records: Vec<Record>,
     should_sync: bool,
     waiting_effects: Vec<Effect>,
@@ -45,27 +52,39 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    /// A missing safety state in `recovered` means that the log was lost.
-    pub fn new(log: BlockLog, recovered: &Recovered) -> Self {
-        Self {
+    /// Continues from the later vote state of `recovered` and `witness`. Without any, the log was lost.
+    pub fn open(
+        log: BlockLog,
+        recovered: &Recovered,
+        witness: Arc<dyn WitnessStore>,
+    ) -> StorageResult<Self> {
+        let select_state = |record: &mut WitnessRecord| {
+            record.vote_state = select_vote_state(recovered.safety, record.vote_state)
+        };
+        let safety = witness.update_record(&select_state)?.vote_state;
+        let restored = safety.filter(|_| safety != recovered.safety);
+        Ok(Self {
+            witness,
+            has_new_safety: false,
+            should_confirm_witness: false,
             log: Some(Box::new(log)),
-            records: Vec::new(),
-            should_sync: false,
+            records: Vec::from_iter(restored.map(Record::Safety)),
+            should_sync: restored.is_some(),
             waiting_effects: Vec::new(),
             running_effects: Vec::new(),
             segment_blocks: None,
             own_batches: recovered.own_batches.clone(),
             voted: recovered.voted.clone(),
-            safety: recovered.safety.unwrap_or(SafetyState {
+            safety: safety.unwrap_or(SafetyState {
                 is_vote_log_incomplete: true,
                 ..SafetyState::default()
             }),
-        }
+        })
     }
 
     pub fn append_record(&mut self, record: Record) {
         if let Record::Safety(safety) = &record {
-            (self.safety, self.should_sync) = (*safety, true);
+            (self.safety, self.should_sync, self.has_new_safety) = (*safety, true, true);
         } else if let Record::Voted { block, batches } = &record {
             self.voted.push((block.clone(), batches.clone()));
         } else if let Record::Committed { block, .. } = &record {
@@ -82,6 +101,12 @@ impl LogWriter {
         self.records.push(record);
     }
 
+    /// Confirms the witness together with the safety state, which has the fence.
+    pub fn confirm_witness(&mut self) {
+        self.should_confirm_witness = true;
+        self.append_record(Record::Safety(self.safety));
+    }
+
     pub fn defer_effect(&mut self, effect: Effect) {
         self.should_sync = true;
         self.waiting_effects.push(effect);
@@ -96,8 +121,12 @@ impl LogWriter {
         self.records.len()
     }
 
-    /// Returns the next write unless one is running or there is nothing to write.
-    pub fn try_start_write(&mut self) -> Option<Job<StorageResult<Box<BlockLog>>>> {
+    /// Returns the next write unless one is running or there is nothing to write. A safety state
+    /// takes `clock_origin_ms` to the witness.
+    pub fn try_start_write(
+        &mut self,
+        clock_origin_ms: Option<u64>,
+    ) -> Option<Job<StorageResult<Box<BlockLog>>>> {
         let mut log = self
             .log
             .take_if(|_| self.should_sync || !self.records.is_empty())?;
@@ -112,7 +141,20 @@ impl LogWriter {
         } else {
             "append_log"
         };
+        let (safety, should_confirm) = (
+            self.safety,
+            std::mem::take(&mut self.should_confirm_witness),
+        );
+        let witness = std::mem::take(&mut self.has_new_safety).then(|| self.witness.clone());
+        let edit = move |record: &mut WitnessRecord| {
+            record.vote_state = Some(safety);
+            record.is_confirmed |= should_confirm;
+            record.clock_origin_ms = clock_origin_ms.or(record.clock_origin_ms);
+        };
         Some(Job::new(Queue::Log, name, move || {
+            witness
+                .map(|witness| witness.update_record(&edit))
+                .transpose()?;
             log.append(&records, should_sync).map(|()| log)
         }))
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_sync::catch_up;
 use vidalia_types::Channel;
 
-use crate::{HaltMessage, TimeMessage, VersionReport};
+use crate::{HaltMessage, TimeMessage, VersionReport, WitnessReply, WitnessRequest};
 
 /// A message between operators.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,8 @@ pub enum Message {
     Forward(Vec<u8>),
     Versions(VersionReport),
     Time(TimeMessage),
+    WitnessRequest(WitnessRequest),
+    WitnessReply(Box<WitnessReply>),
     Halt(HaltMessage),
 }
 
@@ -28,6 +30,8 @@ impl Message {
             | Self::Signing(_)
             | Self::Versions(_)
             | Self::Forward(_)
+            | Self::WitnessRequest(_)
+            | Self::WitnessReply(_)
             | Self::Time(_) => Channel::Control,
             Self::CatchUp(message) => message.get_channel(),
             Self::Sync(_) | Self::Halt(_) => Channel::Bulk,

@@ -2,27 +2,26 @@
 //!
 //! One bad time source can move the clocks of a quorum, and block time never decreases. So once the
 //! wall clock has stepped by over `MAX_STEP_MS` in total since it was adopted, the operator keeps to
-//! its monotonic clock. It adopts the wall clock at its start, on `Input::AdoptWallClock`, and when
-//! that matches the protocol time of an honest member.
+//! its monotonic clock. It adopts the wall clock on `Input::AdoptWallClock`, when that matches the
+//! protocol time of an honest member, and at its start unless its witness has an earlier time.
 //!
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
 //! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
-//! operator whose time is not confirmed takes over the confirmed time of an honest member if that
+//! operator whose time no member has matched takes over the confirmed time of an honest member if that
 //! is earlier than its wall clock. A later time could not be undone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_types::{Committee, Now, OperatorId, Tally};
+use vidalia_types::{Committee, Now, OperatorId, Tally, limits::MAX_CLOCK_OFFSET_MS};
 
 pub const MAX_STEP_MS: u64 = 2_000;
-/// Largest difference between the wall clock and a member's time that matches it. Members whose
-/// clocks have not stepped are further away.
-const MAX_MISMATCH_MS: u64 = MAX_STEP_MS / 2;
+/// Largest difference between the protocol time and a current block that confirms it.
+const MAX_BLOCK_OFFSET_MS: u64 = MAX_STEP_MS / 2;
 /// Largest difference between two members' times that agree, and so the largest error that faulty
 /// members can add to a time that is taken over.
 const MAX_DISAGREEMENT_MS: u64 = 125;
 const REQUEST_INTERVAL_MS: u64 = 1_000;
 /// A report is uncertain by half of its round trip.
-const MAX_ROUND_TRIP_MS: u64 = MAX_MISMATCH_MS;
+const MAX_ROUND_TRIP_MS: u64 = MAX_STEP_MS / 2;
 
 /// The exchange by which an operator with a stepped clock or an unconfirmed time reads its peers' time.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,7 +78,12 @@ impl ClockOrigin {
 /// Each `reading` parameter has the driver's uncorrected clocks.
 pub(crate) struct ProtocolClock {
     origin: ClockOrigin,
+    /// `Environment::uptime_ms`.
+    uptime_ms: u64,
     is_confirmed: bool,
+    /// Whether the members' confirmed time or the administrator has replaced or matched the time.
+    /// A block is too coarse for that, because it takes some time to commit.
+    is_matched: bool,
     /// The lead of the wall clock over the protocol time at the last poll, if it has stepped.
     step_ms: Option<i64>,
     /// What the members have reported since the last request.
@@ -89,10 +93,17 @@ pub(crate) struct ProtocolClock {
 }
 
 impl ProtocolClock {
-    pub fn new(reading: Now) -> Self {
+    /// Starts from `boot_origin_ms`, a result of `find_boot_origin_ms` in an earlier process, if that
+    /// is earlier than the wall clock. A later time could not be undone once a block has it.
+    pub fn new(reading: Now, uptime_ms: u64, boot_origin_ms: Option<u64>) -> Self {
+        let kept_ms = boot_origin_ms
+            .map(|origin_ms| origin_ms.wrapping_add(uptime_ms + reading.monotonic_ms));
+        let unix_ms = reading.unix_ms.min(kept_ms.unwrap_or(u64::MAX));
         Self {
-            origin: ClockOrigin::from_reading(reading),
+            origin: ClockOrigin::from_reading(Now { unix_ms, ..reading }),
+            uptime_ms,
             is_confirmed: false,
+            is_matched: false,
             step_ms: None,
             member_origins: None,
             last_request: None,
@@ -103,19 +114,26 @@ impl ProtocolClock {
         self.origin
     }
 
+    /// Returns the protocol time at the boot of the machine, if that time is confirmed.
+    pub fn find_boot_origin_ms(&self, reading: Now) -> Option<u64> {
+        let unix_ms = self.origin.correct_reading(reading).unix_ms;
+        (self.is_confirmed).then(|| unix_ms.wrapping_sub(self.uptime_ms + reading.monotonic_ms))
+    }
+
     pub fn get_step_ms(&self) -> Option<i64> {
         self.step_ms
     }
 
     /// Adopts the wall clock on the administrator's command.
     pub fn adopt_wall_clock(&mut self, reading: Now) {
-        (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reading), true);
+        self.origin = ClockOrigin::from_reading(reading);
+        (self.is_confirmed, self.is_matched) = (true, true);
     }
 
     /// Confirms the protocol time if it matches `timestamp_ms`, that of the newest committed block.
     pub fn record_block_time(&mut self, reading: Now, timestamp_ms: u64) {
         let unix_ms = self.origin.correct_reading(reading).unix_ms;
-        self.is_confirmed |= unix_ms.abs_diff(timestamp_ms) <= MAX_MISMATCH_MS;
+        self.is_confirmed |= unix_ms.abs_diff(timestamp_ms) <= MAX_BLOCK_OFFSET_MS;
     }
 
     /// Returns the request to send to all peers, if one is due.
@@ -130,7 +148,7 @@ impl ProtocolClock {
             _ => {}
         }
         let sent_ms = reading.monotonic_ms;
-        if (self.is_confirmed && step_ms.is_none())
+        if (self.is_matched && step_ms.is_none())
             || (self.last_request)
                 .is_some_and(|(last_ms, _)| sent_ms < last_ms + REQUEST_INTERVAL_MS)
         {
@@ -174,26 +192,36 @@ impl ProtocolClock {
             monotonic_ms,
             unix_ms,
         };
-        if !origins.set_value(from, ClockOrigin::from_reading(reported)) {
+        let origin = ClockOrigin {
+            tolerance_ms: MAX_CLOCK_OFFSET_MS + round_trip_ms / 2,
+            ..ClockOrigin::from_reading(reported)
+        };
+        if !origins.set_value(from, origin) {
             return None;
         }
-        let has_honest_match = |time: Now, tolerance_ms: u64| {
-            origins
-                .count_matching(|origin| origin.get_lead_ms(time).unsigned_abs() <= tolerance_ms)
+        let agrees = |origin: &ClockOrigin| {
+            origin.get_lead_ms(reported).unsigned_abs() <= MAX_DISAGREEMENT_MS
+        };
+        let has_match = |time| {
+            (origins.count_matching(|origin| origin.find_step_ms(time).is_none()))
                 .has_honest_member()
         };
-        if has_honest_match(reading, MAX_MISMATCH_MS) {
+        if self.origin.find_step_ms(reading).is_some() && has_match(reading) {
             self.origin = ClockOrigin::from_reading(reading);
-            self.is_confirmed |= is_confirmed;
-        } else if is_confirmed
-            && !self.is_confirmed
+        } else if has_match(self.origin.correct_reading(reading)) {
+            // The origin stays, so that steps within its tolerance keep adding up.
+        } else if !self.is_matched
             && unix_ms < reading.unix_ms
-            && has_honest_match(reported, MAX_DISAGREEMENT_MS)
+            && is_confirmed
+            && origins.count_matching(agrees).has_honest_member()
         {
-            (self.origin, self.is_confirmed) = (ClockOrigin::from_reading(reported), true);
             // The wall clock has not matched, although its lead may be below `MAX_STEP_MS`.
-            self.origin.tolerance_ms = MAX_MISMATCH_MS;
+            self.origin = origin;
+        } else {
+            return None;
         }
+        self.is_confirmed |= is_confirmed;
+        self.is_matched |= is_confirmed;
         None
     }
 }

@@ -4,13 +4,13 @@
 //! replace the state. The file is in the data directory, so it is moved aside with that state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_types::Queue;
+use vidalia_types::{Epoch, Height, Queue};
 
-use crate::{last_write::Position, value_file::StoredValue};
+use crate::value_file::StoredValue;
 
 /// The last committed block at the conflict, if there was one.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct RecordedConflict(pub Option<Position>);
+pub(crate) struct RecordedConflict(pub Option<(Epoch, u16, Height)>);
 
 pub(crate) const FILE_NAME: &str = "conflicting-chain";
 

@@ -25,15 +25,15 @@ use crate::{
     peer_server::{PeerServer, Request},
     protocol_clock::{ProtocolClock, TimeMessage},
     replay_retry::ReplayRetry,
-    restart::read_restart_record,
     running::{Rebuild, Running},
-    signed_block::SignedBlockFile,
     value_file::ValueFile,
+    witness::{WitnessRecord, WitnessStore, reconcile_witness},
 };
 
 /// Longest time between two polls.
 const POLL_INTERVAL_MS: u64 = 25;
 const STATUS_INTERVAL_MS: u64 = 100;
+const WITNESS_READ_INTERVAL_MS: u64 = 200;
 /// The ceremony's status takes time quadratic in the committee size, so it is refreshed less often.
 const CEREMONY_STATUS_INTERVAL_MS: u64 = 500;
 /// An honest peer sends about one.
@@ -51,6 +51,9 @@ enum State {
 pub struct Replica {
     host: Host,
     clock: ProtocolClock,
+    witness: Arc<dyn WitnessStore>,
+    /// When an unconfirmed operator looks for its administrator's confirmation again.
+    next_witness_read_ms: u64,
     state: State,
     /// What the log held at the start, until the first ledger is loaded.
     recovered: Recovered,
@@ -64,10 +67,9 @@ pub struct Replica {
 impl Replica {
     /// Opens the log and the secrets. The state is loaded by the first job.
     pub fn open(environment: Environment, now: Now) -> Result<Self, FatalError> {
-        let (mut host, recovered) = open_host(environment, now)?;
-        host.signed_block_file.sync_block()?;
-        let first_start_ms = host.committee_file.select_first_start_ms(now.unix_ms);
-        host.signed_block_file.record_first_start(first_start_ms)?;
+        let (witness, uptime_ms) = (environment.witness.clone(), environment.uptime_ms);
+        let (mut host, recovered, record) = open_host(environment, now)?;
+        host.signed_block_file.upgrade_format();
         if let Some(store) = &host.settings.archive {
             (host.frontend.get_log().get_maintenance()).set_archive_store(store.clone());
         }
@@ -76,16 +78,17 @@ impl Replica {
         }
         host.update_segment_length();
         host.server.sync.is_pruning = host.settings.should_prune_history;
-        // Without the signed block, the operator cannot tell whether its log was rolled back.
-        if let Err(error) = host.signed_block_file.check_integrity() {
-            tracing::error!(%error, "abstaining");
-            host.log.safety.is_vote_log_incomplete = true;
+        if !record.is_confirmed {
+            tracing::warn!("{}", Restriction::WitnessMissing);
+            host.guard.record_missing_witness();
         }
-        let clock = ProtocolClock::new(now);
+        let clock = ProtocolClock::new(now, uptime_ms, record.clock_origin_ms);
         host.frontend.publish_clock_origin(clock.get_origin());
         let mut replica = Self {
             host,
             clock,
+            witness,
+            next_witness_read_ms: 0,
             state: State::Loading,
             recovered,
             rebuild_count: 0,
@@ -153,6 +156,23 @@ impl Replica {
             )
         {
             self.host.run_job(job, CompletionKind::UnreplayedBlockRead);
+        }
+    }
+
+    fn poll_witness(&mut self, now: Now) {
+        if !self.host.guard.is_confirmed() && now.monotonic_ms >= self.next_witness_read_ms {
+            self.next_witness_read_ms = now.monotonic_ms + WITNESS_READ_INTERVAL_MS;
+            let witness = self.witness.clone();
+            let job = Job::new(Queue::Verify, "read_witness", move || {
+                witness.update_record(&|_| ()).map(Box::new)
+            });
+            self.host.run_job(job, CompletionKind::WitnessRead);
+        }
+    }
+
+    fn handle_witness(&mut self, record: &WitnessRecord) {
+        if record.is_confirmed {
+            self.host.guard.accept_secrets();
         }
     }
 
@@ -291,6 +311,7 @@ impl Replica {
                     (self.host).send_message(Recipient::Operator(response.peer), message);
                 }
             }
+            (CompletionKind::WitnessRead(record), _) => self.handle_witness(&*record?),
             (CompletionKind::CommitteeWritten(result), _) => {
                 (self.host.committee_file).finish_write(now.monotonic_ms, result)
             }
@@ -387,8 +408,11 @@ impl Replica {
     }
 }
 
-/// Opens the log and the secrets, and also returns what the log held.
-fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), FatalError> {
+/// Opens the log and the secrets, and also returns what the log and the witness held.
+fn open_host(
+    environment: Environment,
+    now: Now,
+) -> Result<(Host, Recovered, WitnessRecord), FatalError> {
     let Environment {
         genesis,
         operator,
@@ -396,19 +420,21 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         data,
         bulk,
         secrets,
+        witness,
         settings,
         mut entropy,
+        ..
     } = environment;
     let registry_id = genesis.compute_registry_id();
     let keys = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
-    let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
-    let restart_record = read_restart_record(&*secrets, registry_id)?;
+    let (signed_block_file, record) =
+        reconcile_witness(&secrets, &witness, registry_id, now.unix_ms)?;
+    let restart_record = record.restart_document.clone();
     let source = entropy.split_source();
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets.clone(), source)?;
     remove_discarded_data(&data, &bulk, committee_file.get_content().is_some())?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
-    signed_block_file.check_missing_files(committee_file.expects_origin(operator, &recovered))?;
     let context = LedgerContext {
         genesis: genesis.clone(),
         data,
@@ -433,7 +459,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
             vote_key: keys.vote_key,
         }),
         frontend: Frontend::new(registry_id, log.get_reader(), entropy.draw_seed()),
-        log: LogWriter::new(log, &recovered),
+        log: LogWriter::open(log, &recovered, witness)?,
         block_signatures: SignatureWriter::open(&*context.data, context.bulk.clone())?,
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         actions: Vec::new(),
@@ -455,7 +481,7 @@ fn open_host(environment: Environment, now: Now) -> Result<(Host, Recovered), Fa
         newcomer_fence: None,
         restart_record,
     };
-    Ok((host, recovered))
+    Ok((host, recovered, record))
 }
 
 /// Loads the newest certified state. Without a snapshot, it creates the genesis state if
@@ -521,6 +547,7 @@ impl Core for Replica {
             mark_data_discarded(&*self.host.context.data, &self.host.log.safety)?;
             return Err(FatalError::StateDiscarded);
         }
+        self.poll_witness(now);
         self.try_start_rebuild(now);
         self.poll_replay_retry(now);
         if let Some(client) = &mut self.host.sync_client {
@@ -544,7 +571,8 @@ impl Core for Replica {
         for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {
             self.host.run_job(job, CompletionKind::Served);
         }
-        if let Some(job) = self.host.log.try_start_write() {
+        if let Some(job) = (self.host.log).try_start_write(self.clock.find_boot_origin_ms(reading))
+        {
             self.host.run_job(job, CompletionKind::Logged);
         }
         if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {

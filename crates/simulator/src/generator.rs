@@ -39,6 +39,7 @@ impl Scenario {
         let mut generator = Generator { rng, scenario };
         generator.add_faults();
         generator.scenario.limits = draw_limits(&mut generator.rng);
+        generator.scenario.trusts_disks = generator.rng.random_ratio(1, 3);
         generator.scenario
     }
 }

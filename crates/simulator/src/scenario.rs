@@ -71,7 +71,7 @@ pub enum DisturbanceKind {
     },
     /// Delays every job by up to `max_delay_ms`.
     SlowJobs { max_delay_ms: u64 },
-    /// Ends the process and tears its unsynced writes; it restarts at `until_ms`.
+    /// Ends the process, tears its unsynced writes and loses its witness; it restarts at `until_ms`.
     PowerLoss(PowerLossTrigger),
     /// Ends the process, and restarts it at `until_ms` with a log whose replay gives a wrong root.
     WrongRoot,
@@ -106,6 +106,9 @@ pub struct Scenario {
     /// Starts from empty disks, not from images taken after key generation.
     pub includes_key_generation: bool,
     pub should_prune_history: bool,
+    /// A power loss confirms an operator, as with `trust_disk_after_reboot`, and an old disk brings
+    /// its witness along. Otherwise the administrators confirm only `f + 1` members.
+    pub trusts_disks: bool,
     pub limits: ProtocolLimits,
     /// Without it, each job and message takes a short random time, whatever its size.
     pub hardware: Option<Hardware>,
@@ -127,6 +130,7 @@ impl Scenario {
             setup,
             includes_key_generation: false,
             should_prune_history: false,
+            trusts_disks: true,
             limits: ProtocolLimits::default(),
             hardware: None,
             faulty: OperatorSet::new(),

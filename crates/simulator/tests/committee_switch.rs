@@ -16,7 +16,7 @@ fn sign_after_adding_newcomers_that_have_no_vote_log() -> Result<(), Violation> 
         let added = OperatorSet::from_iter((0..newcomer_count).map(|_| cluster.create_newcomer()));
         added
             .iter()
-            .for_each(|newcomer| cluster.get_disks(*newcomer).wipe_data());
+            .for_each(|newcomer| cluster.forget_initial_log(*newcomer));
         cluster.propose_membership(&added, &OperatorSet::new());
         cluster.run_until(60_000, |cluster| cluster.has_switched(OperatorId(0)))?;
         cluster.run_until_checkpoint(&added, 5_000)?;
@@ -39,7 +39,7 @@ fn switch_with_lagging_newcomer(should_rebuild: bool) -> Result<(), Violation> {
     // The snapshots are then of the current epoch.
     cluster.run_for(12_000)?;
     let newcomer = cluster.create_newcomer();
-    cluster.get_disks(newcomer).wipe_data();
+    cluster.forget_initial_log(newcomer);
     cluster.set_filter(move |envelope| match envelope.message {
         _ if envelope.to != newcomer => Delivery::Deliver,
         Message::Sync(_) if !allows_sync.get() => Delivery::Drop,

@@ -180,7 +180,6 @@ fn replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late newcomer cannot vote")]
 fn sign_with_newcomer_that_starts_after_the_switch_while_one_member_is_down() {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -194,9 +193,5 @@ fn sign_with_newcomer_that_starts_after_the_switch_while_one_member_is_down() {
     cluster.stop_operator(OperatorId(2));
     cluster.start_operator(newcomer).unwrap();
     cluster.run_for(PERIOD_MS).unwrap();
-    if let Err(violation) = cluster.run_until_checkpoint(&members, 60_000) {
-        let status = cluster.get_frontend(newcomer).unwrap().get_status();
-        assert!(status.consensus.as_ref().unwrap().is_vote_log_incomplete);
-        panic!("known issue: a late newcomer cannot vote: {violation}");
-    }
+    cluster.run_until_checkpoint(&members, 60_000).unwrap();
 }

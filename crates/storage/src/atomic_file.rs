@@ -23,7 +23,7 @@ pub fn write_atomic_file<T: BorshSerialize + ?Sized>(
 }
 
 /// Appends what `write_atomic_file` writes to the empty `file`.
-pub fn write_value<T: BorshSerialize + ?Sized>(
+fn write_value<T: BorshSerialize + ?Sized>(
     file: &dyn File,
     version: u32,
     value: &T,

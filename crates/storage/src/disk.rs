@@ -7,14 +7,13 @@ use std::{
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
 
 use crate::{
-    File, FileSystem, FileTimes, StorageError, StorageResult, TEMPORARY_SUFFIX,
-    access_monitor::time_access, build_short_read_error,
+    File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX, access_monitor::time_access,
+    build_short_read_error,
 };
 
 /// A [`FileSystem`] on a directory of the operating system.
@@ -247,19 +246,6 @@ impl File for DiskFile {
 
     fn get_length(&self) -> StorageResult<u64> {
         Ok(self.add_context("stat", self.file.metadata())?.len())
-    }
-
-    fn get_times(&self) -> StorageResult<FileTimes> {
-        let metadata = self.add_context("stat", self.file.metadata())?;
-        let created =
-            (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let changed = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
-        Ok(FileTimes {
-            created_ns: created.map_or(metadata.ino().into(), |time| time.as_nanos()),
-            changed_ns: changed.as_nanos(),
-            modified_ns: Duration::new(metadata.mtime() as u64, metadata.mtime_nsec() as u32)
-                .as_nanos(),
-        })
     }
 
     fn truncate(&self, length: u64) -> StorageResult<()> {

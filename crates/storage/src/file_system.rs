@@ -57,17 +57,6 @@ pub trait FileSystem: Send + Sync {
     fn get_location(&self) -> String;
 }
 
-/// The times of a file, in nanoseconds. No program can set the first two.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FileTimes {
-    /// The inode number instead, if the file system keeps no creation time.
-    pub created_ns: u128,
-    /// The last change of the content, the owner, the mode or the links.
-    pub changed_ns: u128,
-    /// The last write, unless a program has set this time, as one that restores a backup does.
-    pub modified_ns: u128,
-}
-
 /// An open file with at most one writer. Writes are durable after `sync`.
 pub trait File: Send + Sync {
     /// Appends the concatenation of `parts`.
@@ -84,11 +73,6 @@ pub trait File: Send + Sync {
     fn truncate(&self, length: u64) -> StorageResult<()>;
 
     fn sync(&self) -> StorageResult<()>;
-
-    /// Returns the file's times, or zeros if the implementation keeps none.
-    fn get_times(&self) -> StorageResult<FileTimes> {
-        Ok(FileTimes::default())
-    }
 
     /// Advises the operating system that the synced content will not be read soon.
     fn evict_cached_pages(&self) {}

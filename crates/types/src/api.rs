@@ -262,4 +262,6 @@ pub struct RegistryOperator {
     pub config_file: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_directory: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness_file: Option<PathBuf>,
 }

@@ -6,7 +6,7 @@ use crate::{Committee, Epoch, OperatorId, get_fault_limit, get_quorum};
 ///
 /// The members and both thresholds come from the same `Committee`, so a newcomer, a former member
 /// or a repeated message never counts toward `f + 1` or a quorum.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tally<V = ()> {
     epoch: Epoch,
     /// Sorted by operator.

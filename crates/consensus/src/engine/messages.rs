@@ -7,7 +7,6 @@ use vidalia_types::{Block, BlockHash, BlsSignature, Now, OperatorId, View, VoteD
 use super::Consensus;
 use crate::{
     Body, ForkEvidence, MAX_UNEXECUTED_BLOCKS, Message, ProbeReply, Progress, Proposal, Statement,
-    safety::covers_signed_block,
     voter::{Candidate, Voter},
 };
 
@@ -311,13 +310,9 @@ impl Consensus {
         let member = self.context.committee.find_index(from);
         let (last_certificate, last_vote) =
             (member.map(|member| self.evidence.get_evidence(member))).unwrap_or_default();
-        // The asker learns of the signed block only through this certificate.
-        let certified_round = self.chain.highest.data.round;
         let reply = ProbeReply {
             nonce,
-            is_authoritative: self.context.own_member.is_some()
-                && self.probe.is_none()
-                && covers_signed_block(certified_round, self.min_parent_round),
+            is_authoritative: self.is_authoritative(),
             view_certificate: self.safety.view_certificate,
             highest: self.chain.highest,
             last_certificate,

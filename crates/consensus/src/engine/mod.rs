@@ -7,6 +7,7 @@ mod messages;
 mod newcomer;
 mod takeover;
 mod views;
+mod witness;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,7 +32,7 @@ use crate::{
     omission::OmissionMonitor,
     pacemaker::Pacemaker,
     peers::Peers,
-    probe::{Probe, RollbackRisk, VoteEvidence},
+    probe::{Probe, VoteEvidence},
     voter::{VoteInputs, Voter},
 };
 
@@ -50,31 +51,14 @@ pub struct EpochStart {
     /// True if this process voted in the previous epoch, so that no earlier process can have voted
     /// in this one.
     pub is_continuation: bool,
-    /// True if the record behind `min_parent_round` may have been restored together with the log.
-    pub is_secrets_copy: bool,
+    /// The first argument of `Consensus::set_witness_missing`.
+    pub is_witness_missing: bool,
     /// The round of a block that this operator knows to be committed, even if its log has lost it.
     /// Every certificate from that round on extends the block, so no vote has an older parent.
     pub min_parent_round: Round,
     /// The result of `Consensus::get_newcomer_fence` at an earlier instance of this process.
     pub newcomer_fence: Option<(Epoch, Round)>,
     pub secret_seed: [u8; 32],
-}
-
-impl EpochStart {
-    /// No wait is needed after a restart block, which administrators have endorsed, or below a
-    /// signed block beyond the last vote, which shows that its record has outlasted the log.
-    fn assess_rollback_risk(&self, now: Now) -> RollbackRisk {
-        let position = &self.position;
-        let is_log_behind = self.min_parent_round > self.safety.last_vote.round.max(position.round);
-        if self.is_secrets_copy {
-            RollbackRisk::SecretsCopy
-        } else if position.height == Height(0) || position.round.is_restart() || is_log_behind {
-            RollbackRisk::OldBlock { age_ms: 0 }
-        } else {
-            let age_ms = now.unix_ms.saturating_sub(position.timestamp_ms);
-            RollbackRisk::OldBlock { age_ms }
-        }
-    }
 }
 
 /// A summary for operators and monitoring.
@@ -95,6 +79,7 @@ pub struct ConsensusStatus {
 #[derive(Default)]
 struct Overrides {
     is_abstaining: bool,
+    is_witness_missing: bool,
     max_final_height: Option<Height>,
     is_switch_deferred: bool,
 }
@@ -161,7 +146,6 @@ impl Consensus {
     pub fn new(now: Now, local: Arc<LocalOperator>, start: EpochStart) -> Self {
         let (now_ms, parameters, epoch) =
             (now.monotonic_ms, local.parameters, start.committee.epoch);
-        let risk = start.assess_rollback_risk(now);
         let mut context = Context::new(local, start.committee, start.secret_seed);
         // An operator that has voted in a later epoch only follows this one.
         context.own_member.take_if(|_| start.safety.epoch > epoch);
@@ -185,7 +169,7 @@ impl Consensus {
         let recent = RecentRequests::create_shared(&mut context);
         let request_rate = context.limits.peer_requests_per_second;
         let mut consensus = Self {
-            probe: needs_probe.then(|| Probe::new(&mut context, now_ms, risk)),
+            probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
             own_lane: OwnLane::new(&context, recent.clone(), now_ms + cut_delay_ms),
             last_poll: now,
             scheduler: Scheduler::new(recent, member_count),
@@ -226,6 +210,7 @@ impl Consensus {
             safety,
             lanes,
         };
+        consensus.set_witness_missing(start.is_witness_missing);
         consensus.restore_newcomer_fence(start.newcomer_fence);
         consensus.restore_votes(now, start.voted);
         (consensus.own_lane).restore_batches(&consensus.context, start.own_batches);
@@ -386,12 +371,6 @@ impl Consensus {
     /// Returns whether this operator is known to remember its votes.
     pub fn is_vote_log_confirmed(&self) -> bool {
         self.probe.is_none()
-    }
-
-    /// Returns whether this operator abstains only because of `EpochStart::is_secrets_copy`.
-    pub fn is_awaiting_intact_members(&self) -> bool {
-        !self.safety.is_vote_log_incomplete
-            && (self.probe.as_ref()).is_some_and(|probe| probe.risk == RollbackRisk::SecretsCopy)
     }
 
     /// Returns whether execution is close to the highest certificate that this operator knows.

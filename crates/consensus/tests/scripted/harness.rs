@@ -191,7 +191,7 @@ impl Harness {
             voted: Vec::new(),
             own_batches: Vec::new(),
             is_continuation: true,
-            is_secrets_copy: false,
+            is_witness_missing: false,
             min_parent_round: Round::default(),
             newcomer_fence: None,
             secret_seed: [1; 32],

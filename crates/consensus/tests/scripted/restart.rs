@@ -66,23 +66,52 @@ fn detect_rollback_only_from_own_signature() {
     }
 }
 
-/// The certificate lacks the vote of operator 3, so it shows no rollback.
 #[test]
-fn lock_on_the_replies_that_confirm_copied_secrets() {
-    let mut harness = Harness::start_with_parameters(3, 4, Parameters::default(), |start| {
-        (start.is_continuation, start.is_secrets_copy) = (false, true);
-    });
+fn lock_on_reported_certificate_and_skip_its_next_rounds() {
+    let mut harness = Harness::start_fresh(3);
     let signed = harness.build_block(None, 0, 1);
-    let highest = harness.build_block(Some(&signed), 0, 2).parent;
-    let reply = ProbeReply {
-        highest,
-        ..build_reply(&mut harness)
-    };
-    deliver_replies(&mut harness, &[0, 1, 2], &reply);
-    assert!(harness.consensus.is_voting());
-    harness.deliver_block(&harness.build_block(None, 0, 1), None);
+    let child = harness.build_block(Some(&signed), 0, 2);
+    harness.deliver_message(0, Body::Block(signed.clone().into()));
+    let (now, view_certificate) = (harness.now, ComplaintCertificate::default());
+    let mut forged = child.parent;
+    forged.data.round.index = 9;
+    for (peer, highest, expected) in [
+        (1, forged, false),
+        (4, child.parent, false),
+        (0, child.parent, true),
+    ] {
+        let is_adopted = (harness.consensus).try_adopt_certificates(
+            now,
+            OperatorId(peer),
+            &view_certificate,
+            &highest,
+        );
+        assert_eq!(is_adopted, expected, "operator {peer}");
+    }
+    assert_eq!(harness.consensus.skip_forgotten_rounds().index, 5);
+    harness.deliver_block(&signed, None);
+    harness.deliver_block(&child, None);
     assert_eq!(harness.take_votes(), []);
-    assert_eq!(harness.safety.lock, highest);
+    assert_eq!(
+        (harness.safety.lock, harness.safety.last_vote.round.index),
+        (child.parent, 5)
+    );
+}
+
+#[test]
+fn confirm_only_after_earlier_proposals_have_expired_and_with_a_witness() {
+    let mut harness = Harness::start_fresh(3);
+    let now_ms = harness.now.monotonic_ms;
+    // Four leader timeouts, and the lead of a block over an honest clock.
+    for (uptime_ms, is_missing, expected) in [
+        (2_900, false, false),
+        (2_901, false, true),
+        (9_000, true, false),
+    ] {
+        harness.consensus.set_witness_missing(is_missing);
+        let report = (harness.consensus).try_report_certificates(now_ms, OperatorId(0), uptime_ms);
+        assert_eq!(report.unwrap().2, expected, "uptime {uptime_ms} ms");
+    }
 }
 
 /// An operator that followed commits without voting has no certificate after a restart.

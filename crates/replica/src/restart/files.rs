@@ -6,7 +6,7 @@ use vidalia_types::{
     OperatorId, Period, RegistryId, RestartDocument, RestartId, Round, View,
 };
 
-/// The `signed_height` of an operator whose secrets are a copy, and the `lost_height` that covers it.
+/// The `signed_height` of an unconfirmed operator, and the `lost_height` that covers it.
 pub const UNKNOWN_HEIGHT: Height = Height(u64::MAX);
 
 /// A block that an operator holds. The order is by epoch and round.

@@ -15,4 +15,5 @@ pub use files::{
     BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset, UNKNOWN_HEIGHT,
 };
 pub use record::read_restart_record;
+pub(crate) use record::write_restart_record;
 pub use stopped_operator::StoppedOperator;

@@ -5,6 +5,8 @@ use vidalia_storage::{
 };
 use vidalia_types::{RegistryId, RestartDocument};
 
+use crate::WitnessStore;
+
 const FILE_NAME: &str = "restart.public";
 const FORMAT_VERSION: u32 = 2;
 
@@ -49,9 +51,12 @@ fn read_version_1(secrets: &dyn FileSystem) -> StorageResult<Option<RestartDocum
     }))
 }
 
-pub(super) fn write_restart_record(
+pub(crate) fn write_restart_record(
     secrets: &dyn FileSystem,
+    witness: &dyn WitnessStore,
     document: &RestartDocument,
 ) -> StorageResult<()> {
-    write_atomic_file(secrets, FILE_NAME, FORMAT_VERSION, document)
+    write_atomic_file(secrets, FILE_NAME, FORMAT_VERSION, document)?;
+    witness.update_record(&|record| record.restart_document = Some(document.clone()))?;
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use vidalia_ceremony::OperatorSecrets;
 use vidalia_crypto::SignatureScheme;
-use vidalia_guard::ChainGuard;
+use vidalia_guard::{ChainGuard, select_vote_state};
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{ArchiveStore, BlockLog, FileSystem, Record, Recovered};
 use vidalia_types::{
@@ -17,11 +17,15 @@ use super::{
     error::{RestartError, RestartResult},
     files::{Endorsement, OperatorReport, RestartFile, UNKNOWN_HEIGHT},
     local_chain::LocalChain,
-    record::{read_restart_record, write_restart_record},
+    record::write_restart_record,
 };
 use crate::{
-    SignedBlock, halts::HaltProofs, known_committee::CommitteeFile, signed_block::SignedBlockFile,
+    SignedBlock,
+    halts::HaltProofs,
+    known_committee::CommitteeFile,
+    signed_block::SignedBlockFile,
     value_file::ValueFile,
+    witness::{WitnessStore, reconcile_witness},
 };
 
 /// Most numbers that one document may use up. Those of documents without a quorum are skipped.
@@ -35,13 +39,16 @@ pub struct StoppedOperator {
     secrets: OperatorSecrets,
     log: BlockLog,
     recovered: Recovered,
+    /// The later of the states in the log and in the witness.
+    vote_state: Option<SafetyState>,
     chain: LocalChain,
     committee: Committee,
     committee_file: CommitteeFile,
     halt_file: ValueFile<HaltProofs>,
     signed_block_file: SignedBlockFile,
-    /// Set if the secrets are a copy; see `SignedBlockFile::find_copy_period`.
-    copy_period: Option<Period>,
+    witness: Arc<dyn WitnessStore>,
+    /// While the operator is unconfirmed, the last period in which it can have signed.
+    unknown_period: Option<Period>,
     record: Option<RestartDocument>,
 }
 
@@ -56,12 +63,15 @@ fn check_range(field: &'static str, actual: u64, range: RangeInclusive<u64>) -> 
 }
 
 impl StoppedOperator {
-    /// Opens the directories of `context`, the `secrets` directory and the `archive` of the log.
+    /// Opens the directories of `context`, the `secrets` directory, the `witness` and the `archive` of
+    /// the log, at Unix time `now_ms`.
     pub fn open(
         context: &LedgerContext,
         scheme: Arc<dyn SignatureScheme>,
         secrets: Arc<dyn FileSystem>,
+        witness: Arc<dyn WitnessStore>,
         archive: Option<Arc<dyn ArchiveStore>>,
+        now_ms: u64,
     ) -> RestartResult<Self> {
         let registry_id = context.genesis.compute_registry_id();
         let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
@@ -72,26 +82,23 @@ impl StoppedOperator {
             .ok_or(RestartError::UnknownCommittee)?
             .committee
             .clone();
-        let mut signed_block_file = SignedBlockFile::open(secrets.clone(), registry_id)?;
+        let (signed_block_file, witnessed) =
+            reconcile_witness(&secrets, &witness, registry_id, now_ms)?;
         signed_block_file.check_integrity()?;
         let (log, recovered) =
             BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id)?;
         if let Some(store) = archive {
             log.get_maintenance().set_archive_store(store);
         }
-        let operator_secrets = OperatorSecrets::load(&*secrets)?;
-        let operator = operator_secrets.identity.id;
-        signed_block_file
-            .check_missing_files(committee_file.expects_origin(operator, &recovered))?;
-        let chain = LocalChain::read(context, log.get_reader())?;
-        let may_lack_shares = committee.find_index(operator).is_some()
-            && signed_block_file.may_lack_shares(committee.epoch, chain.committed.timestamp_ms);
+        let missing_period = witnessed.missing_since_ms.map(Period::from_timestamp);
         Ok(Self {
-            secrets: operator_secrets,
-            copy_period: signed_block_file.find_copy_period(may_lack_shares)?,
-            chain,
+            secrets: OperatorSecrets::load(&*secrets)?,
+            unknown_period: missing_period.map(|period| period.max(witnessed.signed_block.period)),
+            chain: LocalChain::read(context, log.get_reader())?,
+            witness,
+            vote_state: select_vote_state(recovered.safety, witnessed.vote_state),
             signed_block_file,
-            record: read_restart_record(&*secrets, registry_id)?,
+            record: witnessed.restart_document,
             halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
             secrets_directory: secrets,
             registry_id,
@@ -124,8 +131,8 @@ impl StoppedOperator {
     pub fn build_report(mut self, now_ms: u64) -> RestartResult<OperatorReport> {
         self.chain.add_voted_blocks(&self.recovered);
         let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
-        // The file that the copy has replaced may have named any block until now.
-        if let Some(period) = self.copy_period {
+        // A restore may have replaced a file that named any block until now.
+        if let Some(period) = self.unknown_period {
             signed.height = UNKNOWN_HEIGHT;
             signed.period = period.max(Period::from_timestamp(now_ms));
         }
@@ -177,7 +184,7 @@ impl StoppedOperator {
             self.check_signed_block(document)?;
             self.check_times(document, now_ms)?;
         }
-        write_restart_record(&*self.secrets_directory, document)?;
+        write_restart_record(&*self.secrets_directory, &*self.witness, document)?;
         Ok(sign_endorsement(&*self.scheme, &self.secrets, document))
     }
 
@@ -246,7 +253,7 @@ impl StoppedOperator {
             signed.height,
             signed.period,
         );
-        let is_declared = self.is_copy_declared(document);
+        let is_declared = self.is_unknown_block_declared(document);
         let has_restart =
             signed.get_restart_id() <= base.get_restart_id() || signed.hash == base.hash;
         if (is_kept || is_lost) && is_declared && has_restart {
@@ -257,9 +264,9 @@ impl StoppedOperator {
         })
     }
 
-    /// Returns whether `document` declares lost whatever the files before a copy can have signed.
-    fn is_copy_declared(&self, document: &RestartDocument) -> bool {
-        self.copy_period.is_none_or(|period| {
+    /// Returns whether `document` declares lost whatever an unconfirmed operator can have signed.
+    fn is_unknown_block_declared(&self, document: &RestartDocument) -> bool {
+        self.unknown_period.is_none_or(|period| {
             document.lost_height == UNKNOWN_HEIGHT && period < document.excluded_periods.end
         })
     }
@@ -352,25 +359,30 @@ impl StoppedOperator {
         }
         // No vote follows a restart until the signed block does, so the operator has cast none.
         let is_first_time = self.signed_block_file.get_block().get_restart_id() < id;
+        // Restored disks may be from before an earlier application of this document.
+        let is_declared = self.is_unknown_block_declared(document);
         if is_first_time {
-            records.push(Record::Safety(
-                self.build_safety_state(certificate, view_certificate),
-            ));
+            let state = self.build_safety_state(certificate, view_certificate);
+            self.witness.update_record(&|record| {
+                // Restored secrets can name an earlier epoch than the operator has voted in.
+                record.vote_state =
+                    (record.vote_state.filter(|voted| voted.epoch > state.epoch)).or(Some(state))
+            })?;
+            records.push(Record::Safety(state));
         }
         if id >= self.get_latest_id() {
-            write_restart_record(&*self.secrets_directory, document)?;
+            write_restart_record(&*self.secrets_directory, &*self.witness, document)?;
         }
         self.log.append(&records, true)?;
         if is_first_time {
             self.remove_superseded_exclusions(document)?;
-            // A copy may be from before an earlier application of this document.
-            let should_remain_copy = !self.is_copy_declared(document);
             let signed = SignedBlock::from_document(document);
             if !document.is_base_final {
                 (self.committee_file).replace_block(signed.height, signed.hash)?;
             }
-            self.signed_block_file
-                .replace_block(signed, should_remain_copy)?;
+            self.signed_block_file.replace_block(signed)?;
+            self.witness
+                .update_record(&|record| record.is_confirmed |= is_declared)?;
         }
         Ok(has_base || was_logged)
     }
@@ -390,8 +402,7 @@ impl StoppedOperator {
         view_certificate: ComplaintCertificate,
     ) -> SafetyState {
         let epoch = self.committee.epoch;
-        let previous =
-            (self.recovered.safety.filter(|safety| safety.epoch == epoch)).unwrap_or_default();
+        let previous = (self.vote_state.filter(|safety| safety.epoch == epoch)).unwrap_or_default();
         let mut safety = SafetyState {
             epoch,
             view_certificate: std::cmp::max_by_key(

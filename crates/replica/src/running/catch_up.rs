@@ -44,7 +44,7 @@ impl Running {
 
     /// Returns whether this operator has been in a later epoch than its state, whose committee may
     /// therefore consist of former operators.
-    fn is_epoch_outdated(&self, host: &Host) -> bool {
+    pub(super) fn is_epoch_outdated(&self, host: &Host) -> bool {
         let epoch = self.governance.get_committee().epoch;
         host.committee_file.find_later_epoch(epoch).is_some()
     }

@@ -6,7 +6,7 @@ use vidalia_ledger::{LedgerResult, SnapshotWriter};
 use vidalia_storage::{SignedDigest, StorageResult};
 use vidalia_sync::catch_up::FetchedBatches;
 
-use crate::{executor::Execution, old_statements::BacklogPage, signed_block::SlotWriteResult};
+use crate::{executor::Execution, old_statements::BacklogPage};
 
 pub(crate) struct LoadedStatements {
     pub start_ms: u64,
@@ -20,7 +20,7 @@ pub(crate) enum RunningCompletion {
     SnapshotStep(LedgerResult<Option<Box<SnapshotWriter>>>),
     Repair(vidalia_sync::Completion),
     Download(vidalia_sync::Completion),
-    SignedBlock(SlotWriteResult),
+    SignedBlock(StorageResult<()>),
     BacklogPage(StorageResult<BacklogPage>),
     StoredSignatures(Vec<SignedDigest>),
     Statements(StorageResult<LoadedStatements>),

@@ -87,8 +87,10 @@ impl Running {
         if host.sync_client.is_some() {
             return;
         }
-        (host.first_download_ms)
-            .take_if(|_| self.serving_state.has_capability(Capability::Maintain));
+        // A recent snapshot looks current until the peers have been heard.
+        let is_current = self.serving_state.has_capability(Capability::Maintain)
+            && self.summary.height > self.replayed_height;
+        host.first_download_ms.take_if(|_| is_current);
         self.survey.should_keep_all_blocks = self.has_promised_history(host)
             || (host.first_download_ms)
                 .is_some_and(|start_ms| now.monotonic_ms > start_ms + MAX_REPEATED_DOWNLOAD_MS);

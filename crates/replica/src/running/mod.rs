@@ -3,6 +3,7 @@
 mod catch_up;
 pub(crate) mod completion;
 mod components;
+pub(crate) mod confirmation;
 mod download;
 mod epoch_anchor;
 mod execution;
@@ -67,6 +68,8 @@ pub(crate) struct Running {
     epoch_anchor: Option<epoch_anchor::EpochAnchor>,
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
+    /// Set if the operator was unconfirmed when consensus started.
+    witness_requests: Option<confirmation::WitnessRequests>,
     executor: Executor,
     signer: ThresholdSigner,
     restart_claims: restart_claims::RestartClaims,
@@ -144,6 +147,7 @@ impl Running {
                 host.local.registry_id,
                 (host.frontend.admission.clone(), host.local.id),
             ),
+            witness_requests: None,
             signer,
             restart_claims: restart_claims::RestartClaims::default(),
             backlog: BacklogScan::new(
@@ -216,6 +220,10 @@ impl Running {
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
+            Message::WitnessRequest(request) => {
+                self.handle_witness_request(host, now, from, request)
+            }
+            Message::WitnessReply(reply) => self.handle_witness_reply(host, now, from, &reply),
             _ if host.guard.is_fork_suspected() => {}
             Message::Signing(message) => self.signer.handle_message(now, from, message),
             Message::Time(_) | Message::Halt(HaltMessage::Request(_)) => {}
@@ -339,6 +347,7 @@ impl Running {
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
+        self.poll_confirmation(host, now);
         self.update_serving_state(host, now);
         if self.rebuild.is_some() || host.guard.has_conflict() {
             return None;
@@ -443,13 +452,9 @@ impl Running {
         self.repair.set_governance(&self.governance);
         self.start_catch_up_epoch(host, &position);
         host.guard.handle_epoch_start(&position);
+        self.start_confirmation(host);
         let signed_block = host.signed_block_file.get_block();
         let committee = self.governance.get_committee();
-        // The clock may have been wrong at the first start, and no copy has run beside this process.
-        let uptime_ms = now.monotonic_ms - host.start_monotonic_ms;
-        let may_lack_shares = committee.find_index(host.local.id).is_some()
-            && position.timestamp_ms < now.unix_ms.saturating_sub(uptime_ms)
-            && (host.signed_block_file).may_lack_shares(committee.epoch, position.timestamp_ms);
         let previous = self.consensus.take();
         let start = vidalia_consensus::EpochStart {
             committee: committee.clone(),
@@ -459,7 +464,8 @@ impl Running {
             voted: host.log.voted.clone(),
             own_batches: host.log.own_batches.clone(),
             is_continuation: previous.as_ref().is_some_and(Consensus::has_voted),
-            is_secrets_copy: host.signed_block_file.is_copied() || may_lack_shares,
+            is_witness_missing: host.guard.find_witness_restriction()
+                == Some(crate::Restriction::WitnessMissing),
             min_parent_round: signed_block
                 .get_min_parent_round(self.governance.get_committee().epoch),
             newcomer_fence: host.newcomer_fence,

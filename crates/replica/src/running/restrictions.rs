@@ -83,7 +83,6 @@ impl Running {
             (Restriction::HistoryHandoverPending, self.is_history_handover_pending(host)),
             (Restriction::NotMember, !is_member),
             (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host)),
-            (Restriction::SecretsCopied, consensus.is_awaiting_intact_members()),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
             (Restriction::SecretsStalled, host.signed_block_file.pending_since_ms.is_some_and(|since_ms| now.monotonic_ms > since_ms + MAX_CHECKPOINT_LAG_MS)),

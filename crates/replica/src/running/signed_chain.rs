@@ -10,6 +10,7 @@ impl Running {
     /// Stores the latest block if a share or a handover needs it, and returns what may be signed now.
     pub(super) fn poll_signed_chain(&mut self, host: &mut Host, now: Now) -> Option<SigningLimit> {
         let may_sign = self.serving_state.has_capability(Capability::Sign);
+        let may_record = self.serving_state.has_capability(Capability::RecordBlock);
         let is_vote_log_confirmed =
             (self.consensus.as_ref()).is_some_and(|consensus| consensus.is_vote_log_confirmed());
         let final_block = (self.consensus.as_ref())
@@ -18,8 +19,8 @@ impl Running {
             .map(|(block, commit)| SignedBlock::from_final_commit(block, &commit))
             .filter(|block| host.guard.should_record_final_block(block));
         if host.signed_block_file.can_start_write(now.monotonic_ms)
-            && let Some(block) =
-                final_block.or((host.guard).find_unrecorded_block(may_sign, is_vote_log_confirmed))
+            && let Some(block) = final_block
+                .or((host.guard).find_unrecorded_block(may_record, is_vote_log_confirmed))
         {
             let job = host.signed_block_file.start_write(block);
             (host.signed_block_file.pending_since_ms).get_or_insert(now.monotonic_ms);

@@ -381,6 +381,12 @@ impl Checker {
         })
     }
 
+    /// Returns whether the Byzantine `operator` serves a period that a restart has excluded. Such a
+    /// proof still verifies, and no promise covers it.
+    pub fn is_lost_proof(&self, operator: OperatorId, proof: &ReceiptProof) -> bool {
+        self.untrusted.contains(&operator) && self.chain.is_period_excluded(proof.checkpoint.period)
+    }
+
     pub fn observe_proof(
         &mut self,
         receipt: ReceiptId,

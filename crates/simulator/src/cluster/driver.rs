@@ -66,6 +66,9 @@ impl Cluster<'_> {
             data: machine.disks.get_data(),
             bulk: machine.disks.get_bulk(),
             secrets: Arc::new(machine.disks.secrets.clone()),
+            witness: machine.disks.witness.clone(),
+            // All machines count their uptime in true time.
+            uptime_ms: self.queue.now_ms,
             settings: Settings {
                 should_prune_history: self.scenario.should_prune_history
                     || machine.settings.should_prune_history,

@@ -8,7 +8,7 @@ use vidalia_ceremony::{OperatorSecrets, testing::install_share};
 use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{CeremonyId, testing::derive_group_secret};
 use vidalia_ledger::LedgerContext;
-use vidalia_replica::initialize_log;
+use vidalia_replica::{WitnessRecord, initialize_log};
 use vidalia_storage::MemoryFileSystem;
 use vidalia_types::{Epoch, Genesis, OperatorId, OperatorIdentity, Parameters, TestState};
 
@@ -62,6 +62,7 @@ pub(super) fn create_operator(
 ) -> (OperatorIdentity, Disks) {
     let disks = Disks {
         bulk: (operator.0 % 2 == 1).then(MemoryFileSystem::new),
+        witness: Arc::new(WitnessRecord::for_new_operator().into()),
         ..Disks::default()
     };
     let name = format!("operator-{operator}");

@@ -96,10 +96,20 @@ impl Cluster<'_> {
                 FaultKind::Kill => {}
                 FaultKind::Wipe => disks.wipe_data(),
                 FaultKind::OldDisk { .. } => {
-                    *disks = self
-                        .old_disks
-                        .remove(&(fault_index, index))
-                        .expect("snapshot_at_ms is not after until_ms")
+                    let backup = (self.old_disks.remove(&(fault_index, index)))
+                        .expect("snapshot_at_ms is not after until_ms");
+                    // The old witness, as in a snapshot of the memory; the current one; or none.
+                    match (
+                        self.scenario.trusts_disks,
+                        (self.scenario.seed + index as u64) % 2,
+                    ) {
+                        (true, _) => *disks = backup,
+                        (false, 0) => disks.restore_files(backup),
+                        (false, _) => {
+                            disks.restore_files(backup);
+                            disks.lose_witness();
+                        }
+                    }
                 }
                 FaultKind::CorruptDisk { flipped_bit_count } => {
                     self.flip_bits(index, flipped_bit_count)
@@ -218,7 +228,13 @@ impl Cluster<'_> {
             .disks
             .iterate_all()
             .for_each(|directory| directory.lose_power(self.rng.random()));
+        machine.disks.lose_witness();
         self.checker
-            .check_durability(machine.operator, &machine.disks)
+            .check_durability(machine.operator, &machine.disks)?;
+        if self.scenario.trusts_disks {
+            (self.accept_secrets(self.machines[index].operator))
+                .expect("no fault damages the secrets");
+        }
+        Ok(())
     }
 }

@@ -2,20 +2,22 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vidalia_replica::{Core, Frontend, Settings};
+use parking_lot::Mutex;
+use vidalia_replica::{Core, Frontend, Settings, WitnessRecord};
 use vidalia_storage::{FileSystem, MemoryFileSystem};
 use vidalia_types::{Now, OperatorId, Period, Queue};
 
 use super::events::MachineEvent;
 use crate::{ByzantineCore, OperatorSet, PowerLossTrigger};
 
-/// The directories of one operator.
+/// The directories of one operator, and its witness.
 #[derive(Default)]
 pub struct Disks {
     pub data: MemoryFileSystem,
     /// `None` if `data` is also the bulk directory.
     pub bulk: Option<MemoryFileSystem>,
     pub secrets: MemoryFileSystem,
+    pub witness: Arc<Mutex<WitnessRecord>>,
 }
 
 impl Disks {
@@ -27,12 +29,24 @@ impl Disks {
         Arc::new(self.bulk.as_ref().unwrap_or(&self.data).clone())
     }
 
+    /// The copy includes the witness, as a snapshot of the machine's memory does.
     pub fn copy_files(&self) -> Self {
         Self {
             data: self.data.copy_files(),
             bulk: self.bulk.as_ref().map(MemoryFileSystem::copy_files),
             secrets: self.secrets.copy_files(),
+            witness: Arc::new(Mutex::new(self.witness.lock().clone())),
         }
+    }
+
+    /// Replaces all directories by those of `backup`, without a reboot.
+    pub fn restore_files(&mut self, backup: Self) {
+        (self.data, self.bulk, self.secrets) = (backup.data, backup.bulk, backup.secrets);
+    }
+
+    /// Does to a stopped operator what a reboot does.
+    pub fn lose_witness(&mut self) {
+        self.witness = Arc::default();
     }
 
     /// Empties the directories that hold no secrets.

@@ -14,6 +14,7 @@ mod machine;
 mod membership;
 mod membership_change;
 mod network;
+mod reboots;
 mod resources;
 mod restart;
 mod run;
@@ -198,6 +199,7 @@ impl<'a> Cluster<'a> {
             self.get_elapsed_ms()
                 .is_some_and(|elapsed_ms| elapsed_ms < self.load_ms),
         )?;
+        self.confirm_enough_members();
         self.advance_membership()
     }
 

@@ -28,7 +28,14 @@ impl Cluster<'_> {
             bulk: disks.get_bulk(),
         };
         let secrets = Arc::new(disks.secrets.clone());
-        StoppedOperator::open(&context, self.checker.scheme.clone(), secrets, None)
+        StoppedOperator::open(
+            &context,
+            self.checker.scheme.clone(),
+            secrets,
+            disks.witness.clone(),
+            None,
+            self.queue.now_ms,
+        )
     }
 
     /// Returns the document for the reports of the stopped `operators`.

@@ -148,15 +148,6 @@ impl<'a> Cluster<'a> {
         process.expect("the operator runs").clock_error_ms = error_ms;
     }
 
-    /// Restarts the running `operator`, and keeps the error of its wall clock.
-    pub fn restart_with_clock_error(&mut self, operator: OperatorId) -> Result<(), Violation> {
-        let machine = &mut self.machines[usize::from(operator.0)];
-        let process = machine.process.as_ref().expect("the operator runs");
-        machine.start_clock_error_ms = process.clock_error_ms;
-        self.stop_operator(operator);
-        self.start_operator(operator)
-    }
-
     /// Replaces the data of the stopped `operator`, but not its secrets, by those of `backup`.
     pub fn restore_data(&mut self, operator: OperatorId, backup: Disks) {
         self.checker.rolled_back.insert(operator);

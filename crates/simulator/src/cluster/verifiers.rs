@@ -54,6 +54,9 @@ impl Cluster<'_> {
         let Ok(proof) = frontend.prove_receipt(receipt, period) else {
             return Ok(());
         };
+        if self.checker.is_lost_proof(machine.operator, &proof) {
+            return Ok(());
+        }
         self.live_fetch.take_if(|fetch| fetch.start_ms == due_ms);
         self.report.proof_count += 1;
         // If neither the device nor the operator has followed a step, blocks may be ahead of both.

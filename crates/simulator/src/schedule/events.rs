@@ -35,15 +35,27 @@ impl Schedule<'_> {
             20..26 if self.tolerates_loss(operator) => self.lose_data(operator),
             26..29 => self.step_clocks(),
             29..32 => {
-                self.list_honest_members()
-                    .into_iter()
-                    .for_each(|member| self.stop_operator(member));
+                for member in self.list_honest_members() {
+                    self.stop_operator(member);
+                    self.try_reboot(member);
+                }
                 self.end_outages()?;
             }
             32 => self.interrupt_signing(operator)?,
             _ => {}
         }
+        for operator in self.stopped.clone() {
+            self.try_reboot(operator);
+        }
         Ok(false)
+    }
+
+    /// Makes the stop of `operator` a reboot, in one case of two.
+    fn try_reboot(&mut self, operator: OperatorId) {
+        if self.reboot_rng.random() {
+            tracing::warn!(%operator, "operator reboots");
+            self.cluster.get_disks(operator).lose_witness();
+        }
     }
 
     pub(super) fn create_backups(&mut self) {
@@ -53,8 +65,8 @@ impl Schedule<'_> {
         }
     }
 
-    /// In one run of eight, restores the backups of most members and starts those first. That exceeds
-    /// the fault limit, so the registry may halt; the safety checks still apply.
+    /// In one run of eight, restores the backups of most members, with or without their secrets
+    /// and a reboot, and starts those first. That exceeds the fault limit, so the registry may halt; the safety checks still apply.
     pub(super) fn try_restore_many_backups(&mut self) -> Result<(), Violation> {
         if !self.rng.random_ratio(1, 8) {
             return Ok(());
@@ -66,7 +78,11 @@ impl Schedule<'_> {
         for (operator, backup) in std::mem::take(&mut self.backups) {
             if members.contains(&operator) && self.rng.random_ratio(5, 6) {
                 tracing::warn!(%operator, "operator starts from its backup");
+                if self.reboot_rng.random() {
+                    self.cluster.get_disks(operator).secrets = backup.secrets.clone();
+                }
                 self.cluster.restore_data(operator, backup);
+                self.try_reboot(operator);
                 self.stopped.remove(&operator);
                 self.cluster.start_operator(operator)?;
             }
@@ -181,6 +197,7 @@ impl Schedule<'_> {
             if has_empty_disks {
                 self.cluster.get_disks(id).wipe_data();
             }
+            self.try_reboot(id);
             let settings = self.cluster.get_settings(id);
             settings.pinned_group_key = self.governance.get_group_key();
             settings.extra_peers = self.governance.get_peers();

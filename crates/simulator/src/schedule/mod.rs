@@ -55,6 +55,7 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         governance,
         cluster,
         rng,
+        reboot_rng: ChaCha8Rng::seed_from_u64(!seed),
     };
     match schedule
         .run_steps(seed >= FIRST_MEMBERSHIP_SEED)
@@ -92,6 +93,7 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
         limits: draw_limits(rng),
         request_interval_ms: choose_item(rng, &[100, 300]),
         load_ms: u64::MAX,
+        trusts_disks: false,
         ..Scenario::new(seed, setup)
     };
     let leaders = Cluster::open(&scenario)?.into_report().initial_leaders;
@@ -126,6 +128,8 @@ fn list_members(governance: &Governance) -> OperatorSet {
 struct Schedule<'a> {
     cluster: Cluster<'a>,
     rng: ChaCha8Rng,
+    /// Decides which stops are reboots.
+    reboot_rng: ChaCha8Rng,
     /// The state of the newest epoch that one of its honest members has reached.
     governance: Arc<Governance>,
     /// Every operator that exists.

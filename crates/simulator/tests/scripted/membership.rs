@@ -46,7 +46,7 @@ fn sync_genesis_state_after_most_founders_have_left() -> Result<(), Violation> {
 
     let governance = cluster.get_governance(founder).unwrap();
     let newcomer = cluster.create_newcomer();
-    cluster.get_disks(newcomer).wipe_data();
+    cluster.forget_initial_log(newcomer);
     let settings = cluster.get_settings(newcomer);
     settings.pinned_group_key = governance.get_group_key();
     settings.extra_peers = governance.get_peers();

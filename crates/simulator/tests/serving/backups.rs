@@ -30,6 +30,12 @@ pub fn restore_quorum(
     start_operators(cluster, &restored)
 }
 
+/// Boots the machine of `disks` from the disk images in `backup`.
+pub fn restore_and_reboot(disks: &mut Disks, backup: Disks) {
+    disks.restore_files(backup);
+    disks.lose_witness();
+}
+
 pub fn assert_restriction(cluster: &Cluster, operators: &OperatorSet, expected: &str) {
     for id in operators {
         let status = cluster.get_frontend(*id).unwrap().get_status();
@@ -135,28 +141,7 @@ fn halt_restored_quorum_that_has_deleted_its_signed_blocks() -> Result<(), Viola
         disks.secrets.remove_file("signed-block.public").unwrap();
     })?;
     cluster.run_for(120_000)?;
-    assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
-    Ok(())
-}
-
-#[test]
-fn keep_transfer_if_intact_operators_answer_restored_machines_late() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 7);
-    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
-    restore_quorum(&mut cluster, |disks, backup| *disks = backup)?;
-    cluster.run_for(4_000)?;
-    start_operators(&mut cluster, &list_operators(5..7))?;
-    cluster.run_for(5_000)?;
-    cluster.run_until_halted(&all)?;
-    stop_operators(&mut cluster, &all);
-    let (file, _) = cluster.restart_registry(&all)?;
-    assert!(file.document.excluded_periods.is_empty());
-    start_operators(&mut cluster, &all)?;
-    cluster.run_until_checkpoint(&all, 20_000)?;
-    cluster.run_for(2_000)?;
-    let frontend = cluster.get_frontend(OBSERVER).unwrap();
-    let proof = frontend.prove_receipt(ReceiptId(1), None);
-    assert_eq!(proof.unwrap().receipt.version, 1);
+    assert_restriction(&cluster, &list_operators(0..5), "behind_signed_block");
     Ok(())
 }
 
@@ -168,7 +153,6 @@ fn resume_after_a_joint_outage_from_which_one_operator_does_not_return() -> Resu
     cluster.run_for(600_000)?;
     start_operators(&mut cluster, &quorum)?;
     cluster.run_until_checkpoint(&quorum, 10_000)?;
-    // An operator that has kept running answers for the chain, so nobody waits.
     stop_operators(&mut cluster, &list_operators(0..2));
     cluster.run_for(60_000)?;
     start_operators(&mut cluster, &list_operators(0..2))?;
@@ -361,45 +345,6 @@ fn ignore_halt_proofs_with_an_altered_period_or_state() -> Result<(), Violation>
 }
 
 #[test]
-#[should_panic(expected = "known issue: machine snapshots of a quorum lose a transfer")]
-fn keep_transfer_if_no_intact_operator_answers_restored_machines() {
-    let scenario = build_idle_scenario(0, 7);
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    (0..7).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
-    restore_quorum(&mut cluster, |disks, backup| *disks = backup).unwrap();
-    // The checker would end the run at the first checkpoint of the fork.
-    cluster.set_filter(|envelope| match envelope.message {
-        Message::Signing(_) => Delivery::Drop,
-        _ => Delivery::Deliver,
-    });
-    cluster.run_for(120_000).unwrap();
-    let frontend = cluster.get_frontend(OBSERVER).unwrap();
-    let is_current = frontend.get_status().block_timestamp_ms + 5_000 > cluster.get_unix_ms();
-    let receipt = (frontend.get_ledger()).and_then(|ledger| ledger.get_receipt(ReceiptId(1)));
-    assert!(
-        !is_current || receipt.unwrap().version == 1,
-        "known issue: machine snapshots of a quorum lose a transfer"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: machine snapshots of a quorum sign a second root")]
-fn sign_no_second_root_if_no_intact_operator_answers_restored_machines() {
-    let scenario = build_idle_scenario(0, 7);
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    (0..7).for_each(|id| cluster.mark_byzantine(OperatorId(id)));
-    restore_quorum(&mut cluster, |disks, backup| *disks = backup).unwrap();
-    if let Err(violation) = cluster.run_for(30_000) {
-        assert_eq!(
-            violation.property,
-            vidalia_simulator::Property::Promise3,
-            "{violation}"
-        );
-        panic!("known issue: machine snapshots of a quorum sign a second root: {violation}");
-    }
-}
-
-#[test]
 fn sign_periods_of_a_joint_outage_while_a_third_stays_down() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 7);
     let mut cluster = Cluster::open(&scenario)?;
@@ -429,13 +374,8 @@ fn resume_restored_quorum_if_an_intact_operator_starts_seconds_later() -> Result
     cluster.run_until_checkpoint(&list_operators(0..7), 60_000)
 }
 
-/// Makes `disks` a detected copy. The simulator has no file times, so it damages their record.
-pub fn mark_secrets_copied(disks: &Disks) {
-    assert!(disks.secrets.flip_bit("origin.public", 200));
-}
-
 #[test]
-fn count_no_operator_behind_its_signed_block_as_intact() -> Result<(), Violation> {
+fn halt_rebooted_operators_that_an_absent_and_a_restored_one_confirm() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, restored) = (Cluster::open(&scenario)?, list_operators(0..3));
     cluster.stop_operator(OperatorId(3));
@@ -445,40 +385,19 @@ fn count_no_operator_behind_its_signed_block_as_intact() -> Result<(), Violation
     stop_operators(&mut cluster, &restored);
     for (id, backup) in restored.iter().zip(backups) {
         if id.0 < 2 {
-            mark_secrets_copied(&backup);
-            *cluster.get_disks(*id) = backup;
+            restore_and_reboot(cluster.get_disks(*id), backup);
         } else {
             cluster.restore_data(*id, backup);
         }
     }
     start_operators(&mut cluster, &list_operators(0..4))?;
     cluster.run_for(20_000)?;
-    assert_restriction(&cluster, &list_operators(0..2), "secrets_copied");
+    // The witness of operator 2 has its lock, so nobody votes for a chain without the lost blocks.
+    for id in list_operators(0..4) {
+        let status = cluster.get_frontend(id).unwrap().get_status();
+        assert!(!status.signing && status.block_timestamp_ms + 20_000 < cluster.get_unix_ms());
+    }
     Ok(())
-}
-
-/// Operator 0 restores a copy, 1 is down, 2 lies by running from its earlier disks, and 3 was absent.
-#[test]
-#[should_panic(expected = "known issue: a Byzantine signer confirms copied secrets")]
-fn confirm_no_copied_secrets_on_the_reply_of_a_byzantine_signer() {
-    let scenario = build_idle_scenario(0, 4);
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    let [copied, byzantine, absent] = [0, 2, 3].map(OperatorId);
-    cluster.mark_byzantine(byzantine);
-    cluster.run_for(3_000).unwrap();
-    cluster.stop_operator(absent);
-    let backups = [copied, byzantine].map(|id| cluster.get_disks(id).copy_files());
-    cluster.run_for(8_000).unwrap();
-    stop_operators(&mut cluster, &list_operators(0..3));
-    mark_secrets_copied(&backups[0]);
-    for (id, backup) in [copied, byzantine].into_iter().zip(backups) {
-        *cluster.get_disks(id) = backup;
-    }
-    start_operators(&mut cluster, &[copied, byzantine, absent].into()).unwrap();
-    if let Err(violation) = cluster.run_for(20_000) {
-        assert_eq!(violation.property, vidalia_simulator::Property::Consistency);
-        panic!("known issue: a Byzantine signer confirms copied secrets: {violation}");
-    }
 }
 
 #[test]
@@ -488,7 +407,7 @@ fn halt_quorum_that_restores_no_guard_files() -> Result<(), Violation> {
         let mut cluster = Cluster::open(&scenario)?;
         cluster.run_for(3_000)?;
         restore_quorum(&mut cluster, |disks, backup| {
-            *disks = backup;
+            restore_and_reboot(disks, backup);
             for name in disks.secrets.list_files().unwrap() {
                 if name.ends_with(".public") && name != kept_name {
                     disks.secrets.remove_file(&name).unwrap();
@@ -496,7 +415,7 @@ fn halt_quorum_that_restores_no_guard_files() -> Result<(), Violation> {
             }
         })?;
         cluster.run_for(20_000)?;
-        assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
+        assert_restriction(&cluster, &list_operators(0..5), "witness_missing");
         cluster.stop_operator(OBSERVER);
         let report =
             (cluster.open_stopped_operator(OBSERVER)?).build_report(cluster.get_unix_ms())?;
@@ -516,6 +435,6 @@ fn halt_quorum_that_overwrites_only_its_signed_blocks_in_place() -> Result<(), V
         target.write_at(0, &source.read_all().unwrap()).unwrap();
     })?;
     cluster.run_for(20_000)?;
-    assert_restriction(&cluster, &list_operators(0..5), "secrets_copied");
+    assert_restriction(&cluster, &list_operators(0..5), "behind_signed_block");
     Ok(())
 }

@@ -4,6 +4,7 @@ mod backups;
 mod forwarding;
 mod halts;
 mod handover;
+mod reboots;
 mod rebuilds;
 mod restarts;
 mod secrets;

@@ -22,9 +22,11 @@ fn halt_restored_quorum_whose_signed_blocks_are_corrupt() -> Result<(), Violatio
     backups::restore_quorum(&mut cluster, |disks, backup| {
         (disks.data, disks.bulk) = (backup.data, backup.bulk);
         corrupt_signed_block(&disks.secrets);
+        disks.lose_witness();
     })?;
     cluster.run_for(60_000)?;
-    backups::assert_restriction(&cluster, &list_operators(0..5), "vote_log_unconfirmed");
+    backups::assert_restriction(&cluster, &list_operators(0..5), "witness_missing");
+    assert!(cluster.accept_secrets(OBSERVER).is_err());
     cluster.stop_operator(OBSERVER);
     let error = cluster.open_stopped_operator(OBSERVER).err().unwrap();
     assert!(error.to_string().contains(SIGNED_BLOCK_FILE), "{error}");
@@ -36,14 +38,20 @@ fn repair_corrupt_signed_block_of_one_operator() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
     cluster.stop_operator(OBSERVER);
-    corrupt_signed_block(&cluster.get_disks(OBSERVER).secrets);
-    cluster.start_operator(OBSERVER)?;
-    cluster.run_for(8_000)?;
-    let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
-    assert!(status.signing);
-    cluster.stop_operator(OBSERVER);
-    let report = (cluster.open_stopped_operator(OBSERVER)?).build_report(cluster.get_unix_ms())?;
-    assert!(report.signed_height >= status.signed_height);
+    for is_reboot in [false, true] {
+        corrupt_signed_block(&cluster.get_disks(OBSERVER).secrets);
+        if is_reboot {
+            cluster.get_disks(OBSERVER).lose_witness();
+        }
+        cluster.start_operator(OBSERVER)?;
+        cluster.run_for(8_000)?;
+        let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+        assert!(status.signing);
+        cluster.stop_operator(OBSERVER);
+        let report =
+            (cluster.open_stopped_operator(OBSERVER)?).build_report(cluster.get_unix_ms())?;
+        assert!(report.signed_height >= status.signed_height);
+    }
     Ok(())
 }
 
@@ -57,18 +65,21 @@ fn sync_signed_block_that_a_killed_process_has_only_written() -> Result<(), Viol
         cluster.stop_operator(OBSERVER);
         let secrets = cluster.get_disks(OBSERVER).secrets.clone();
         let open_file = || SignedBlockFile::open(Arc::new(secrets.clone()), registry_id).unwrap();
-        let mut block = open_file().get_block();
+        let mut file = open_file();
+        let mut block = file.get_block();
         block.height = block.height.get_next();
         let original = secrets.copy_files();
-        // The writes of `last-write.public` and of the slot succeed, and the sync fails.
-        secrets.fail_after(Some(2));
-        assert!(open_file().start_write(block).run().is_err());
+        let witness = cluster.get_disks(OBSERVER).copy_files().witness;
+        // The write of the slot succeeds, and the sync fails.
+        secrets.fail_after(Some(1));
+        assert!(file.start_write(block).run().is_err());
         secrets.fail_after(None);
         cluster.start_operator(OBSERVER)?;
         cluster.stop_operator(OBSERVER);
         secrets.lose_power(seed);
         assert_eq!(open_file().get_block(), block);
         cluster.get_disks(OBSERVER).secrets = original;
+        cluster.get_disks(OBSERVER).witness = witness;
         cluster.start_operator(OBSERVER)?;
     }
     Ok(())
@@ -108,19 +119,13 @@ fn keep_running_through_a_switch_while_secrets_are_unwritable() -> Result<(), Vi
 }
 
 #[test]
-fn keep_signing_while_only_the_origin_cannot_be_written() -> Result<(), Violation> {
+fn keep_signing_while_the_secrets_volume_is_full() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
     cluster.run_for(5_000)?;
     for id in &all {
-        let secrets = &cluster.get_disks(*id).secrets;
-        secrets.remove_file("origin.public").unwrap();
-        secrets.set_capacity(Some(0));
+        cluster.get_disks(*id).secrets.set_capacity(Some(0));
     }
     cluster.run_for(3_000)?;
-    cluster.run_until_checkpoint(&all, 5_000)?;
-    let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
-    let error = status.ceremony.key_files.repair_error.clone().unwrap();
-    assert!(error.contains("origin.public"), "{error}");
-    Ok(())
+    cluster.run_until_checkpoint(&all, 5_000)
 }

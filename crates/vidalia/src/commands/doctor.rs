@@ -5,7 +5,7 @@ use std::{
     fs,
     io::Write,
     net::TcpListener,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
     sync::{
         Arc,
@@ -37,9 +37,10 @@ use vidalia_node::{
     initial_log::is_initial_log_missing,
     load_secrets,
     preflight::{check_stored_data, open_archive},
+    witness_file::WitnessFile,
 };
 use vidalia_replica::{
-    Capability, KnownPeers, SignedBlockFile, read_known_peers, read_restart_record,
+    Capability, KnownPeers, SignedBlockFile, WitnessStore, read_known_peers, read_restart_record,
 };
 use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_system::files::read_json;
@@ -60,6 +61,8 @@ const WARNING_FREE_BYTES: u64 = 16_000_000_000;
 const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
 /// Every vote waits for two calls of `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
+/// See statfs(2).
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const SYNC_SAMPLE_COUNT: usize = 9;
 const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -106,6 +109,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         Ok(value) if check_operator(&config, &genesis, value).is_ok() => Some(value),
         _ => None,
     };
+    let is_running = diagnostics.is_some();
     let operators = list_operators(&config, &genesis, &probe).await?.into_iter();
     let (own, peers): (Vec<_>, Vec<_>) = operators.partition(|peer| peer.id == config.operator);
     let get_usage = |name| Some(*diagnostics?.disks.get(name)?);
@@ -128,8 +132,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         .into_iter()
         .any(is_timeout);
     let data = require_disks(has_timeout).and_then(|()| {
-        let (config, genesis, is_running) =
-            (config.clone(), genesis.clone(), diagnostics.is_some());
+        let (config, genesis) = (config.clone(), genesis.clone());
         run_with_timeout(DISK_TIMEOUT, move || {
             check_data(&config, &genesis, is_running)
         })
@@ -142,19 +145,18 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     let peer_finding = later_finding.unwrap_or(check_peers(&peers, diagnostics).await);
     let archive =
         require_disks(has_timeout).and_then(|()| check_archive(&config, &genesis, diagnostics));
+    let api = check_api(&config, own.first(), &probe, is_running).await;
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", secrets),
         ("escrow", check_escrow(&arguments, &config, diagnostics)),
+        ("witness", check_witness(&config, &genesis, has_timeout)),
         ("data disk", data_disk),
         ("bulk disk", bulk_disk),
         ("data", data),
         ("archive", archive),
-        ("ports", check_ports(&config, diagnostics.is_some())),
-        (
-            "api",
-            check_api(&config, own.first(), &probe, diagnostics.is_some()).await,
-        ),
+        ("ports", check_ports(&config, is_running)),
+        ("api", api),
         ("peers", peer_finding),
         ("clock", check_clock(&peers, &probe, diagnostics).await),
         ("signing", check_signing(diagnostics)),
@@ -184,6 +186,41 @@ fn check_escrow(
         true => warn_if(false, "on another volume than the secrets".to_owned()),
         false => warn_if(true, warnings.join("; ")),
     }
+}
+
+fn check_witness(config: &Config, genesis: &Genesis, has_timeout: bool) -> Result<Finding> {
+    require_disks(has_timeout)?;
+    let owner_id = fs::metadata(&config.secrets_directory)?.uid();
+    if owner_id != rustix::process::geteuid().as_raw() {
+        return warn_if(
+            true,
+            format!("not checked; run this command as user {owner_id}"),
+        );
+    }
+    let secrets = load_secrets(
+        config,
+        genesis,
+        &*open_existing_directory(&config.secrets_directory)?,
+    )?;
+    let file = WitnessFile::new(config, &secrets.identity)?;
+    let path = file.get_path();
+    if !path.exists() || !file.update_record(&|_| ())?.is_confirmed {
+        let remedy = "over a third of the members, or `vidalia restart accept-secrets`, must confirm the operator";
+        return warn_if(
+            !config.trust_disk_after_reboot,
+            format!("{} is unconfirmed; {remedy}", path.display()),
+        );
+    }
+    let is_in_memory = rustix::fs::statfs(path)?.f_type == TMPFS_MAGIC;
+    let remark = if is_in_memory {
+        ""
+    } else {
+        ", but not on tmpfs, so a restore of that volume goes unnoticed"
+    };
+    warn_if(
+        !is_in_memory,
+        format!("{} is confirmed{remark}", path.display()),
+    )
 }
 
 fn require_disks(has_timeout: bool) -> Result<()> {

@@ -49,6 +49,9 @@ pub struct InitArguments {
     /// Address of the metrics and diagnostics [default: 127.0.0.1:7002]
     #[arg(long, value_name = "IP:PORT")]
     admin_listen_address: Option<SocketAddr>,
+    /// A file on tmpfs that shows a restore of the disks [default: in /dev/shm/vidalia-UID]
+    #[arg(long, value_name = "FILE")]
+    witness_file: Option<PathBuf>,
     /// Where the node stores its encrypted secrets, best a mount of another machine [default: DIR/escrow]
     #[arg(long, value_name = "DIR")]
     escrow_directory: Option<PathBuf>,
@@ -123,6 +126,10 @@ pub fn create_operator(arguments: InitArguments, output: Output) -> CommandResul
     config.admin.listen_address = arguments
         .admin_listen_address
         .unwrap_or(config.admin.listen_address);
+    config.witness_file = arguments
+        .witness_file
+        .map(std::path::absolute)
+        .transpose()?;
     disable_core_dumps()?;
     let escrow_directory = arguments.escrow_directory.map(std::path::absolute);
     config.escrow_directory = Some(escrow_directory.unwrap_or(Ok("escrow".into()))?);

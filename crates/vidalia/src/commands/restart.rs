@@ -15,10 +15,12 @@ use vidalia_cli::{
 use vidalia_client::get_unix_ms;
 use vidalia_crypto::Bls;
 use vidalia_ledger::LedgerContext;
-use vidalia_node::{config::Config, directories::Directories, load_secrets, prepare_storage};
+use vidalia_node::{
+    config::Config, confirm_operator, directories::Directories, load_secrets, prepare_storage,
+    witness_file::WitnessFile,
+};
 use vidalia_replica::{
-    OperatorReport, RestartError, RestartFile, SignedBlockFile, StoppedOperator, UNKNOWN_HEIGHT,
-    draft_restart,
+    OperatorReport, RestartError, RestartFile, StoppedOperator, UNKNOWN_HEIGHT, draft_restart,
 };
 use vidalia_system::files::{FileError, read_json, read_limited_text};
 use vidalia_types::{Genesis, Height, Period, RestartDocument, limits::PERIOD_MS};
@@ -73,7 +75,7 @@ pub enum RestartCommand {
         #[arg(required = true, value_name = "ENDORSEMENT")]
         endorsements: Vec<PathBuf>,
     },
-    /// Confirm that the copied secrets directory of a stopped operator is the newest one, and no backup
+    /// Confirm an operator after a reboot: no disk was rolled back, and the clock is right. It may be running
     AcceptSecrets(ConfigArguments),
 }
 
@@ -102,29 +104,38 @@ fn check_file_owner(path: &Path, user_id: u32) -> anyhow::Result<()> {
     }
 }
 
-fn lock_directories(
-    arguments: &ConfigArguments,
-) -> anyhow::Result<(Config, Arc<Genesis>, Directories)> {
+fn load_operator(arguments: &ConfigArguments) -> anyhow::Result<(Config, Arc<Genesis>)> {
     let config = arguments.load_config()?;
-    let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
+    let genesis = Arc::new(read_json(&config.genesis_file)?);
     check_file_owner(
-        &config.secrets_directory.join("committee.public"),
+        &config
+            .secrets_directory
+            .join(vidalia_ceremony::IDENTITY_FILE),
         rustix::process::geteuid().as_raw(),
     )?;
-    let locked = Directories::open_locked(&config)?;
-    load_secrets(&config, &genesis, &*locked.secrets)?;
-    Ok((config, genesis, locked))
+    Ok((config, genesis))
 }
 
 fn accept_secrets(arguments: &ConfigArguments, output: Output) -> CommandResult {
-    let (config, genesis, locked) = lock_directories(arguments)?;
-    let file = SignedBlockFile::open(locked.secrets.clone(), genesis.compute_registry_id())?;
-    file.check_integrity()?;
-    file.accept_copy()?;
-    let (operator, height) = (config.operator, file.get_block().height);
+    let (config, genesis) = load_operator(arguments)?;
+    let (block, is_new) = confirm_operator(&config, &genesis)?;
+    let (operator, height) = (config.operator, block.height);
+    let period_start_ms = block.period.0.saturating_mul(PERIOD_MS);
+    let age_seconds =
+        (height > Height(0)).then(|| (get_unix_ms() as i64 - period_start_ms as i64) / 1_000);
+    let conclusion = match is_new {
+        true => format!("confirmed operator {operator}"),
+        false => format!("operator {operator} has its witness, and needs no confirmation"),
+    };
+    let description = age_seconds.map_or("it has recorded no signed block".to_owned(), |age_seconds| {
+        format!(
+            "its last signed block, at height {height}, is {age_seconds} s old ({}); if the operator was signing after that time, its disk was rolled back or the clock is wrong: stop it and delete its witness_file",
+            format_time(period_start_ms)
+        )
+    });
     output.print_result(
-        &json!({"operator": operator, "signed_height": height}),
-        format!("accepted the secrets of operator {operator} with signed height {height}"),
+        &json!({"operator": operator, "signed_height": height, "signed_block_age_seconds": age_seconds, "was_confirmed": !is_new}),
+        format!("{conclusion}\n{description}"),
     );
     Ok(ExitStatus::Success)
 }
@@ -134,22 +145,39 @@ fn run_on_operator<T>(
     arguments: &ConfigArguments,
     run_step: impl FnOnce(StoppedOperator) -> Result<T, RestartError>,
 ) -> anyhow::Result<T> {
-    let (config, genesis, locked) = lock_directories(arguments)?;
+    let (config, genesis) = load_operator(arguments)?;
+    let locked = Directories::open_locked(&config)?;
+    let identity = load_secrets(&config, &genesis, &*locked.secrets)?
+        .identity
+        .clone();
     let archive = prepare_storage(&config, genesis.clone(), &locked)?;
+    let witness = WitnessFile::open_for_operator(
+        &config,
+        &identity,
+        &locked.secrets,
+        genesis.compute_registry_id(),
+    )?;
     let context = LedgerContext {
         genesis,
         data: locked.data.clone(),
         bulk: locked.bulk.clone(),
     };
     let archive = archive.map(|store| store as _);
-    StoppedOperator::open(&context, Arc::new(Bls), locked.secrets.clone(), archive)
-        .and_then(run_step)
-        .map_err(convert_error)
+    StoppedOperator::open(
+        &context,
+        Arc::new(Bls),
+        locked.secrets.clone(),
+        witness,
+        archive,
+        get_unix_ms(),
+    )
+    .and_then(run_step)
+    .map_err(convert_error)
 }
 
 fn format_height(height: Height) -> String {
     match height {
-        UNKNOWN_HEIGHT => "unknown (secrets_directory is a copy)".to_owned(),
+        UNKNOWN_HEIGHT => "unknown (an operator has no witness; if no disk was rolled back, run `restart accept-secrets` there and inspect it again)".to_owned(),
         height => height.to_string(),
     }
 }

@@ -64,8 +64,8 @@ async fn halt_and_serve_no_history_if_the_log_does_not_continue_the_snapshot() {
     replace_files(&data, &snapshots, "snapshot-");
     replace_files(&saved_data, &data, "");
     replace_files(&saved_secrets, &secrets, "");
-    let command = format!("restart accept-secrets --config net/operator-{TARGET}/config.toml");
-    cluster.workspace.check_command(&command, 0);
+    cluster.remove_witness(TARGET);
+    cluster.accept_secrets(TARGET);
     extend_chain(&mut cluster, &data, height + 30).await;
     replace_files(&snapshots, &data, "snapshot-");
 

@@ -308,6 +308,24 @@ impl TestCluster {
         config
     }
 
+    /// Does to the stopped `operator` what a reboot does.
+    pub fn remove_witness(&self, operator: OperatorId) {
+        std::fs::remove_file(
+            self.processes
+                .get_layout()
+                .find_witness_file(operator)
+                .unwrap(),
+        )
+        .unwrap();
+    }
+
+    /// Runs `restart accept-secrets` for `operator`, and returns its result.
+    pub fn accept_secrets(&self, operator: OperatorId) -> Value {
+        let command =
+            format!("restart accept-secrets --config net/operator-{operator}/config.toml");
+        self.workspace.check_command(&command, 0)
+    }
+
     pub fn create_client(&self) -> Client {
         Client::from_registry(&self.registry).unwrap()
     }

@@ -1,4 +1,4 @@
-//! Restart documents at operators whose secrets are a copy.
+//! Restart documents at operators that have booted from backups.
 
 use super::*;
 
@@ -14,13 +14,12 @@ fn keep_copy_restriction_if_an_old_document_is_applied_again() -> Result<(), Vio
     run_until_signing(&mut cluster, &all)?;
     stop_operators(&mut cluster, &all);
     for (id, copy) in quorum.iter().zip(copies) {
-        backups::mark_secrets_copied(&copy);
-        *cluster.get_disks(*id) = copy;
+        backups::restore_and_reboot(cluster.get_disks(*id), copy);
         (cluster.open_stopped_operator(*id)?).apply_document(&file, &endorsements)?;
     }
     start_operators(&mut cluster, &quorum)?;
     cluster.run_for(20_000)?;
-    assert!((quorum.iter()).all(|id| has_restriction(&cluster, *id, Restriction::SecretsCopied)));
+    assert!((quorum.iter()).all(|id| has_restriction(&cluster, *id, Restriction::WitnessMissing)));
     Ok(())
 }
 
@@ -39,6 +38,7 @@ fn keep_transfer_if_newcomers_restore_copies_from_before_their_first_start() {
         cluster.mark_byzantine(*operator);
         cluster.restore_data(*operator, backup.copy_files());
         cluster.get_disks(*operator).secrets = backup.secrets;
+        cluster.get_disks(*operator).lose_witness();
     }
     start_operators(&mut cluster, &restored).unwrap();
     let is_transfer_lost = match cluster.run_for(30_000) {

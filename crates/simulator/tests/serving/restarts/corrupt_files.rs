@@ -30,6 +30,7 @@ fn refuse_to_endorse_over_an_unreadable_block_at_the_signed_height() -> Result<(
         stop_operators(&mut cluster, &list_operators(0..4));
         let file = cluster.draft_restart(&[OBSERVER].into())?;
         let registry_id = cluster.get_genesis().compute_registry_id();
+        cluster.get_disks(OBSERVER).lose_witness();
         let Disks { data, secrets, .. } = cluster.get_disks(OBSERVER);
         secrets.remove_file("signed-block.public").unwrap();
         let other_block = SignedBlock {
@@ -46,6 +47,7 @@ fn refuse_to_endorse_over_an_unreadable_block_at_the_signed_height() -> Result<(
             let offset = bytes.windows(block.len()).position(|bytes| bytes == block);
             assert!(data.flip_bit(&name, 8 * offset.unwrap() as u64));
         }
+        cluster.accept_secrets(OBSERVER).unwrap();
         assert_refusal(endorse_document(&cluster, OBSERVER.0, &file), expected);
     }
     Ok(())

@@ -170,7 +170,7 @@ fn keep_state_despite_signature_of_lost_block_below_the_base() -> Result<(), Vio
     let later_backups = copy_disks(&mut cluster, &all);
     let height = cluster.get_frontend(OBSERVER).unwrap().get_status().height;
 
-    restore_disks(&mut cluster, &all, earlier_backups);
+    restore_disks_and_witnesses(&mut cluster, &all, earlier_backups);
     start_operators(&mut cluster, &all)?;
     cluster.run_for(6_000)?;
     cluster.deliver_input(0, vidalia_replica::Input::RequestBlockSignature(height))?;
@@ -184,7 +184,7 @@ fn keep_state_despite_signature_of_lost_block_below_the_base() -> Result<(), Vio
         },
     ]));
 
-    restore_disks(&mut cluster, &all, later_backups);
+    restore_disks_and_witnesses(&mut cluster, &all, later_backups);
     start_operators(&mut cluster, &all)?;
     cluster.run_until_halted(&all)?;
     stop_operators(&mut cluster, &all);
@@ -429,7 +429,7 @@ fn check_halt_proof_of_lost_fork(should_apply_document: bool) -> Result<(), Viol
     cluster.run_for(1_200)?;
     let later_backups = copy_disks(&mut cluster, &quorum);
     cluster.stop_operator(absent);
-    restore_disks(&mut cluster, &quorum, earlier_backups);
+    restore_disks_and_witnesses(&mut cluster, &quorum, earlier_backups);
     cluster.run_for(6_000)?;
     start_operators(&mut cluster, &quorum)?;
     cluster.run_for(12_000)?;
@@ -484,4 +484,16 @@ fn install_no_lost_snapshot_on_an_empty_disk_after_a_switch() -> Result<(), Viol
     assert!(has_restriction(&cluster, wiped, Restriction::Syncing));
     start_operators(&mut cluster, &list_operators(0..2))?;
     cluster.run_until_halted(&restored)
+}
+
+/// Lets `operators` fork their unsigned blocks, as snapshots of their memory would.
+fn restore_disks_and_witnesses(
+    cluster: &mut Cluster,
+    operators: &OperatorSet,
+    backups: Vec<Disks>,
+) {
+    for (operator, backup) in operators.iter().zip(&backups) {
+        cluster.get_disks(*operator).witness = backup.witness.clone();
+    }
+    restore_disks(cluster, operators, backups);
 }

@@ -191,6 +191,8 @@ impl Runner {
             fs::remove_dir_all(&directory)?;
         }
         copy_directory(plan.founded.get_directory(), &directory)?;
+        // The witnesses of the previous run would show the copy to be a restore.
+        ClusterLayout::open_directory(&directory)?.remove_witnesses()?;
         // Its process ids and addresses are those of an earlier run.
         fs::remove_file(directory.join(REGISTRY_FILE))?;
         fs::create_dir_all(&output_directory)?;

@@ -310,6 +310,11 @@ fn encode_halt_messages() -> Samples {
 
 #[test]
 fn encode_expected_peer_messages() {
+    let witness_request = vidalia_replica::WitnessRequest {
+        nonce: 1,
+        epoch: EPOCH,
+        uptime_ms: 2,
+    };
     let envelopes = [
         Message::Consensus(consensus::Message {
             epoch: EPOCH,
@@ -323,6 +328,17 @@ fn encode_expected_peer_messages() {
             sent_ms: 1,
             unix_ms: 2,
         }),
+        Message::WitnessRequest(witness_request),
+        Message::WitnessReply(Box::new(vidalia_replica::WitnessReply {
+            request: witness_request,
+            answer: vidalia_replica::WitnessAnswer {
+                is_confirming: true,
+                signed_block: Default::default(),
+            },
+            unix_ms: 3,
+            view_certificate: Default::default(),
+            highest: Default::default(),
+        })),
         Message::Versions(vidalia_replica::VersionReport {
             newest_version: vidalia_types::ProtocolVersion::V2,
             needs_reply: true,

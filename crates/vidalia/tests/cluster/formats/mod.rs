@@ -19,7 +19,8 @@ fn get_fixture_path(name: &str) -> PathBuf {
         .join(name)
 }
 
-/// Returns a workspace with a copy of the fixture directory `name` in `net`.
+/// Returns a workspace with a copy of the fixture directory `name` in `net`, and confirms its
+/// operators as their administrators do at an upgrade.
 fn copy_fixture(name: &str) -> Workspace {
     let workspace = Workspace::create();
     let mut command = Command::new("cp");
@@ -29,22 +30,15 @@ fn copy_fixture(name: &str) -> Workspace {
         .arg(workspace.get_path("net"));
     assert!(command.status().unwrap().success());
     for entry in fs::read_dir(workspace.get_path("net")).unwrap() {
-        accept_secrets_copy(&entry.unwrap().path().join("secrets"));
+        let config_file = entry.unwrap().path().join("config.toml");
+        if let Ok(text) = fs::read_to_string(&config_file) {
+            // The start of another copy of these keys would remove a default witness.
+            fs::write(&config_file, format!("witness_file = 'witness'\n{text}")).unwrap();
+            let command = format!("restart accept-secrets --config {}", config_file.display());
+            workspace.check_command(&command, 0);
+        }
     }
     workspace
-}
-
-/// Confirms, as an administrator does, that a copied `signed-block.public` in `secrets` is the newest.
-fn accept_secrets_copy(secrets: &Path) {
-    if secrets.join("signed-block.public").exists() {
-        let directory =
-            std::sync::Arc::new(vidalia_storage::DiskFileSystem::open_private(secrets).unwrap());
-        let bytes = fs::read(secrets.join("committee.public")).unwrap();
-        let registry_id =
-            vidalia_types::decode(&bytes[vidalia_storage::HEADER_BYTES..][..32]).unwrap();
-        let file = vidalia_replica::SignedBlockFile::open(directory, registry_id).unwrap();
-        file.accept_copy().unwrap();
-    }
 }
 
 /// Checks that the fixture `name` has one line for each of `samples`: its label and its bytes in

@@ -2,7 +2,7 @@
 
 use std::{env, fs, path::PathBuf};
 
-use super::{accept_secrets_copy, copy_fixture, get_fixture_path};
+use super::{copy_fixture, get_fixture_path};
 use crate::harness::Workspace;
 
 const CONFIG: &str = "--config net/operator-0/config.toml";
@@ -14,7 +14,6 @@ fn copy_halted_registry() -> (Workspace, PathBuf) {
     for name in ["committee.public", "signed-block.public"] {
         fs::copy(get_fixture_path("restart").join(name), secrets.join(name)).unwrap();
     }
-    accept_secrets_copy(&secrets);
     (workspace, secrets)
 }
 

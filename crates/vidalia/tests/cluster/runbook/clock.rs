@@ -1,10 +1,9 @@
 //! A quorum that starts with a future clock. These tests need the program `faketime`.
 
-use std::{fs, process::Command};
+use std::{process::Command, time::Duration};
 
 use serde_json::Value;
 use vidalia_client::get_unix_ms;
-use vidalia_node::clock_file::CLOCK_FILE;
 use vidalia_types::{OperatorId, Period};
 
 use crate::harness::{Process, TestCluster, wait_for_success, wait_until};
@@ -28,35 +27,15 @@ pub fn start_with_clock_offset(
     Process(command.spawn().unwrap())
 }
 
-/// Gives the stored clock of the stopped `operator` the id of another boot.
-pub fn simulate_reboot(cluster: &TestCluster, operator: OperatorId) {
-    let config = cluster.processes.get_layout().load_config(operator);
-    let stored = r#"{"format_version": 1, "boot_id": "earlier", "origin_ms": 1700000000000}"#;
-    fs::write(config.unwrap().data_directory.join(CLOCK_FILE), stored).unwrap();
-}
-
-/// Returns the first status in which a quorum, restarted 100 s ahead, has signed a new period.
-async fn restart_quorum_ahead(is_reboot: bool) -> Value {
-    let mut cluster = TestCluster::start().await;
-    for operator in QUORUM {
-        let config = cluster.processes.get_layout().load_config(operator);
-        let path = config.unwrap().data_directory.join(CLOCK_FILE);
-        wait_until("the clock is stored", async || path.exists().then_some(())).await;
-    }
+/// Restarts a quorum 100 s ahead.
+fn restart_quorum_ahead(cluster: &mut TestCluster, is_reboot: bool) -> [Process; 3] {
     cluster.processes.kill_operators(&QUORUM).unwrap();
-    let restart_period = Period::from_timestamp(get_unix_ms());
-    let _nodes = QUORUM.map(|operator| {
+    QUORUM.map(|operator| {
         if is_reboot {
-            simulate_reboot(&cluster, operator);
+            cluster.remove_witness(operator);
         }
-        start_with_clock_offset(&cluster, operator, "+100s")
-    });
-    let url = cluster.get_url(QUORUM[0], "/v1/status");
-    wait_until("a new period is signed", async || {
-        let status = wait_for_success(&url).await.json;
-        (status["latest_period"].as_u64()? > restart_period.0).then_some(status)
+        start_with_clock_offset(cluster, operator, "+100s")
     })
-    .await
 }
 
 fn is_ahead(status: &Value) -> bool {
@@ -66,7 +45,15 @@ fn is_ahead(status: &Value) -> bool {
 #[tokio::test]
 #[ignore = "needs the program faketime"]
 async fn keep_the_time_across_a_restart_of_the_process() {
-    let status = restart_quorum_ahead(false).await;
+    let mut cluster = TestCluster::start().await;
+    let _nodes = restart_quorum_ahead(&mut cluster, false);
+    let restart_period = Period::from_timestamp(get_unix_ms());
+    let url = cluster.get_url(QUORUM[0], "/v1/status");
+    let status = wait_until("a new period is signed", async || {
+        let status = wait_for_success(&url).await.json;
+        (status["latest_period"].as_u64()? > restart_period.0).then_some(status)
+    })
+    .await;
     assert!(!is_ahead(&status), "{status}");
     let step_ms = status["clock_step_ms"].as_i64().unwrap();
     assert!((99_000..101_000).contains(&step_ms), "{status}");
@@ -74,12 +61,16 @@ async fn keep_the_time_across_a_restart_of_the_process() {
 
 #[tokio::test]
 #[ignore = "needs the program faketime"]
-#[should_panic(
-    expected = "known issue: a quorum that boots with a future clock signs future periods"
-)]
 async fn keep_the_time_across_a_reboot() {
-    assert!(
-        !is_ahead(&restart_quorum_ahead(true).await),
-        "known issue: a quorum that boots with a future clock signs future periods"
-    );
+    let mut cluster = TestCluster::start().await;
+    let _nodes = restart_quorum_ahead(&mut cluster, true);
+    // Longer than any wait of an unconfirmed operator.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let status = wait_for_success(&cluster.get_url(QUORUM[0], "/v1/status"))
+        .await
+        .json;
+    assert!(!is_ahead(&status), "{status}");
+    assert_eq!(status["restrictions"][0], "witness_missing");
+    let age_seconds = cluster.accept_secrets(QUORUM[0])["signed_block_age_seconds"].as_i64();
+    assert!(matches!(age_seconds, Some(10..100)), "{age_seconds:?}");
 }

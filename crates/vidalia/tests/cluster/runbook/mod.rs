@@ -6,6 +6,7 @@
 
 mod clock;
 mod mistakes;
+mod reboots;
 mod restart;
 mod secrets;
 

@@ -10,10 +10,7 @@ use vidalia_client::get_unix_ms;
 use vidalia_devnet::ClusterPlan;
 use vidalia_types::{OperatorId, Period};
 
-use super::{
-    clock::{simulate_reboot, start_with_clock_offset},
-    copy_files, wait_until_healthy,
-};
+use super::{clock::start_with_clock_offset, copy_files, wait_until_healthy};
 use crate::{
     archive::{list_objects, set_directory_archive},
     harness::{TestCluster, send_request, wait_for_success, wait_until},
@@ -241,7 +238,8 @@ async fn restart_after_future_periods_were_signed() {
         .check_write(1, "transfer --receipt 1 --to 40", 0);
     kill_operators(&mut cluster, 0..4);
     let future_nodes = Vec::from_iter((0..4).map(OperatorId).map(|operator| {
-        simulate_reboot(&cluster, operator);
+        cluster.remove_witness(operator);
+        cluster.accept_secrets(operator);
         start_with_clock_offset(&cluster, operator, "+1d")
     }));
     let future_period = Period::from_timestamp(get_unix_ms() + DAY_MS).0;
@@ -298,7 +296,7 @@ async fn report_last_block_that_only_the_archive_holds() {
     assert!(!output.status.success(), "{output:?}");
 }
 
-/// Copies the secrets of all four operators from `source` to `destination`, in place and without file times.
+/// Copies the secrets of all four operators from `source` to `destination`.
 fn copy_secrets(cluster: &TestCluster, source: &str, destination: &str, prefixes: &[&str]) {
     for id in 0..4 {
         let [source, destination] = [source, destination]
@@ -308,9 +306,9 @@ fn copy_secrets(cluster: &TestCluster, source: &str, destination: &str, prefixes
 }
 
 #[tokio::test]
-async fn exclude_all_periods_until_guard_files_were_overwritten() {
+async fn exclude_all_periods_until_a_boot_with_restored_guard_files() {
     let mut cluster = TestCluster::start().await;
-    let prefixes = ["signed-block", "last-write", "origin"];
+    let prefixes = ["signed-block"];
     (cluster.workspace).check_write(1, "transfer --receipt 1 --to 40", 0);
     kill_operators(&mut cluster, 0..4);
     copy_secrets(&cluster, "secrets", "backup", &prefixes);
@@ -320,6 +318,7 @@ async fn exclude_all_periods_until_guard_files_were_overwritten() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     let restore_period = Period::from_timestamp(get_unix_ms() - 100);
     copy_secrets(&cluster, "backup", "secrets", &prefixes);
+    (0..4).for_each(|id| cluster.remove_witness(OperatorId(id)));
     assert_eq!(
         draft_document(&mut cluster, 0..4).await["lost_height"],
         u64::MAX

@@ -1,11 +1,11 @@
 //! The files beside the key share that guard against a fork.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use vidalia_types::OperatorId;
 
-use super::{TARGET, copy_files};
-use crate::harness::{TestCluster, wait_for_success, wait_until};
+use super::TARGET;
+use crate::harness::{TestCluster, wait_until};
 
 #[tokio::test]
 async fn name_corrupt_guard_files() {
@@ -20,64 +20,6 @@ async fn name_corrupt_guard_files() {
         let expected = format!("{name} is corrupt");
         (cluster.workspace).check_doctor(TARGET, "secrets", "failure", &expected);
     }
-}
-
-#[tokio::test]
-async fn halt_quorum_with_copied_secrets_until_administrators_confirm() {
-    let mut cluster = TestCluster::start().await;
-    (cluster.workspace).check_write(1, "transfer --receipt 1 --to 2", 0);
-    cluster.processes.stop_cluster().unwrap();
-    let operators = [0, 1, 2, 3].map(OperatorId);
-    let directories = operators.map(|id| cluster.edit_config(id, |_| {}).secrets_directory);
-    // One is replaced, as by a backup of the previous release. One is overwritten in place, and in
-    // two only the guard file is overwritten or replaced. Some need a backup that is seconds old.
-    tokio::time::sleep(Duration::from_secs(7)).await;
-    fs::remove_file(directories[0].join("origin.public")).unwrap();
-    let restores = [
-        ("", true),
-        ("", false),
-        ("signed-block", false),
-        ("signed-block", true),
-    ];
-    for (directory, (prefix, should_unlink)) in directories.iter().zip(restores) {
-        let backup = directory.with_extension("backup");
-        copy_files(directory, &backup, prefix);
-        for entry in fs::read_dir(&backup).unwrap().filter(|_| should_unlink) {
-            fs::remove_file(directory.join(entry.unwrap().file_name())).unwrap();
-        }
-        let guard = directory.join("signed-block.public");
-        let modified = fs::metadata(&guard).and_then(|metadata| metadata.modified());
-        copy_files(&backup, directory, prefix);
-        // `rsync -a --inplace` keeps this time.
-        if !prefix.is_empty() && !should_unlink {
-            let file = fs::File::options().write(true).open(guard).unwrap();
-            file.set_modified(modified.unwrap()).unwrap();
-        }
-    }
-    for id in operators {
-        cluster.processes.start_operator(id).unwrap();
-    }
-    for id in operators {
-        let url = cluster.get_url(id, "/v1/status");
-        wait_until("the operator names the copy", async || {
-            let status = wait_for_success(&url).await.json;
-            (status["restrictions"][0] == "secrets_copied").then_some(())
-        })
-        .await;
-        let finding = cluster.workspace.run_doctor(id, "signing");
-        assert!(
-            finding.starts_with("failure") && finding.contains("origin.public"),
-            "{finding}"
-        );
-    }
-    for id in operators.into_iter().take(2) {
-        cluster.processes.kill_operators(&[id]).unwrap();
-        let command = format!("restart accept-secrets --config net/operator-{id}/config.toml");
-        cluster.workspace.check_command(&command, 0);
-        cluster.processes.start_operator(id).unwrap();
-    }
-    cluster.wait_until_signing().await;
-    cluster.workspace.check_receipt(1, "--holder 2");
 }
 
 #[tokio::test]

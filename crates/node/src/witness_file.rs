@@ -1,0 +1,309 @@
+//! The file that holds an operator's witness (`docs/protocol/witness.md`).
+//!
+//! It has one fixed-size record, which is overwritten under `flock` and never synced. The record
+//! names the boot, so it also ends with a reboot if the file is not on tmpfs.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::{self, Read},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::{fs::OFlags, process::geteuid};
+use vidalia_replica::{WitnessRecord, WitnessStore, accept_secrets};
+use vidalia_storage::{
+    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
+    append_checksum, strip_checksum,
+};
+use vidalia_system::files::FileError;
+use vidalia_types::{Hash, OperatorIdentity, PublicKey, RegistryId, encode, hash_value};
+
+use crate::config::Config;
+
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"VDLWTNSS",
+    version: 1,
+};
+/// Within one page, so that a killed process leaves no partial write.
+const FILE_BYTES: usize = 1_024;
+
+/// Whose witness a file holds.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Owner {
+    boot_id: String,
+    identity_key: PublicKey,
+    /// The hash of the directory of the configuration file.
+    directory_hash: Hash,
+}
+
+pub struct WitnessFile {
+    path: PathBuf,
+    owner: Owner,
+    is_default_path: bool,
+}
+
+fn encode_file(owner: &Owner, record: &WitnessRecord) -> Vec<u8> {
+    let mut bytes = [FORMAT.encode_header(), encode(&(owner, record))].concat();
+    assert!(bytes.len() <= FILE_BYTES - CHECKSUM_BYTES);
+    bytes.resize(FILE_BYTES - CHECKSUM_BYTES, 0);
+    append_checksum(&mut bytes, HEADER_BYTES);
+    bytes
+}
+
+/// Returns `None` for a damaged record or another version, which both count as a missing witness.
+fn decode_file(bytes: &[u8]) -> Option<(Owner, WitnessRecord)> {
+    let mut content = strip_checksum(bytes.strip_prefix(&FORMAT.encode_header()[..])?)?;
+    BorshDeserialize::deserialize(&mut content).ok()
+}
+
+/// Fails if another user can change the file of `metadata`.
+fn check_private(metadata: &fs::Metadata) -> io::Result<()> {
+    let (user_id, owner_id, mode) = (geteuid().as_raw(), metadata.uid(), metadata.mode() & 0o777);
+    match owner_id == user_id && mode & 0o022 == 0 {
+        true => Ok(()),
+        false => Err(io::Error::other(format!(
+            "expected owner {user_id} and no write access for others, got owner {owner_id} and mode {mode:o}; remove it, or set witness_file"
+        ))),
+    }
+}
+
+impl WitnessFile {
+    /// Locates the witness of `identity` in `config`, and accesses no witness.
+    pub fn new(config: &Config, identity: &OperatorIdentity) -> Result<Self, FileError> {
+        let boot_id = fs::read_to_string(BOOT_ID_PATH)
+            .map_err(|cause| FileError::new(Path::new(BOOT_ID_PATH), cause))?;
+        let directory = (config.directory.canonicalize())
+            .map_err(|cause| FileError::new(&config.directory, cause))?;
+        let owner = Owner {
+            boot_id: boot_id.trim().to_owned(),
+            identity_key: identity.identity_key,
+            directory_hash: hash_value(
+                "vidalia/witness/v1",
+                &directory.as_os_str().as_encoded_bytes(),
+            ),
+        };
+        let name = format!(
+            "{:.16}-{:.16}",
+            owner.directory_hash.to_string(),
+            owner.identity_key.to_string()
+        );
+        let default_path = || format!("/dev/shm/vidalia-{}/{name}", geteuid().as_raw()).into();
+        Ok(Self {
+            path: config.witness_file.clone().unwrap_or_else(default_path),
+            is_default_path: config.witness_file.is_none(),
+            owner,
+        })
+    }
+
+    /// Like `new`, and creates an unconfirmed witness if there is none.
+    pub fn open(config: &Config, identity: &OperatorIdentity) -> Result<Self, FileError> {
+        let file = Self::new(config, identity)?;
+        file.edit_file(&|_| ())
+            .map_err(|cause| FileError::new(&file.path, cause))?;
+        Ok(file)
+    }
+
+    /// Like `open`, for a process that uses the operator's directories. It applies
+    /// `trust_disk_after_reboot` to the files in `secrets`.
+    pub fn open_for_operator(
+        config: &Config,
+        identity: &OperatorIdentity,
+        secrets: &Arc<dyn FileSystem>,
+        registry_id: RegistryId,
+    ) -> Result<Arc<Self>, FileError> {
+        let file = Self::open(config, identity)?;
+        file.remove_stale_files()?;
+        if config.trust_disk_after_reboot
+            && let Err(error) = accept_secrets(secrets, &file, registry_id)
+        {
+            tracing::error!(%error, "trust_disk_after_reboot does not apply");
+        }
+        Ok(Arc::new(file))
+    }
+
+    /// Creates the witness of `identity`, whose keys are new.
+    pub fn create(config: &Config, identity: &OperatorIdentity) -> Result<(), FileError> {
+        let file = Self::open(config, identity)?;
+        file.remove_stale_files()?;
+        let result = file.edit_file(&|record| *record = WitnessRecord::for_new_operator());
+        result
+            .map(drop)
+            .map_err(|cause| FileError::new(&file.path, cause))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.path.parent().unwrap_or(&self.path)
+    }
+
+    /// Removes the default witnesses of an earlier operator in this directory, and of this operator in
+    /// another directory. The second would confirm a return to that copy.
+    fn remove_stale_files(&self) -> Result<(), FileError> {
+        let split_name = |path: &Path| {
+            let (directory, identity) = path.file_name()?.to_str()?.split_once('-')?;
+            Some((directory.to_owned(), identity.to_owned()))
+        };
+        let Some(own) = split_name(&self.path).filter(|_| self.is_default_path) else {
+            return Ok(());
+        };
+        let remove_files = || {
+            for entry in fs::read_dir(self.get_directory())? {
+                let path = entry?.path();
+                if split_name(&path).is_some_and(|other| (other.0 == own.0) != (other.1 == own.1)) {
+                    match fs::remove_file(path) {
+                        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                        result => result?,
+                    }
+                }
+            }
+            Ok(())
+        };
+        remove_files().map_err(|cause: io::Error| FileError::new(self.get_directory(), cause))
+    }
+
+    fn open_locked(&self) -> io::Result<File> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(self.get_directory())?;
+        if self.is_default_path {
+            check_private(&fs::symlink_metadata(self.get_directory())?).map_err(|error| {
+                io::Error::other(format!("its directory is not private: {error}"))
+            })?;
+        }
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = options
+            .custom_flags(OFlags::NOFOLLOW.bits() as i32)
+            .open(&self.path)?;
+        check_private(&file.metadata()?)?;
+        if !file.metadata()?.is_file() {
+            return Err(io::Error::other("expected a regular file"));
+        }
+        file.lock()?;
+        Ok(file)
+    }
+
+    fn edit_file(&self, edit: &dyn Fn(&mut WitnessRecord)) -> io::Result<WitnessRecord> {
+        let (file, mut bytes) = (self.open_locked()?, Vec::with_capacity(FILE_BYTES));
+        (&file).take(FILE_BYTES as u64).read_to_end(&mut bytes)?;
+        if !bytes.is_empty() && !bytes.starts_with(&FORMAT.magic) {
+            return Err(io::Error::other(
+                "it is not a witness; remove it, or set witness_file to another path",
+            ));
+        }
+        let stored = decode_file(&bytes).filter(|(owner, _)| owner.boot_id == self.owner.boot_id);
+        let mut record = match stored {
+            Some((owner, record)) if owner.identity_key == self.owner.identity_key => record,
+            Some((owner, _)) if owner.directory_hash != self.owner.directory_hash => {
+                return Err(io::Error::other(
+                    "it is the witness of another operator; give each its own witness_file",
+                ));
+            }
+            _ => WitnessRecord::default(),
+        };
+        edit(&mut record);
+        let edited = encode_file(&self.owner, &record);
+        if edited != bytes {
+            file.write_all_at(&edited, 0)?;
+        }
+        Ok(record)
+    }
+}
+
+impl WitnessStore for WitnessFile {
+    fn update_record(&self, edit: &dyn Fn(&mut WitnessRecord)) -> StorageResult<WitnessRecord> {
+        (self.edit_file(edit)).map_err(|cause| {
+            StorageError::from_io("update witness_file", self.path.display(), cause)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_ceremony::OperatorSecrets;
+    use vidalia_storage::MemoryFileSystem;
+    use vidalia_types::{OperatorId, RestartDocument, SafetyState};
+
+    use super::*;
+
+    fn create_identity() -> OperatorIdentity {
+        let [name, address, url] = ["a", "a:1", "http://a"].map(String::from);
+        let directory = MemoryFileSystem::new();
+        OperatorSecrets::create(
+            &directory,
+            &mut rand::rng(),
+            OperatorId(0),
+            name,
+            address,
+            url,
+        )
+        .unwrap()
+    }
+
+    fn build_config(directory: &tempfile::TempDir) -> Config {
+        Config::new(OperatorId(0)).resolve_paths(directory.path())
+    }
+
+    fn is_confirmed(file: &WitnessFile) -> bool {
+        file.edit_file(&|_| ()).unwrap().is_confirmed
+    }
+
+    #[test]
+    fn keep_largest_record_until_a_reboot_or_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = build_config(&directory);
+        config.witness_file = Some(directory.path().join("run/witness"));
+        let mut file = WitnessFile::open(&config, &create_identity()).unwrap();
+        let expected = WitnessRecord {
+            registry_id: Some(RegistryId([1; 32])),
+            missing_since_ms: Some(2),
+            restart_document: Some(RestartDocument::default()),
+            vote_state: Some(SafetyState::default()),
+            clock_origin_ms: Some(3),
+            ..WitnessRecord::for_new_operator()
+        };
+        let write_record = |file: &WitnessFile| {
+            file.edit_file(&|record| *record = expected.clone())
+                .unwrap()
+        };
+        write_record(&file);
+        assert_eq!(file.edit_file(&|_| ()).unwrap(), expected);
+        file.owner.boot_id.replace_range(..1, "x");
+        assert!(!is_confirmed(&file));
+        write_record(&file);
+        file.open_locked().unwrap().write_all_at(&[9], 900).unwrap();
+        assert!(!is_confirmed(&file));
+    }
+
+    #[test]
+    fn remove_witness_of_an_earlier_operator_or_of_another_directory() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let ([first, second], identities) = (
+            directories.each_ref().map(build_config),
+            [(); 2].map(|()| create_identity()),
+        );
+        let files = identities.each_ref().map(|identity| {
+            WitnessFile::create(&first, identity).unwrap();
+            WitnessFile::new(&first, identity).unwrap()
+        });
+        assert!(!files[0].path.exists() && is_confirmed(&files[1]));
+        let secrets = Arc::new(MemoryFileSystem::new()) as _;
+        let copy = WitnessFile::open_for_operator(
+            &second,
+            &identities[1],
+            &secrets,
+            RegistryId::default(),
+        )
+        .unwrap();
+        assert!(!files[1].path.exists() && !is_confirmed(&copy));
+        fs::remove_file(&copy.path).unwrap();
+    }
+}
