@@ -66,7 +66,6 @@ impl Consensus {
             return;
         };
         let now_ms = now.monotonic_ms;
-        self.advance_probe(now_ms);
         if self.context.own_member.is_some()
             && safety::try_lock_final_commit(&mut self.safety, commit)
         {

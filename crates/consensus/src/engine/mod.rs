@@ -464,10 +464,10 @@ impl Consensus {
         if self.is_ordering() {
             self.advance_voter(now);
             self.start_verification(now);
-            if now_ms >= self.next_tick_ms {
-                self.next_tick_ms = now_ms + self.context.timing.tick_ms;
-                self.run_timers(now);
-            }
+        }
+        if !self.has_ended() && now_ms >= self.next_tick_ms {
+            self.next_tick_ms = now_ms + self.context.timing.tick_ms;
+            self.run_timers(now);
         }
         self.advance_handover(now);
         if let Some(leader) = self.due_report.take() {
@@ -547,8 +547,10 @@ impl Consensus {
             .pacer
             .update_rate(&self.context, now_ms, compute_delay_ms);
         (self.repair.serving.pacer).update_rate(now_ms, compute_delay_ms);
-        self.send_new_view(now_ms);
-        self.monitor_leader(now);
+        if self.is_ordering() {
+            self.send_new_view(now_ms);
+            self.monitor_leader(now);
+        }
     }
 
     fn advance_leader(&mut self, now: Now) {

@@ -32,15 +32,18 @@ fn withhold_handover(
         }
     });
     cluster.run_until(80_000, |cluster| {
-        (members.iter().filter(|id| Some(**id) != receiver)).all(|id| {
-            let status = cluster.get_frontend(*id).unwrap().get_status();
-            let committed_height = status.consensus.as_ref().unwrap().committed_height;
-            status.signed_height > committed_height
-        })
+        (members.iter().filter(|id| Some(**id) != receiver))
+            .all(|id| has_signed_handover(cluster, *id))
     })?;
     cluster.run_for(1_000)?;
     stop_approvals(cluster);
     Ok(newcomers)
+}
+
+/// Only a final block becomes the signed block before it is committed.
+fn has_signed_handover(cluster: &Cluster, operator: OperatorId) -> bool {
+    let status = cluster.get_frontend(operator).unwrap().get_status();
+    status.signed_height > status.consensus.as_ref().unwrap().committed_height
 }
 
 fn is_request(message: &Message) -> bool {
@@ -196,4 +199,31 @@ fn hand_over_by_a_second_document_if_one_member_refuses_the_first() -> Result<()
     run_until_signing(&mut cluster, &honest)?;
     assert!(is_member(&cluster, signer, newcomer));
     Ok(())
+}
+
+/// The quorum needs a member that fetches many blocks, which the others must serve while they wait.
+#[test]
+fn serve_lagging_member_while_the_final_block_awaits_its_handover() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.snapshot_interval_periods = 1_000;
+    })?;
+    let (members, lagging) = (list_operators(0..3), OperatorId(3));
+    cluster.stop_operator(lagging);
+    cluster.run_for(60_000)?;
+    let newcomer = cluster.create_newcomer();
+    cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Consensus(message) if matches!(message.body, Body::Handover { .. }) => {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(80_000, |cluster| {
+        members.iter().all(|id| has_signed_handover(cluster, *id))
+    })?;
+    stop_operators(&mut cluster, &[OBSERVER, newcomer].into());
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.start_operator(lagging)?;
+    cluster.run_until(30_000, |cluster| cluster.has_switched(lagging))
 }
