@@ -40,6 +40,7 @@ pub mod mirror_metrics;
 mod node;
 pub mod preflight;
 pub mod transport;
+mod upgrade;
 pub mod witness_file;
 
 pub use error::NodeError;

@@ -45,6 +45,7 @@ use crate::{
     metrics::NodeCollector,
     preflight::{PreflightError, check_stored_data, open_archive},
     transport::{Transport, TransportSettings, TransportStatistics},
+    upgrade,
     witness_file::WitnessFile,
 };
 
@@ -66,6 +67,7 @@ pub fn run_node<C: Core>(
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     let directories = Directories::open_locked(config)?;
     let secrets = load_secrets(config, &genesis, &*directories.secrets)?;
+    upgrade::remove_finished_change(&*directories.secrets).map_err(FatalError::from)?;
     let archive = prepare_storage(config, genesis.clone(), &directories)?;
     let runtime = prepare_process(config.get_cpu_count())?;
     let context = runtime.enter();
@@ -246,7 +248,8 @@ fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
         .build()
 }
 
-/// Disables core dumps, loads the secrets and checks that they are those of `config.operator`.
+/// Disables core dumps, loads the secrets and checks that they are those of `config.operator`,
+/// and that this release may use them.
 pub fn load_secrets(
     config: &Config,
     genesis: &Genesis,
@@ -269,6 +272,8 @@ pub fn load_secrets(
     founder
         .map_or(Ok(()), |founder| secrets.check_identity(founder))
         .map_err(build_error)?;
+    upgrade::check_pending_change(directory, genesis.compute_registry_id())
+        .map_err(|error| FileError::new(&config.secrets_directory, error))?;
     Ok(secrets)
 }
 

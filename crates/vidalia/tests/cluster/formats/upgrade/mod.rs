@@ -2,6 +2,7 @@
 
 mod activation;
 mod cluster;
+mod pending_change;
 mod proofs;
 mod release;
 mod resumption;
