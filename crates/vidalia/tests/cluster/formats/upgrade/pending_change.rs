@@ -29,7 +29,7 @@ fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
 fn refuse_upgrade_during_a_change_of_members_and_change_no_file() {
     let workspace = ReleasedRegistry::copy_release("release-0.2.0").workspace;
     let [data, secrets] =
-        ["data", "secrets"].map(|name| workspace.get_path(&format!("net/operator-0/{name}")));
+        ["data", "secrets"].map(|name| workspace.get_path(format!("net/operator-0/{name}")));
     write_successor(&secrets, Epoch(3));
     let (expected_data, expected_secrets) = (read_files(&data), read_files(&secrets));
     for command in ["node", "restart inspect --output report.json"] {
