@@ -194,7 +194,7 @@ fn keep_digests_for_90_seconds() {
     request_signature(&mut network, 1, 1);
     request_signature(&mut network, 1, 2);
     network.run_for(1_000);
-    assert_eq!(network.list_height_holders(1), []);
+    assert_eq!(network.list_height_holders(1), [0usize; 0]);
     assert_eq!(network.list_height_holders(2), [1]);
 }
 

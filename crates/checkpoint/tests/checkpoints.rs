@@ -259,7 +259,7 @@ fn never_sign_second_root_of_period() {
         signer.handle_sealed(now, build_sealed(5..6, 2))
     });
     network.run_for(5_000);
-    assert_eq!(network.list_period_holders(5), []);
+    assert_eq!(network.list_period_holders(5), [0usize; 0]);
 }
 
 #[test]

@@ -308,7 +308,7 @@ fn keep_first_share_and_ignore_indices_outside_committee() {
         overwriting,
         fixture.list_valid(3..4),
     ]);
-    assert_eq!(fixture.signers.get_suspects(), []);
+    assert_eq!(fixture.signers.get_suspects(), [0usize; 0]);
 }
 
 #[test]

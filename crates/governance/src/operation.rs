@@ -139,12 +139,15 @@ pub struct ProposalBinding {
 ///
 /// Its encoding must end the input: `binding` is present exactly if bytes follow `expires_at_ms`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct Proposal {
+    #[cfg_attr(feature = "schema", schemars(with = "serde_json::Value"))]
     pub change: Change,
     pub expires_at_ms: u64,
     /// `None` exactly under protocol version 1.
     #[borsh(serialize_with = "write_binding", deserialize_with = "read_binding")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "schema", schemars(with = "serde_json::Value"))]
     pub binding: Option<ProposalBinding>,
 }
 

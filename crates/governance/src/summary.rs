@@ -70,6 +70,7 @@ impl<Content> ProposalSummary<Content> {
 
 /// Whether the ledger would open a proposal now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ProposalCheck {
     /// The reason if it would not.
     pub refusal: Option<String>,

@@ -52,12 +52,14 @@ pub const MAX_WAIT_MS: u64 = 30_000;
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case")]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum ErrorCode {
     /// The path, query or body does not parse.
     MalformedRequest = 0,
+    /// The request's signature does not verify.
     InvalidSignature = 1,
     /// `expires_at_ms` has passed, or is more than `MAX_EXPIRY_MS` ahead.
     InvalidExpiry = 2,
@@ -75,7 +77,9 @@ pub enum ErrorCode {
     RateLimited = 8,
     /// The operator is starting, catching up or shutting down.
     NotReady = 9,
+    /// The operator failed to process a valid call.
     Internal = 10,
+    /// The route does not accept the HTTP method.
     MethodNotAllowed = 11,
     /// This operator does not keep the index that the route needs.
     Disabled = 12,
@@ -104,6 +108,11 @@ impl ErrorCode {
 
 /// An error with a stable `code` and a `message` for people.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(
+    feature = "schema",
+    derive(schemars::JsonSchema),
+    schemars(rename = "Error")
+)]
 pub struct ErrorResponse {
     pub code: ErrorCode,
     pub message: String,
@@ -128,6 +137,7 @@ impl std::error::Error for ErrorResponse {}
 
 /// The identity of a registry, as one operator states it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct InfoResponse {
     pub format_version: u8,
     pub name: String,
@@ -142,6 +152,7 @@ pub struct InfoResponse {
 
 /// The fixed fields of an operator's status. The response has further, diagnostic fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct StatusResponse {
     pub height: Height,
     /// `None` while no state is loaded.
@@ -153,6 +164,7 @@ pub struct StatusResponse {
 
 /// An executed block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct BlockResponse {
     pub height: Height,
     pub state_root: StateRoot,
@@ -161,15 +173,21 @@ pub struct BlockResponse {
 
 /// The long-poll parameter: the operator answers as soon as it can, at the latest after `wait_ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct WaitQuery {
+    /// Longest wait for the answer, at most 30000. The default is 5000 for a submission and 0
+    /// otherwise.
     pub wait_ms: Option<u64>,
 }
 
 /// Selects the checkpoint of a proof: that of `period`, or else the latest one, which must not be
 /// before `min_period`. The operator waits up to `wait_ms` for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ProofQuery {
+    /// One of the last 32 periods; excludes `min_period` and `max_age_ms`.
     pub period: Option<Period>,
+    /// Least period of the newest checkpoint.
     pub min_period: Option<Period>,
     /// Raises `min_period` so that the proof includes every request that was acknowledged this long
     /// before the call arrived, by the operator's clock.
@@ -177,38 +195,53 @@ pub struct ProofQuery {
     pub wait_ms: Option<u64>,
 }
 
+/// The parameter of `GET /v1/governance`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct GovernanceQuery {
+    /// A proposal whose content must not be omitted.
+    pub proposal: Option<crate::Hash>,
+}
+
 /// Receipts to read, or to prove against one checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ReceiptsRequest {
     pub receipts: Vec<ReceiptId>,
 }
 
 /// The latest, unproved state of each requested receipt, in order; `None` for an unknown one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ReceiptsResponse {
     pub receipts: Vec<Option<Receipt>>,
 }
 
 /// One proof for each requested receipt, in order. An unknown receipt fails the whole request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ProofsResponse {
     pub proofs: Vec<ReceiptProof>,
 }
 
 /// One encoded, signed request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SubmitRequest {
     pub request: ByteString,
 }
 
 /// Encoded, signed requests. Each has its own outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct BatchRequest {
+    #[cfg_attr(feature = "schema", schemars(length(max = MAX_SUBMITTED_REQUESTS)))]
     pub requests: Vec<ByteString>,
 }
 
 /// What an operator knows about a request. In JSON, the field `status` names the variant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum RequestStatus {
     /// The request has an outcome, which may be a rejection. HTTP status 200.
@@ -223,6 +256,7 @@ pub enum RequestStatus {
 /// One entry for each submitted request, in order. If every request was refused with a transient
 /// error, the response is that error instead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct BatchResponse {
     pub results: Vec<RequestStatus>,
 }
@@ -250,16 +284,22 @@ pub struct RegistryMirror {
 
 /// An operator in a [`RegistryFile`]. Only a local cluster has the process and path fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct RegistryOperator {
     pub api_url: String,
+    #[cfg_attr(feature = "schema", schemars(with = "OperatorId", !skip_serializing_if))]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<OperatorId>,
+    #[cfg_attr(feature = "schema", schemars(skip))]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_url: Option<String>,
+    #[cfg_attr(feature = "schema", schemars(skip))]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
+    #[cfg_attr(feature = "schema", schemars(skip))]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub config_file: Option<PathBuf>,
+    #[cfg_attr(feature = "schema", schemars(skip))]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_directory: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

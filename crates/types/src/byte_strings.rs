@@ -76,6 +76,8 @@ macro_rules! define_byte_arrays {
         }
 
         implement_hex_text!($name);
+        #[cfg(feature = "schema")]
+        crate::schema::implement_hex_schema!($name, Some($length));
     )*};
 }
 
@@ -122,3 +124,5 @@ impl FromStr for ByteString {
 }
 
 implement_hex_text!(ByteString);
+#[cfg(feature = "schema")]
+crate::schema::implement_hex_schema!(ByteString, None);

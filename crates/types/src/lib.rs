@@ -31,6 +31,8 @@ mod request;
 mod restart;
 mod rules;
 mod runtime;
+#[cfg(feature = "schema")]
+pub mod schema;
 pub mod signed_answer;
 pub mod signed_history;
 mod site;

@@ -15,6 +15,7 @@ use crate::{
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct VersionedReceipt {
     pub id: ReceiptId,
     pub version: u32,
@@ -22,6 +23,7 @@ pub struct VersionedReceipt {
 
 /// The content of a new receipt.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct Issuance {
     pub site: SiteId,
     /// Must equal the site's next serial number.
@@ -37,6 +39,7 @@ pub struct Issuance {
 
 /// One state change. Each operation on a receipt increments its version.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
     /// Signed by the holder of an unpledged receipt.
@@ -84,6 +87,7 @@ pub enum Operation {
 
 /// The name of an account's operation in the change feed and in titles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeKind {
     Issue,

@@ -23,6 +23,7 @@ pub const COUNTS_COMMITMENT_INDEX: u64 = 3;
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct PortfolioCounts {
     /// Those whose holder is the account, pledged or not.
@@ -35,6 +36,7 @@ pub struct PortfolioCounts {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct CountsLeaf {
     pub first_account: AccountId,
@@ -46,6 +48,7 @@ pub struct CountsLeaf {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct CountsCommitment {
     /// The root of the counted state.
@@ -56,6 +59,7 @@ pub struct CountsCommitment {
 /// A self-contained proof of counts. They belong to the state with `commitment.state_root`, which
 /// precedes that of `checkpoint`. Paths list siblings from the leaf upward.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct CountsProof {
     pub format_version: u8,
@@ -63,8 +67,10 @@ pub struct CountsProof {
     pub state: StateSummary,
     pub commitment: CountsCommitment,
     /// Proves `commitment` in `state.system`.
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub commitment_path: Vec<Hash>,
     pub leaf: CountsLeaf,
     /// Proves `leaf` in `commitment.counts`.
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub path: Vec<Hash>,
 }

@@ -16,6 +16,7 @@ pub const ACKNOWLEDGMENT_DST: &[u8] = b"VIDALIA_ACK_V1_BLS12381G1_XMD:SHA-256_SS
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     pub period: Period,
@@ -35,25 +36,30 @@ pub fn build_checkpoint_message(period: Period, root: &StateRoot) -> Vec<u8> {
 
 /// A self-contained proof of a receipt and its terms. Paths list siblings from the leaf upward.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptProof {
     pub format_version: u8,
     pub checkpoint: Checkpoint,
     pub state: StateSummary,
     pub receipt: Receipt,
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub receipt_path: Vec<Hash>,
     pub terms: Terms,
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub terms_path: Vec<Hash>,
 }
 
 /// A self-contained proof of a request's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Acknowledgment {
     pub format_version: u8,
     pub result: RequestResult,
     /// Index of `result` in the block's results tree.
     pub index: u64,
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub path: Vec<Hash>,
     pub block: BlockDigest,
     pub signature: BlsSignature,

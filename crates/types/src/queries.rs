@@ -31,8 +31,11 @@ const ORDINAL_BITS: u32 = 20;
 
 /// Selects up to `limit` items, from the one at `cursor` or else from the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct PageQuery {
+    /// The `next_cursor` of the previous page.
     pub cursor: Option<u64>,
+    /// Default 100; at most 1,000 receipts or 5,000 changes.
     pub limit: Option<usize>,
 }
 
@@ -46,13 +49,17 @@ impl PageQuery {
 /// Limits a query of changes to the blocks from `from_height`, unless it has a cursor, up to
 /// `last_height`. An operator that lacks one of them refuses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct HeightRange {
+    /// The first block if there is no `cursor`.
     pub from_height: Option<Height>,
+    /// The last block.
     pub last_height: Option<Height>,
 }
 
 /// Tells a cursor of lost blocks from the equal one of the chain that has replaced them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct CursorPeriodQuery {
     /// The period of the checkpoint up to which the page or portfolio of the cursor was read.
     pub cursor_period: Option<Period>,
@@ -60,7 +67,9 @@ pub struct CursorPeriodQuery {
 
 /// With `digest`, the response is the [`AnswerDigest`] of the answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct DigestQuery {
+    /// Return only `{"digest": HEX}`, the SHA-256 hash of the body.
     #[serde(default)]
     pub digest: bool,
 }
@@ -73,12 +82,14 @@ pub struct AnswerDigest {
 
 /// The response of `GET /v1/sites/suspended`, in ascending order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SuspendedSites {
     pub sites: Vec<crate::SiteId>,
 }
 
 /// The state of receipts, in order of id. A cursor is a receipt id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ReceiptPage {
     pub receipts: Vec<crate::Receipt>,
     /// `None` after the last receipt.
@@ -98,13 +109,17 @@ pub struct ReceiptPage {
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SerialRange {
+    /// The first of the consecutive serial numbers.
     pub first_serial: u64,
+    /// The number of serial numbers, at most 256.
     pub count: u32,
 }
 
 /// A committed operation of an account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Change {
     /// The position among all changes, which is the same on every operator.
     pub cursor: u64,
@@ -175,10 +190,13 @@ pub fn get_cursor_height(cursor: u64) -> Height {
 /// Selects the changes that name `account`, and every enforcement, because an enforcement does not
 /// name the holder who loses the receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ChangeFilter {
+    /// Only changes that name this account, and every enforcement.
     pub account: Option<AccountId>,
     /// Also selects the releases of these pledgees, because a release does not name the holder
     /// either. A query separates them with commas.
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
     #[serde(default, deserialize_with = "parse_pledgees")]
     pub released_by: Vec<AccountId>,
 }
@@ -214,13 +232,17 @@ impl ChangeFilter {
 /// Continues a title proof that one response cannot hold: it selects the requests up to
 /// `last_height` that lead to `version`. The default is the proved version and height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct TitleQuery {
+    /// The version to which the requests lead; by default the proved one.
     pub version: Option<u32>,
+    /// The last block to search.
     pub last_height: Option<Height>,
 }
 
 /// Changes in order of execution. A page may be short or empty although `has_more` is set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct ChangePage {
     pub changes: Vec<Change>,
     /// Continues after this page, now or later.
@@ -230,8 +252,20 @@ pub struct ChangePage {
     pub first_height: Height,
 }
 
+/// A page of changes. One without a last height also has the period to send with its cursor.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct DatedPage {
+    #[serde(flatten)]
+    pub page: ChangePage,
+    /// Without `last_height`, the period to send with `next_cursor`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor_period: Option<Period>,
+}
+
 /// The result of a request, as the log has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct PastResult {
     pub outcome: Outcome,
     pub height: Height,
@@ -243,6 +277,7 @@ pub struct PastResult {
 
 /// The result of a request, if it has one in a block with a timestamp in the searched range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct RequestHistory {
     pub result: Option<PastResult>,
     /// 0 if the search started at the first block.
@@ -252,6 +287,7 @@ pub struct RequestHistory {
 
 /// The response of `GET /v1/sites/{id}/quota`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SiteQuota {
     /// The receipts that count against `receipt_quota`.
     pub active_count: u64,

@@ -18,6 +18,7 @@ const BODY_OFFSET: usize = 32 + 64;
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case")]
 pub enum Signer {
     Account(AccountId),
@@ -26,6 +27,7 @@ pub enum Signer {
 
 /// The signed content of a request. Its operations apply all or nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct RequestBody {
     pub format_version: u8,
     pub signer: Signer,

@@ -72,6 +72,7 @@ impl AnswerSignature {
 
 /// One operator's statement that a receipt has had `version` for at least `age_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct VersionAge {
     pub version: u32,
     pub age_ms: u64,
@@ -81,6 +82,7 @@ pub struct VersionAge {
 
 /// The response of `POST /v1/receipts/ages`; `None` for an unknown receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct AgesResponse {
     pub ages: Vec<Option<VersionAge>>,
 }

@@ -18,6 +18,7 @@ const COMMITTEE_OFFSET: usize = 1 + 8;
 
 /// The response of `GET /v1/requests/{id}/history`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SignedHistory {
     #[serde(flatten)]
     pub history: RequestHistory,
@@ -36,12 +37,18 @@ pub fn build_history_message(
 
 /// The response of `GET /v1/committee/proof`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeProof {
     /// The head of the governance tree, in `state.system`.
+    #[cfg_attr(
+        feature = "schema",
+        schemars(schema_with = "crate::schema::build_inline::<LeafProof<TreeHead>>")
+    )]
     pub governance: LeafProof<TreeHead>,
     /// The first leaf of that tree.
     pub leaf: ByteString,
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub path: Vec<Hash>,
 }
 

@@ -11,6 +11,7 @@ use crate::{
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct OutstandingTotal {
     pub commodity: CommodityId,
@@ -20,6 +21,7 @@ pub struct OutstandingTotal {
 
 /// A leaf of the sites tree, at index `id`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub id: SiteId,
@@ -38,12 +40,18 @@ pub struct Site {
 
 /// A self-contained proof of one leaf of the state. `path` lists siblings from the leaf upward.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(
+    feature = "schema",
+    derive(schemars::JsonSchema),
+    schemars(rename = "{T}Proof")
+)]
 #[serde(deny_unknown_fields)]
 pub struct LeafProof<T> {
     pub format_version: u8,
     pub checkpoint: Checkpoint,
     pub state: StateSummary,
     pub leaf: T,
+    #[cfg_attr(feature = "schema", schemars(with = "crate::schema::Path"))]
     pub path: Vec<Hash>,
 }
 

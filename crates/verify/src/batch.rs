@@ -16,6 +16,7 @@ use crate::{
 
 /// Receipts by ascending id, exactly their terms and sites, and a multiproof for each of the lists.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct ProofPage {
     pub receipts: Vec<Receipt>,
@@ -28,6 +29,7 @@ pub struct ProofPage {
 
 /// A self-contained proof of several receipts. Their ids ascend across `pages`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BatchProof {
     pub format_version: u8,

@@ -27,6 +27,7 @@ pub struct PortfolioProof {
 
 /// The proved counts of an account, and the unproved ids of its receipts in the counted state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct PortfolioListing {
     pub counts: CountsProof,
     pub receipts: Vec<ReceiptId>,

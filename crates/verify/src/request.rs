@@ -15,6 +15,7 @@ use crate::{
 /// A request and its result in a block. The request id does not cover the signature, so a proof has
 /// none; a result exists only if the operators verified it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ExecutedRequest {
     pub key: PublicKey,
@@ -22,14 +23,18 @@ pub struct ExecutedRequest {
     pub result: RequestResult,
     /// The index and the path of `result` in `block.results`.
     pub index: u64,
+    #[cfg_attr(feature = "schema", schemars(with = "vidalia_types::schema::Path"))]
     pub path: Vec<Hash>,
     pub block: BlockRecord,
 }
 
 /// The group signature that authenticates a block record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Anchor {
+    /// A client builds it from an acknowledgment. No route returns it.
+    #[cfg_attr(feature = "schema", schemars(skip))]
     BlockSignature {
         registry_id: RegistryId,
         state_root: StateRoot,
@@ -39,12 +44,14 @@ pub enum Anchor {
     BlocksTree {
         checkpoint: Checkpoint,
         state: Box<StateSummary>,
+        #[cfg_attr(feature = "schema", schemars(with = "vidalia_types::schema::Path"))]
         block_path: Vec<Hash>,
     },
 }
 
 /// A self-contained proof of what a request contained and whether it applied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct RequestProof {
     pub format_version: u8,

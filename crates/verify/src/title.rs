@@ -21,6 +21,7 @@ const TEST_STATE_MARKER: [u8; 5] = [0, 0, 0, 0, 1];
 
 /// A self-contained proof of a receipt and of its whole history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct TitleProof {
     pub format_version: u8,
@@ -32,15 +33,18 @@ pub struct TitleProof {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct TitleEntry {
     pub request: ExecutedRequest,
     /// The path of `request.block` in `current.state.blocks`.
+    #[cfg_attr(feature = "schema", schemars(with = "vidalia_types::schema::Path"))]
     pub block_path: Vec<Hash>,
 }
 
 /// The preimage of the id of a test registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(deny_unknown_fields)]
 pub struct TestGenesis {
     /// The encoded genesis before its sites.

@@ -25,7 +25,10 @@ use vidalia_ceremony::OperatorSecrets;
 use vidalia_types::Genesis;
 
 use self::{
-    holdings::HoldingsIndexer, read_pool::ReadPool, recent_writes::RecentWrites, state::ApiState,
+    holdings::HoldingsIndexer,
+    read_pool::ReadPool,
+    recent_writes::RecentWrites,
+    state::{Api, ApiState},
     waiters::Waiters,
 };
 use crate::{
@@ -35,14 +38,8 @@ use crate::{
     http::{OPENAPI, apply_read_budget, build_proof_routes, finish_router},
 };
 
-pub fn build_api_router(
-    core: CoreHandle,
-    genesis: Arc<Genesis>,
-    config: &Config,
-    history: HistoryService,
-    secrets: &OperatorSecrets,
-) -> io::Result<Router> {
-    let router = build_proof_routes()
+fn build_routes() -> Router<Api> {
+    build_proof_routes()
         .merge(queries::build_query_routes())
         .route("/v1/requests", post(requests::submit_request))
         .route("/v1/requests/batch", post(requests::submit_batch))
@@ -57,7 +54,16 @@ pub fn build_api_router(
         .route("/v1/governance", get(reads::get_governance))
         .route("/v1/governance/check", post(reads::check_proposal))
         .route("/v1/status", get(reads::get_status))
-        .route("/v1/openapi.json", get(async || Json(&*OPENAPI)));
+        .route("/v1/openapi.json", get(async || Json(&*OPENAPI)))
+}
+
+pub fn build_api_router(
+    core: CoreHandle,
+    genesis: Arc<Genesis>,
+    config: &Config,
+    history: HistoryService,
+    secrets: &OperatorSecrets,
+) -> io::Result<Router> {
     crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;
     let state = Arc::new(ApiState {
         started_at_ms: core.clock.get_now().unix_ms,
@@ -71,7 +77,25 @@ pub fn build_api_router(
         history,
         identity_key: secrets.identity_key.clone(),
     });
-    let router = finish_router(router.with_state(state.clone()))
+    let router = finish_router(build_routes().with_state(state.clone()))
         .layer(from_fn_with_state(state, answer_signing::sign_answer));
     Ok(apply_read_budget(router, config.get_cpu_count()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn describe_every_path_of_the_router() {
+        // A `Router` lists its paths only in its `Debug` output.
+        let router = format!("{:?}", build_routes());
+        let (routes, _) = router.split_once("fallback_router").unwrap();
+        let is_path = |text: &&str| text.starts_with('/');
+        let served = BTreeSet::from_iter(routes.split('"').filter(is_path));
+        let described = OPENAPI["paths"].as_object().unwrap().keys();
+        assert_eq!(served, described.map(String::as_str).collect());
+    }
 }

@@ -20,9 +20,9 @@ use vidalia_types::{
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     hash_parts,
     queries::{
-        AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DigestQuery, HeightRange,
-        MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, SuspendedSites, get_cursor_height,
-        get_first_cursor,
+        AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DatedPage, DigestQuery,
+        HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, SuspendedSites,
+        get_cursor_height, get_first_cursor,
     },
     signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
@@ -224,15 +224,6 @@ fn check_cursor(api: &Api, cursor: u64, period: Option<Period>) -> ApiResult<()>
         ))),
         _ => Ok(()),
     }
-}
-
-/// A page of changes. One without a last height also has the period to send with its cursor.
-#[derive(Serialize)]
-struct DatedPage {
-    #[serde(flatten)]
-    page: ChangePage,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    cursor_period: Option<Period>,
 }
 
 /// Answers with the page that `read` returns for a cursor, a limit and a last height. Without a last

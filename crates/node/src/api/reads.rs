@@ -8,16 +8,16 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use vidalia_governance::{Governance, ProposalCheck};
 use vidalia_ledger::{LedgerReader, LedgerResult};
 use vidalia_replica::{Capability, Frontend, ReadError, ServingState, Status};
 use vidalia_storage::StorageResult;
 use vidalia_types::{
-    AccountId, BlockDigest, Checkpoint, Hash, Height, OperatorIdentity, Period, ReceiptId, SiteId,
+    AccountId, BlockDigest, Checkpoint, Height, OperatorIdentity, Period, ReceiptId, SiteId,
     api::{
-        BlockResponse, ErrorCode, InfoResponse, MAX_READ_RECEIPTS, ProofsResponse, ReceiptsRequest,
-        ReceiptsResponse, RegistryOperator,
+        BlockResponse, ErrorCode, GovernanceQuery, InfoResponse, MAX_READ_RECEIPTS, ProofsResponse,
+        ReceiptsRequest, ReceiptsResponse, RegistryOperator,
     },
     limits::FORMAT_VERSION,
     queries::SerialRange,
@@ -370,11 +370,6 @@ pub async fn get_info(State(api): State<Api>) -> ApiResult<Response> {
             .map(describe_member)
             .collect(),
     }))
-}
-
-#[derive(Deserialize)]
-pub struct GovernanceQuery {
-    proposal: Option<Hash>,
 }
 
 pub async fn get_governance(

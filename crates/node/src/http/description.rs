@@ -1,5 +1,9 @@
 //! The OpenAPI description, which also defines the query parameters that each route accepts.
 
+mod document;
+mod routes;
+mod schemas;
+
 use std::{collections::HashMap, sync::LazyLock};
 
 use axum::extract::{MatchedPath, Query, Request};
@@ -11,9 +15,7 @@ use super::{ApiError, ApiResult};
 /// Monitoring tools add their own parameters to these.
 const UNCHECKED_PATHS: [&str; 2] = ["/readyz", "/v1/status"];
 
-pub static OPENAPI: LazyLock<Value> = LazyLock::new(|| {
-    serde_norway::from_str(include_str!("../api/openapi.yaml")).expect("openapi.yaml is valid YAML")
-});
+pub static OPENAPI: LazyLock<Value> = LazyLock::new(routes::build_description);
 
 /// The names of the query parameters of each described path.
 static PARAMETER_NAMES: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {

@@ -350,12 +350,74 @@ async fn match_openapi_schema_in_response_of_every_get_route() {
             .replace("{height}", &written["height"].to_string())
             .replace("/serials", "/serials?first_serial=0&count=2");
         let reply = crate::harness::wait_for_success(&cluster.get_url(OPERATOR, &path)).await;
-        let document = json!({"allOf": [schema], "components": specification["components"]});
-        let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
-        compiler.add_resource("urn:response", document).unwrap();
-        let index = compiler.compile("urn:response", &mut schemas).unwrap();
-        if let Err(error) = schemas.validate(&reply.json, index) {
-            panic!("{path}: {error:#}");
+        assert_matches_schema(&specification, schema, &path, &reply.json);
+    }
+}
+
+/// Makes each object of `schema` refuse the fields that it does not describe.
+fn forbid_undescribed_fields(schema: &mut Value) {
+    if schema["properties"].is_object() {
+        schema["additionalProperties"] = json!(false);
+    }
+    match schema {
+        Value::Object(fields) => fields.values_mut().for_each(forbid_undescribed_fields),
+        Value::Array(items) => items.iter_mut().for_each(forbid_undescribed_fields),
+        _ => {}
+    }
+}
+
+fn assert_matches_schema(specification: &Value, schema: &Value, path: &str, value: &Value) {
+    let mut document = json!({"allOf": [schema], "components": specification["components"]});
+    // The diagnostic fields of the status are not described.
+    if path != "/v1/status" {
+        forbid_undescribed_fields(&mut document);
+    }
+    let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+    compiler.add_resource("urn:response", document).unwrap();
+    let index = compiler.compile("urn:response", &mut schemas).unwrap();
+    if let Err(error) = schemas.validate(value, index) {
+        panic!("{path}: {error:#}");
+    }
+}
+
+#[tokio::test]
+async fn match_openapi_schema_in_body_and_response_of_every_post_route() {
+    let cluster = TestCluster::start().await;
+    let specification = cluster.get_path(OPERATOR, "/v1/openapi.json").await.json;
+    let request = encode_hex(&sign_transfer(&cluster, 1, get_unix_ms() + 50_000));
+    for (template, item) in specification["paths"].as_object().unwrap() {
+        let path = (template.split('/'))
+            .map(|part| if part.starts_with('{') { "0" } else { part })
+            .collect::<Vec<_>>()
+            .join("/");
+        for method in [Method::GET, Method::POST] {
+            if item[method.as_str().to_lowercase()].is_null() {
+                let reply = send_request(method, &cluster.get_url(OPERATOR, &path), "").await;
+                check_error(&reply.unwrap(), 405, "method_not_allowed");
+            }
+        }
+        let body = match template.as_str() {
+            _ if item["post"].is_null() => continue,
+            "/v1/requests" => json!({"request": request}),
+            "/v1/requests/batch" => json!({"requests": [request, "00"]}),
+            "/v1/receipts" | "/v1/receipts/ages" => json!({"receipts": [1, 1u64 << 40]}),
+            "/v1/sites/{id}/proofs" => json!({"first_serial": 0, "count": 2}),
+            "/v1/governance/check" => json!({"change": "refresh", "expires_at_ms": 1}),
+            _ => json!({"receipts": [1, 2]}),
+        };
+        let url = format!("{path}?wait_ms=30000");
+        let post_body = async || {
+            let reply = post_json(&cluster, OPERATOR, &url, body.clone()).await;
+            (!reply.headers.contains_key("retry-after")).then_some(reply)
+        };
+        let reply = wait_until("the operator is ready", post_body).await;
+        assert_eq!(reply.status, 200, "{path}: {reply:?}");
+        for (part, value) in [
+            (&item["post"]["requestBody"], &body),
+            (&item["post"]["responses"]["200"], &reply.json),
+        ] {
+            let schema = &part["content"]["application/json"]["schema"];
+            assert_matches_schema(&specification, schema, &path, value);
         }
     }
 }

@@ -1,0 +1,255 @@
+//! Each route of an operator, with the types of its parameters, body and response.
+
+use serde_json::{Map, Value};
+use vidalia_governance::{Proposal, ProposalCheck};
+use vidalia_types::{
+    Account, AccountId, AccountProof, Checkpoint, Height, Period, Receipt, ReceiptId, ReceiptProof,
+    RequestId, Site, SiteId, SiteProof,
+    api::{
+        BatchRequest, BatchResponse, BlockResponse, GovernanceQuery, InfoResponse, ProofQuery,
+        ProofsResponse, ReceiptsRequest, ReceiptsResponse, RequestStatus, StatusResponse,
+        SubmitRequest, WaitQuery,
+    },
+    queries::{
+        ChangeFilter, CursorPeriodQuery, DatedPage, DigestQuery, HeightRange, PageQuery,
+        ReceiptPage, SerialRange, SiteQuota, SuspendedSites, TitleQuery,
+    },
+    signed_answer::AgesResponse,
+    signed_history::{CommitteeProof, SignedHistory},
+};
+use vidalia_verify::{BatchProof, PortfolioListing, RequestProof, TitleProof};
+
+use super::document::Document;
+
+type AnyObject = Map<String, Value>;
+
+pub fn build_description() -> Value {
+    let mut document = Document::new();
+    add_write_routes(&mut document);
+    add_checkpoint_routes(&mut document);
+    add_state_proof_routes(&mut document);
+    add_record_routes(&mut document);
+    add_listing_routes(&mut document);
+    add_history_routes(&mut document);
+    add_registry_routes(&mut document);
+    document.into_json()
+}
+
+fn add_write_routes(document: &mut Document) {
+    document
+        .add_route("post", "/v1/requests", "submitRequest")
+        .with_summary("Submit one signed request and wait for its acknowledgment")
+        .with_query::<WaitQuery>()
+        .with_body::<SubmitRequest>()
+        .with_response::<RequestStatus>(200, "The request has an outcome, which may be a rejection")
+        .with_response::<RequestStatus>(202, "There is no acknowledgment yet");
+    document.add_route("post", "/v1/requests/batch", "submitBatch").with_summary("Submit up to 1,024 signed requests and wait for their acknowledgments").with_description("The response head follows admission and the body the acknowledgments, so a proxy must not buffer it.").with_query::<WaitQuery>().with_body::<BatchRequest>().with_response::<BatchResponse>(200, "One entry for each request, in order").with_binary_format();
+    document
+        .add_route("get", "/v1/requests/{id}", "getRequest")
+        .with_summary("The acknowledgment of an executed request of any age")
+        .with_path::<RequestId>()
+        .with_query::<WaitQuery>()
+        .with_response::<RequestStatus>(200, "The request has an outcome, which may be a rejection")
+        .with_response::<RequestStatus>(202, "There is no acknowledgment yet");
+}
+
+fn add_checkpoint_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/checkpoints/latest", "getLatestCheckpoint")
+        .with_summary("The newest checkpoint")
+        .with_response::<Checkpoint>(200, "A checkpoint");
+    document
+        .add_route("get", "/v1/checkpoints/{period}", "getCheckpoint")
+        .with_summary("The checkpoint of a period")
+        .with_path::<Period>()
+        .with_query::<WaitQuery>()
+        .with_response::<Checkpoint>(200, "A checkpoint");
+    document.add_route("get", "/v1/checkpoints/stream", "streamCheckpoints").with_summary("The newest checkpoint and each later one in the order of signing, as server-sent events").with_event_stream("Events whose id is the period and whose data is the checkpoint").without_errors();
+}
+
+fn add_state_proof_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/receipts/{id}/proof", "getReceiptProof")
+        .with_summary("A proof of a receipt and its terms")
+        .with_path::<ReceiptId>()
+        .with_query::<ProofQuery>()
+        .with_response::<ReceiptProof>(200, "A proof file");
+    document
+        .add_route("post", "/v1/proofs", "getReceiptProofs")
+        .with_summary("Proofs of up to 256 receipts against one checkpoint")
+        .with_query::<ProofQuery>()
+        .with_body::<ReceiptsRequest>()
+        .with_response::<ProofsResponse>(200, "One proof for each receipt, in order")
+        .with_binary_format();
+    document
+        .add_route("post", "/v1/proofs/batch", "getBatchProof")
+        .with_summary("One proof of up to 256 receipts, their terms and their sites")
+        .with_query::<ProofQuery>()
+        .with_body::<ReceiptsRequest>()
+        .with_response::<BatchProof>(200, "A proof file")
+        .with_binary_format();
+    document
+        .add_route("get", "/v1/accounts/{id}/proof", "getAccountProof")
+        .with_summary("A proof of an account's keys")
+        .with_path::<AccountId>()
+        .with_query::<ProofQuery>()
+        .with_response::<AccountProof>(200, "A proof");
+    document
+        .add_route("get", "/v1/sites/{id}/proof", "getSiteProof")
+        .with_summary("A proof of a site and its outstanding totals")
+        .with_path::<SiteId>()
+        .with_query::<ProofQuery>()
+        .with_response::<SiteProof>(200, "A proof");
+    document
+        .add_route("post", "/v1/sites/{id}/proofs", "getIssuedReceiptProofs")
+        .with_summary(
+            "Proofs of the receipts that a site issued with up to 256 consecutive serials",
+        )
+        .with_path::<SiteId>()
+        .with_query::<ProofQuery>()
+        .with_body::<SerialRange>()
+        .with_response::<ProofsResponse>(200, "One proof for each receipt, in order")
+        .with_binary_format();
+    document.add_route("get", "/v1/accounts/{id}/portfolio", "listPortfolio").with_summary("The proved counts of an account at the end of the previous period, and the unproved ids of those receipts").with_path::<AccountId>().with_query::<ProofQuery>().with_response::<PortfolioListing>(200, "With batch proofs of the ids, a portfolio proof");
+    document.add_route("get", "/v1/committee/proof", "getCommitteeProof").with_summary("A proof of the first governance leaf, which has the members, under the latest checkpoint").with_response::<CommitteeProof>(200, "A proof");
+}
+
+fn add_record_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/receipts/{id}", "getReceipt")
+        .with_summary("The latest state of a receipt, unproved")
+        .with_path::<ReceiptId>()
+        .with_response::<Receipt>(200, "A receipt");
+    document
+        .add_route("post", "/v1/receipts", "getReceipts")
+        .with_summary("The latest state of up to 65,536 receipts, unproved")
+        .with_body::<ReceiptsRequest>()
+        .with_response::<ReceiptsResponse>(
+            200,
+            "One entry for each id, in order; null for an unknown receipt",
+        )
+        .with_binary_format();
+    document.add_route("post", "/v1/receipts/ages", "getVersionAges").with_summary("The time for which this operator has had the latest version of up to 4,096 receipts, unproved").with_body::<ReceiptsRequest>().with_response::<AgesResponse>(200, "One entry for each id, in order; null for an unknown receipt. Unless is_exact, the version may be older.");
+    document
+        .add_route("get", "/v1/accounts/{id}", "getAccount")
+        .with_summary("The latest keys of an account, unproved")
+        .with_path::<AccountId>()
+        .with_response::<Account>(200, "An account");
+    document
+        .add_route("get", "/v1/sites/{id}", "getSite")
+        .with_summary("The latest limits, next serial and outstanding totals of a site, unproved")
+        .with_path::<SiteId>()
+        .with_response::<Site>(200, "A site");
+    document.add_route("get", "/v1/sites/{id}/quota", "getSiteQuota").with_summary("How much of its receipt limits a site has used, unproved").with_path::<SiteId>().with_response::<SiteQuota>(200, "The active receipts, the bound of `receipt_count`, and the lowest serial that the site cannot issue now");
+    document
+        .add_route("get", "/v1/blocks/{height}", "getBlock")
+        .with_summary("The digest of an executed block, unproved")
+        .with_path::<Height>()
+        .with_response::<BlockResponse>(200, "A block");
+}
+
+fn add_listing_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/sites/suspended", "listSuspendedSites")
+        .with_summary("The sites that are suspended at a checkpoint, unproved")
+        .with_query::<ProofQuery>()
+        .with_response::<SuspendedSites>(200, "Site ids in ascending order");
+    document
+        .add_route("get", "/v1/accounts/{id}/receipts", "listHoldings")
+        .with_summary("The active receipts that an account holds or has in pledge, unproved")
+        .with_path::<AccountId>()
+        .with_query::<PageQuery>()
+        .with_query::<DigestQuery>()
+        .with_query::<ProofQuery>()
+        .with_response::<ReceiptPage>(
+            200,
+            "Receipts in order of id; next_cursor is null after the last",
+        );
+    document
+        .add_route("get", "/v1/sites/{id}/receipts", "listSiteReceipts")
+        .with_summary("All receipts of a site, unproved")
+        .with_path::<SiteId>()
+        .with_query::<PageQuery>()
+        .with_query::<DigestQuery>()
+        .with_query::<ProofQuery>()
+        .with_response::<ReceiptPage>(
+            200,
+            "Receipts in order of id; next_cursor is null after the last",
+        );
+    document.add_route("get", "/v1/sites/{id}/serials", "listIssuedReceipts").with_summary("The ids of the receipts that a site issued with up to 256 consecutive serials, unproved").with_path::<SiteId>().with_query::<SerialRange>().with_query_except::<ProofQuery>(&["period", "max_age_ms"]).with_response::<ReceiptsRequest>(200, "One id for each serial, in order");
+}
+
+fn add_history_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/requests/{id}/proof", "getRequestProof")
+        .with_summary("A proof of the content and the result of a request of any age")
+        .with_path::<RequestId>()
+        .with_query::<ProofQuery>()
+        .with_response::<RequestProof>(200, "A proof file");
+    document
+        .add_route("get", "/v1/receipts/{id}/title", "getTitleProof")
+        .with_summary("A proof of a receipt and of up to 64 requests that led to it")
+        .with_path::<ReceiptId>()
+        .with_query::<ProofQuery>()
+        .with_query::<TitleQuery>()
+        .with_response::<TitleProof>(200, "A proof file, unless earlier requests remain");
+    document
+        .add_route("get", "/v1/receipts/{id}/history", "listReceiptChanges")
+        .with_summary("The changes of a receipt, unproved")
+        .with_path::<ReceiptId>()
+        .with_query::<PageQuery>()
+        .with_query::<CursorPeriodQuery>()
+        .with_query::<HeightRange>()
+        .with_query::<DigestQuery>()
+        .with_response::<DatedPage>(
+            200,
+            "Changes in order of execution. A page may be empty although has_more is true.",
+        );
+    document
+        .add_route("get", "/v1/changes", "listChanges")
+        .with_summary("The feed of all committed operations, unproved")
+        .with_query::<PageQuery>()
+        .with_query::<CursorPeriodQuery>()
+        .with_query::<HeightRange>()
+        .with_query::<DigestQuery>()
+        .with_query::<ChangeFilter>()
+        .with_query::<WaitQuery>()
+        .with_response::<DatedPage>(
+            200,
+            "Changes in order of execution. A page may be empty although has_more is true.",
+        );
+    document
+        .add_route("get", "/v1/requests/{id}/history", "getRequestHistory")
+        .with_summary("The result of a request of any age, signed by this operator")
+        .with_path::<RequestId>()
+        .with_response::<SignedHistory>(
+            200,
+            "The result, or null if no block with a timestamp in the searched range has one",
+        );
+}
+
+fn add_registry_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/info", "getInfo")
+        .with_summary("The registry's id, group key and operators; usable as a registry file")
+        .with_response::<InfoResponse>(200, "The registry");
+    document
+        .add_route("get", "/v1/governance", "getGovernance")
+        .with_summary("The committee, the running key ceremony and the proposals, unproved")
+        .with_query::<GovernanceQuery>()
+        .with_response::<AnyObject>(200, "See docs/http-api.md");
+    document.add_route("post", "/v1/governance/check", "checkProposal").with_summary("The reason, in `refusal`, for which the ledger would not open a proposal; null if it would").with_body::<Proposal>().with_response::<ProposalCheck>(200, "The result of the check");
+    document
+        .add_route("get", "/v1/status", "getStatus")
+        .with_summary("The operator's progress; fields beyond these are diagnostic and may change")
+        .with_response::<StatusResponse>(200, "The status")
+        .without_errors();
+    document
+        .add_route("get", "/v1/openapi.json", "getOpenApiDescription")
+        .with_summary("This description")
+        .with_response::<AnyObject>(200, "An OpenAPI document");
+    document
+        .add_route("get", "/readyz", "getReadiness")
+        .with_summary("Whether the operator is caught up and periods are signed on time")
+        .with_text_response("The operator is ready");
+}
