@@ -5,8 +5,8 @@ use vidalia_crypto::{BlsSecretKey, Scalar, SigningKey, prove_possession, sign_re
 use vidalia_dealing::{DecryptionKey, get_dealing_length};
 use vidalia_types::{
     Block, Epoch, FileVersion, Genesis, Height, OperatorId, OperatorIdentity, Outcome, Parameters,
-    ProtocolVersion, PublicKey, PublicSharing, QuorumCertificate, RegistryId, Round,
-    SiteDefinition, SiteId, SiteLimits, encode, hash_leaf, hash_value,
+    ProtocolVersion, PublicKey, PublicSharing, QuorumCertificate, RegistryId, RestartDocument,
+    Round, SiteDefinition, SiteId, SiteLimits, encode, hash_leaf, hash_value,
 };
 
 use crate::{
@@ -243,6 +243,17 @@ impl TestChain {
             .get_leader_schedule()
             .get_leader(self.block.round.view);
         (self.governance.begin_block(&self.block)).expect("the scheduled version is supported");
+    }
+
+    /// Begins the current block again, as the child of a restart block.
+    pub fn begin_child_of_restart(&mut self) {
+        let document = RestartDocument {
+            number: 1,
+            ..RestartDocument::default()
+        };
+        let mut block = self.block.clone();
+        block.parent.data = document.build_vote();
+        (self.governance.begin_block(&block)).expect("the scheduled version is supported");
     }
 
     /// Returns a proposal of `change` that expires in a minute.

@@ -2,7 +2,7 @@
 //!
 //! Votes follow `vidalia_consensus::safety`, and `Governance` executes each chain. A voter has executed
 //! any committed ancestor of its block. The document has any certified or earlier base, with or without
-//! a loss: a commit is not yet a signed block. `restart/handover.rs` covers abandoned final blocks.
+//! a loss: a commit is not yet a signed block. `vidalia-guard` covers abandoned final blocks.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -29,7 +29,7 @@ enum BlockKind {
     Empty,
     /// A quorum approves a refresh, which cancels the switch.
     Approval,
-    /// The recipients report again that they hold their shares.
+    /// A quorum reports again. With Byzantine reports, it can hide `f` erased shares.
     Reports,
     Final,
     Restart {
@@ -63,8 +63,8 @@ enum Mutation {
     ExecuteCertifiedBlocks,
     /// An operator votes after a document before it has executed the restart block.
     VoteBeforeRestartBlock,
-    /// This kind of restart block executes as an empty block.
-    KeepReports {
+    /// The child of this kind of restart block cancels nothing, as under protocol version 3.
+    KeepCeremony {
         has_loss: bool,
     },
 }
@@ -126,26 +126,31 @@ impl Model {
         }
         let state = Rc::new(match chain.split_last() {
             None => create_ready_chain(),
-            Some((kind, parent)) => self.execute_block(&self.execute_chain(parent), *kind),
+            Some((kind, parent)) => self.execute_block(parent, *kind),
         });
         (self.executed.borrow_mut()).insert(chain.to_vec(), state.clone());
         state
     }
 
-    fn execute_block(&self, parent: &TestChain, kind: BlockKind) -> TestChain {
-        let mut state = parent.clone();
+    fn execute_block(&self, parent: &[BlockKind], kind: BlockKind) -> TestChain {
+        let mut state = TestChain::clone(&self.execute_chain(parent));
+        if let Some(&BlockKind::Restart { has_loss }) = parent.last()
+            && self.mutation != Some(Mutation::KeepCeremony { has_loss })
+        {
+            state.begin_child_of_restart();
+        }
         match kind {
             BlockKind::Approval => state.approve_change(Change::Refresh).unwrap(),
-            BlockKind::Reports => {
+            BlockKind::Reports
+                if state.governance.get_running_ceremony().unwrap().id.attempt == 0 =>
+            {
                 for (signer, operation) in build_fake_ceremony(&state.governance) {
                     if matches!(operation, GovernanceOperation::ReportReady { .. }) {
                         state.apply_operation(signer, &operation).unwrap();
                     }
                 }
             }
-            BlockKind::Restart { has_loss }
-                if self.mutation != Some(Mutation::KeepReports { has_loss }) =>
-            {
+            BlockKind::Restart { has_loss } => {
                 let period = Period::from_timestamp(state.block.timestamp_ms);
                 let document = RestartDocument {
                     epoch: state.block.epoch,
@@ -153,6 +158,7 @@ impl Model {
                     base_height: Height(state.block.height.0 - 1),
                     timestamp_ms: state.block.timestamp_ms,
                     excluded_periods: period..Period(period.0 + u64::from(has_loss)),
+                    activates: true,
                     ..RestartDocument::default()
                 };
                 state.block = document.build_block();
@@ -170,7 +176,7 @@ impl Model {
 
     fn list_block_kinds(&self, state: &State, chain: &[BlockKind]) -> Vec<BlockKind> {
         let is_ready = self.execute_chain(chain).governance.is_switch_ready();
-        let has_shares = !state.has_abandoned_cancellation && !self.has_cancellation(chain);
+        let has_shares = !self.has_cancellation(chain);
         let kinds = [
             (!chain.contains(&BlockKind::Approval)).then_some(BlockKind::Approval),
             (has_shares && !is_ready).then_some(BlockKind::Reports),
@@ -327,8 +333,8 @@ fn refute_weaker_rules_of_the_cancellation() {
         (NoLock, SwitchToErasedShares),
         (ExecuteCertifiedBlocks, InvalidFinalBlock),
         (VoteBeforeRestartBlock, InvalidFinalBlock),
-        (KeepReports { has_loss: false }, SwitchToErasedShares),
-        (KeepReports { has_loss: true }, SwitchToErasedShares),
+        (KeepCeremony { has_loss: false }, SwitchToErasedShares),
+        (KeepCeremony { has_loss: true }, SwitchToErasedShares),
     ] {
         let failure =
             search_states(Some(mutation)).expect_err(&format!("{mutation:?} is not refuted"));

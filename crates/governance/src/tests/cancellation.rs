@@ -1,4 +1,4 @@
-//! The rules of protocol version 3, and a search of the chains below a final block.
+//! The rules of protocol versions 3 and 4, and a search of the chains below a final block.
 
 use vidalia_types::{Height, Period, RestartDocument};
 
@@ -66,7 +66,7 @@ fn execute_restart_block(chain: &mut TestChain, has_loss: bool) {
     chain.advance_block(1);
 }
 
-/// Version 2 is released. A recipient without its share retracts its report outside the ledger.
+/// Stored chains of version 2 must keep their roots.
 #[test]
 fn keep_reports_of_a_ready_switch_after_a_loss_under_version_2() {
     let mut chain = create_ready_chain(ProtocolVersion::V2, build_replacement(&[4], &[0]), 100);
@@ -119,6 +119,48 @@ fn require_new_reports_for_an_unready_switch_after_a_restart() {
 #[test]
 fn keep_reports_after_a_restart_without_a_loss_under_version_2() {
     assert!(uses_reports_after_restart(ProtocolVersion::V2, false));
+}
+
+fn get_attempt(chain: &TestChain) -> u32 {
+    chain.governance.get_running_ceremony().unwrap().id.attempt
+}
+
+#[test]
+fn cancel_ceremony_and_reset_roster_only_at_the_child_of_a_restart_block() {
+    for change in [build_replacement(&[4], &[0]), Change::Refresh] {
+        let mut chain = create_ready_chain(ProtocolVersion::V4, change, 100);
+        let peers = chain.governance.get_peers();
+        execute_restart_block(&mut chain, false);
+        assert_eq!(
+            (get_attempt(&chain), chain.governance.get_peers()),
+            (0, peers)
+        );
+        chain.block.activates = true;
+        chain.begin_child_of_restart();
+        assert_eq!(get_attempt(&chain), 1);
+        assert!(chain.governance.find_identity(OperatorId(4)).is_none());
+        run_ceremony_without(&mut chain, &[]);
+        switch_epoch(&mut chain);
+        assert_eq!(list_members(&chain), [0, 1, 2, 3]);
+    }
+}
+
+/// An earlier release kept a ready refresh, whose shares abandoned blocks may have erased.
+#[test]
+fn cancel_ceremony_at_the_activation_of_version_4_only_after_a_restart() {
+    for has_restart in [false, true] {
+        let mut chain = create_ready_chain(ProtocolVersion::V2, Change::Refresh, 100);
+        if has_restart {
+            execute_restart_block(&mut chain, false);
+            chain.begin_child_of_restart();
+        }
+        assert!(chain.governance.is_switch_ready());
+        chain.block.activates = true;
+        chain.governance.begin_block(&chain.block).unwrap();
+        chain.advance_block(1);
+        chain.advance_block(1);
+        assert_eq!(get_attempt(&chain), u32::from(has_restart));
+    }
 }
 
 /// Searches every chain of `block_count` more blocks, each with any approval, for a final block that
