@@ -560,8 +560,8 @@ impl Consensus {
             .and_then(|leader| leader.try_certify(&mut self.context, now.monotonic_ms))
         {
             let has_committed_requests = self.adopt_certificate(now, &certificate);
-            if !self.is_ordering() {
-                return;
+            if self.has_ended() {
+                return (self.context).broadcast_message(Body::Certificate(certificate));
             }
             if let Some(leader) = self
                 .leader

@@ -1,12 +1,13 @@
-//! The replacement of all members while the next committee is unreachable.
+//! The end of an epoch, also while the next committee is unreachable.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
-use vidalia_consensus::Body;
+use vidalia_consensus::{Body, Proposal};
+use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Delivery, Envelope};
 use vidalia_sync::{BlockHolders, Message as SyncMessage};
-use vidalia_types::Height;
+use vidalia_types::{Epoch, Height, ProtocolVersion};
 
 use crate::*;
 
@@ -284,4 +285,83 @@ fn keep_handover_finished_after_a_restart_without_its_successors() -> Result<(),
     cluster.run_for(10_000)?;
     assert!(has_finished(&mut cluster), "the handover is pending again");
     Ok(())
+}
+
+/// Returns a scenario whose blocks, below version 4, are those of an earlier release.
+fn build_versioned_scenario(seed: u64, operator_count: u16, version: ProtocolVersion) -> Scenario {
+    let mut scenario = build_idle_scenario(seed, operator_count);
+    scenario.setup.protocol_version = version;
+    scenario
+}
+
+fn request_reshare(cluster: &mut Cluster) -> Result<(), Violation> {
+    let operation = GovernanceOperation::RequestReshare { epoch: Epoch(1) };
+    assert!(cluster.submit_governance(OBSERVER, OBSERVER, &operation)?);
+    Ok(())
+}
+
+fn has_reshared(cluster: &Cluster, operator: OperatorId) -> bool {
+    (cluster.get_governance(operator))
+        .is_some_and(|governance| governance.get_committee().epoch > Epoch(1))
+}
+
+#[test]
+fn fetch_final_block_of_an_earlier_release_by_its_commit() -> Result<(), Violation> {
+    let scenario = build_versioned_scenario(0, 4, ProtocolVersion::V3);
+    let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(3));
+    cluster.stop_operator(absent);
+    request_reshare(&mut cluster)?;
+    cluster.run_until(80_000, |cluster| has_reshared(cluster, OBSERVER))?;
+    cluster.run_for(2_000)?;
+    cluster.upgrade_operators()?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Sync(SyncMessage::Offers(_)) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.start_operator(absent)?;
+    cluster.run_until(30_000, |cluster| has_reshared(cluster, absent))?;
+    cluster.run_until_checkpoint(&[absent].into(), 20_000)?;
+    let log = cluster.get_frontend(absent).unwrap().get_log();
+    let blocks =
+        (1..=log.get_last_height().0).filter_map(|height| log.read_block(Height(height)).unwrap());
+    let (block, certificate) = blocks.rev().find(|(block, _)| block.is_final).unwrap();
+    assert_eq!((block.epoch, block.activates), (Epoch(1), false));
+    assert!(certificate.is_none_or(|certificate| certificate.is_final_commit()));
+    Ok(())
+}
+
+/// Returns the time from the proposal of a final block until the first proposal of the next epoch.
+fn measure_switch_ms(
+    seed: u64,
+    operator_count: u16,
+    version: ProtocolVersion,
+) -> Result<u64, Violation> {
+    let scenario = build_versioned_scenario(seed, operator_count, version);
+    let (start_ms, end_ms) = (&Cell::new(None), &Cell::new(None));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.set_filter(move |envelope| {
+        if let Message::Consensus(message) = envelope.message
+            && let Body::Proposal(Proposal { block, .. }) = &message.body
+            && (block.is_final || block.epoch > Epoch(1))
+        {
+            let time_ms = if block.is_final { start_ms } else { end_ms };
+            time_ms.set(time_ms.get().or(Some(envelope.unix_ms)));
+        }
+        Delivery::Deliver
+    });
+    request_reshare(&mut cluster)?;
+    cluster.run_until(80_000, |_| end_ms.get().is_some())?;
+    Ok(end_ms.get().unwrap() - start_ms.get().unwrap())
+}
+
+#[test]
+fn measure_cost() {
+    for operator_count in [4, 7, 10] {
+        for version in [ProtocolVersion::V3, ProtocolVersion::V4] {
+            let values = Vec::from_iter(
+                (0..8).map(|seed| measure_switch_ms(seed, operator_count, version).unwrap()),
+            );
+            println!("{operator_count} {version:?} {values:?}");
+        }
+    }
 }

@@ -227,3 +227,30 @@ fn serve_lagging_member_while_the_final_block_awaits_its_handover() -> Result<()
     cluster.start_operator(lagging)?;
     cluster.run_until(30_000, |cluster| cluster.has_switched(lagging))
 }
+
+/// No data holds the final block, and the reports of the next committee show that it has not taken over.
+#[test]
+fn resume_after_the_loss_of_the_final_block_once_its_records_are_removed() -> Result<(), Violation>
+{
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(3_000)?;
+    let backups = copy_disks(&mut cluster, &members);
+    let newcomers = withhold_handover(&mut cluster, None)?;
+    stop_operators(&mut cluster, &(&members | &newcomers));
+    cluster.set_filter(|_| Delivery::Deliver);
+    halt_after_restore(&mut cluster, &members, backups)?;
+    assert_refusal(
+        cluster.restart_registry(&members),
+        "may have signed the handover",
+    );
+    for operator in &members {
+        let disks = cluster.get_disks(*operator);
+        disks.secrets.remove_file("signed-block.public").unwrap();
+        disks.lose_witness();
+    }
+    let (file, _) = cluster.restart_registry(&members)?;
+    assert_eq!(file.document.lost_height, vidalia_replica::UNKNOWN_HEIGHT);
+    start_operators(&mut cluster, &members)?;
+    run_until_signing(&mut cluster, &members)
+}
