@@ -1,4 +1,4 @@
-//! The rules by which a committee ends its epoch (`docs/protocol/restart.md`).
+//! The rules by which a committee ends its epoch (`docs/protocol/handover.md`).
 //!
 //! Invariant: if a quorum has signed the [`Handover`] of a final block, no restart that abandons
 //! that block commits a further one.

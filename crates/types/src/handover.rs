@@ -1,4 +1,4 @@
-//! The signature that ends an epoch (`docs/protocol/restart.md`).
+//! The signature that ends an epoch (`docs/protocol/handover.md`).
 //!
 //! The commit of a final block stays valid if a restart abandons that block, so it ends nothing. A
 //! handover is encoded as a vote in a reserved round. Those of a quorum are therefore an ordinary

@@ -355,13 +355,10 @@ fn measure_switch_ms(
 }
 
 #[test]
-fn measure_cost() {
-    for operator_count in [4, 7, 10] {
-        for version in [ProtocolVersion::V3, ProtocolVersion::V4] {
-            let values = Vec::from_iter(
-                (0..8).map(|seed| measure_switch_ms(seed, operator_count, version).unwrap()),
-            );
-            println!("{operator_count} {version:?} {values:?}");
-        }
+fn start_next_epoch_within_300_ms_of_the_final_proposal() -> Result<(), Violation> {
+    for version in [ProtocolVersion::V3, ProtocolVersion::V4] {
+        let duration_ms = measure_switch_ms(0, 7, version)?;
+        assert!(duration_ms <= 300, "{version:?}: {duration_ms} ms");
     }
+    Ok(())
 }
