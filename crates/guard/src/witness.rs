@@ -162,7 +162,9 @@ impl ChainGuard {
 
     /// Returns whether the operator may confirm others while consensus is in a view of `view_id`.
     pub fn may_confirm_others(&self, view_id: RestartId) -> bool {
-        self.is_confirmed() && !self.is_halted() && !self.is_restart_pending(view_id)
+        // An applied document with a final base stays pending until the end of the epoch.
+        let is_pending = self.is_restart_pending(view_id) && self.find_handover().is_none();
+        self.is_confirmed() && !self.is_halted() && !is_pending
     }
 
     /// Returns whether the operator must now compute its fence. `reachable` are the other members

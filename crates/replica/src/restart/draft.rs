@@ -1,10 +1,12 @@
 //! Derives the document from the operators' reports.
 
-use vidalia_types::{ByteString, FileVersion, RestartDocument, limits::MAX_CHECKPOINT_LAG_MS};
+use vidalia_types::{
+    ByteString, FileVersion, RestartDocument, get_quorum, limits::MAX_CHECKPOINT_LAG_MS,
+};
 
 use super::{
     error::{RestartError, RestartResult},
-    files::{OperatorReport, RestartFile},
+    files::{OperatorReport, RestartFile, UNKNOWN_HEIGHT},
 };
 
 /// Returns the document that each honest author of `reports` can endorse, unless at Unix time
@@ -15,9 +17,12 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
         .max_by_key(|report| (report.certified, report.uncommitted_blocks.0.len())))
     .filter(|holder| holder.certified.height.0 > 0)
     .ok_or(RestartError::NoBlock)?;
+    // A document with a final base can declare no loss, so only operators with a known signed
+    // height endorse it.
+    let known_reports = (reports.iter()).filter(|report| report.signed_height != UNKNOWN_HEIGHT);
+    let is_base_final =
+        holder.certified.awaits_handover && known_reports.count() >= get_quorum(reports.len());
     // An uncommitted block may conflict with the lost ones, and would end periods with other roots.
-    // No block follows a final base, so such a document can declare no loss and no reset.
-    let is_base_final = holder.certified.awaits_handover;
     let has_loss = !is_base_final
         && (reports.iter()).any(|report| report.signed_height > holder.certified.height);
     let (base, uncommitted_blocks) = if has_loss {

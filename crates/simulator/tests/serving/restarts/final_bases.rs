@@ -254,3 +254,47 @@ fn resume_after_the_loss_of_the_final_block_once_its_records_are_removed() -> Re
     start_operators(&mut cluster, &members)?;
     run_until_signing(&mut cluster, &members)
 }
+
+#[test]
+fn confirm_rebooted_members_after_a_document_with_a_final_base() -> Result<(), Violation> {
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open(&scenario)?;
+    let newcomers = withhold_handover(&mut cluster, None)?;
+    stop_operators(&mut cluster, &members);
+    cluster.set_filter(|_| Delivery::Deliver);
+    assert!(cluster.restart_registry(&members)?.0.document.is_base_final);
+    (0..2).for_each(|id| cluster.get_disks(OperatorId(id)).lose_witness());
+    start_operators(&mut cluster, &members)?;
+    run_until_signing(&mut cluster, &newcomers)
+}
+
+/// The intact member holds the final block, but the restored ones can endorse only a loss.
+#[test]
+fn declare_loss_if_a_quorum_is_restored_while_a_final_block_awaits_its_handover()
+-> Result<(), Violation> {
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let (mut cluster, restored) = (Cluster::open(&scenario)?, list_operators(0..3));
+    cluster.run_for(3_000)?;
+    let backups = copy_disks(&mut cluster, &restored);
+    let newcomers = withhold_handover(&mut cluster, None)?;
+    stop_operators(&mut cluster, &(&restored | &newcomers));
+    cluster.set_filter(|_| Delivery::Deliver);
+    for (operator, backup) in restored.iter().zip(backups) {
+        backups::restore_and_reboot(cluster.get_disks(*operator), backup);
+    }
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_for(10_000)?;
+    stop_operators(&mut cluster, &members);
+    let file = cluster.draft_restart(&members)?;
+    assert_eq!(file.document.lost_height, vidalia_replica::UNKNOWN_HEIGHT);
+    assert_refusal(
+        endorse_document(&cluster, 3, &file),
+        "may have signed the handover",
+    );
+    let endorsements = [0, 1, 2].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    for operator in &members {
+        (cluster.open_stopped_operator(*operator)?).apply_document(&file, &endorsements)?;
+    }
+    start_operators(&mut cluster, &members)?;
+    run_until_signing(&mut cluster, &members)
+}
