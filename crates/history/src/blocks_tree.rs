@@ -1,22 +1,25 @@
-//! The blocks tree at any size, from the frontiers in the log's execution records.
+//! The blocks tree at any size, from the frontiers in the log's execution records and pruned leaves.
 //!
 //! The frontier before a leaf has its left siblings. A right sibling is the root of the last leaf
 //! under it and of the last roots of the frontier before that leaf. A path therefore reads at most
-//! `FRONTIER_INTERVAL` records for each level, and none from long before its block.
+//! `STORED_FRONTIER_INTERVAL` records for each level, and none from long before its block.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use vidalia_merkle::Frontier;
-use vidalia_storage::{LogReader, StorageResult};
-use vidalia_types::{
-    ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, encode, hash_leaf, hash_node,
-};
+use vidalia_storage::{BlockLeaf, LogReader, STORED_FRONTIER_INTERVAL, StorageResult};
+use vidalia_types::{BlockRecord, ExecutionRecord, Hash, Height, encode, hash_leaf, hash_node};
 
-use crate::{HistoryError, HistoryResult, block::read_execution};
+use crate::{HistoryError, HistoryResult};
+
+/// Returns the leaf of `record` in the blocks tree.
+pub fn hash_block_record(record: &BlockRecord) -> Hash {
+    hash_leaf(&encode(record))
+}
 
 /// Returns the leaf of `execution` in the blocks tree.
 pub fn hash_record(execution: &ExecutionRecord) -> Hash {
-    hash_leaf(&encode(&execution.digest.record))
+    hash_block_record(&execution.digest.record)
 }
 
 /// Returns the blocks tree before `execution`, if the record has it.
@@ -28,13 +31,15 @@ pub fn parse_frontier(execution: &ExecutionRecord) -> Option<Frontier> {
 /// Returns the blocks tree before `height`, if `log` has the records from the previous frontier on.
 pub fn read_frontier(log: &LogReader, height: Height) -> StorageResult<Option<Frontier>> {
     let mut leaves = Vec::new();
-    for earlier_height in (1..=height.0).rev().take(FRONTIER_INTERVAL as usize) {
-        let Some(execution) = log.read_execution(Height(earlier_height))? else {
+    for earlier_height in (1..=height.0).rev().take(STORED_FRONTIER_INTERVAL as usize) {
+        let Some(BlockLeaf { record, frontier }) = log.read_block_leaf(Height(earlier_height))?
+        else {
             break;
         };
-        leaves.push(hash_record(&execution));
+        leaves.push(hash_block_record(&record));
         let empty_tree = (earlier_height == 1).then(Frontier::default);
-        if let Some(mut frontier) = parse_frontier(&execution).or(empty_tree) {
+        let frontier = frontier.and_then(|roots| Frontier::from_roots(earlier_height - 1, roots));
+        if let Some(mut frontier) = frontier.or(empty_tree) {
             (leaves[1..].iter().rev()).for_each(|leaf| frontier.push(*leaf));
             return Ok(Some(frontier));
         }
@@ -43,7 +48,7 @@ pub fn read_frontier(log: &LogReader, height: Height) -> StorageResult<Option<Fr
 }
 
 /// The tree of the blocks up to `last_height`.
-pub(crate) struct BlocksTree<'a> {
+pub struct BlocksTree<'a> {
     log: &'a LogReader,
     last_height: Height,
     /// The right siblings of earlier paths, by the indexes of their first and last leaf.
@@ -51,7 +56,7 @@ pub(crate) struct BlocksTree<'a> {
 }
 
 impl<'a> BlocksTree<'a> {
-    pub(crate) fn new(log: &'a LogReader, last_height: Height) -> Self {
+    pub fn new(log: &'a LogReader, last_height: Height) -> Self {
         Self {
             log,
             last_height,
@@ -60,7 +65,7 @@ impl<'a> BlocksTree<'a> {
     }
 
     /// Returns the path of the block at `height`, which is from 1 to `last_height`.
-    pub(crate) fn read_path(&mut self, height: Height) -> HistoryResult<Vec<Hash>> {
+    pub fn read_path(&mut self, height: Height) -> HistoryResult<Vec<Hash>> {
         let (index, size) = (height.0 - 1, self.last_height.0);
         let mut left_siblings = read_frontier_roots(self.log, height)?;
         let mut path = Vec::new();
@@ -83,7 +88,11 @@ impl<'a> BlocksTree<'a> {
 /// Returns the node above the leaves with the indexes from `first` to `last`.
 fn read_node(log: &LogReader, first: u64, last: u64) -> HistoryResult<Hash> {
     let height = Height(last + 1);
-    let leaf = hash_record(&read_execution(log, height)?);
+    if height > log.get_executed_height() {
+        return Err(HistoryError::Behind(height));
+    }
+    let leaf = log.read_block_leaf(height)?;
+    let leaf = hash_block_record(&leaf.ok_or(HistoryError::Pruned(height))?.record);
     let roots = read_frontier_roots(log, height)?.into_iter().rev();
     let roots = roots.take((last - first).count_ones() as usize);
     Ok(roots.fold(leaf, |right, left| hash_node(&left, &right)))

@@ -28,7 +28,7 @@ mod results;
 mod run;
 
 pub use acknowledgment::read_acknowledgment;
-pub use blocks_tree::{hash_record, parse_frontier, read_frontier};
+pub use blocks_tree::{BlocksTree, hash_block_record, hash_record, parse_frontier, read_frontier};
 pub use error::{HistoryError, HistoryResult};
 pub use feed::read_changes;
 pub use index::{HistoryIndex, IndexSettings};

@@ -73,8 +73,8 @@ fn match_path_of_whole_tree_at_every_height_and_size() {
 fn wait_for_frontiers_of_log_format_1() {
     let mut log = TestLog::open(Arc::new(MemoryFileSystem::new()));
     log.has_format_1 = true;
-    let (index, ids) = build_index(&mut log, 20, 1);
-    let result = index.prove_request(&ids[0], Height(20));
+    let (index, ids) = build_index(&mut log, 70, 1);
+    let result = index.prove_request(&ids[0], Height(70));
     assert!(matches!(result, Err(HistoryError::Behind(_))), "{result:?}");
 }
 

@@ -6,18 +6,20 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
 use vidalia_types::{BlockDigest, BlsSignature, Height, Job, Queue, decode, encode};
 
 use crate::{
-    CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
-    ignore_corruption, move_file, parse_file_number, replace_file,
+    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageResult, append_checksum,
+    ignore_corruption, parse_file_number, slot_file::SlotFiles,
 };
 
-const FILE_PREFIX: &str = "block-signatures-";
-const FORMAT: FileFormat = FileFormat {
-    magic: *b"VDLBKSIG",
-    version: 1,
+const FILES: SlotFiles = SlotFiles {
+    prefix: "block-signatures-",
+    format: FileFormat {
+        magic: *b"VDLBKSIG",
+        version: 1,
+    },
+    slot_bytes: SLOT_BYTES,
 };
 const HEIGHTS_PER_FILE: u64 = 1 << 20;
 const SIGNATURE_BYTES: usize = size_of::<BlsSignature>();
@@ -25,13 +27,10 @@ const SLOT_BYTES: usize = SIGNATURE_BYTES + CHECKSUM_BYTES;
 /// Least time between two writes, each of which ends with a sync.
 const WRITE_INTERVAL_MS: u64 = 500;
 
-/// Held while a file is created, because a handover writes beside the `SignatureWriter`.
-static CREATION_LOCK: Mutex<()> = Mutex::new(());
-
 pub type SignedDigest = (BlockDigest, BlsSignature);
 
-fn format_file_name(height: Height) -> String {
-    format!("{FILE_PREFIX}{:06}", height.0 / HEIGHTS_PER_FILE)
+fn get_file_number(height: Height) -> u64 {
+    height.0 / HEIGHTS_PER_FILE
 }
 
 fn get_slot_offset(height: Height) -> u64 {
@@ -44,9 +43,6 @@ fn encode_slot(signed: &SignedDigest) -> Vec<u8> {
     bytes.split_off(bytes.len() - SLOT_BYTES)
 }
 
-fn check_header(file: &dyn File) -> StorageResult<()> {
-    FORMAT.check_header(file.get_name(), &file.read_bytes(0, HEADER_BYTES)?)
-}
 
 /// Returns the signature on `digest` if `directory` has an intact one that can be read.
 pub fn read_block_signature(
@@ -82,9 +78,7 @@ impl SignatureSlot {
         let mut slots = Vec::new();
         while !heights.is_empty() && slots.len() < max_count {
             let first = Height((heights.end.0 - 1) / HEIGHTS_PER_FILE * HEIGHTS_PER_FILE);
-            if let Some(file) = directory.open_file(&format_file_name(first))? {
-                // Only another version is an error: the slots have their own checksums.
-                ignore_corruption(check_header(&*file))?;
+            if let Some(file) = FILES.open_file(directory, get_file_number(first))? {
                 let end = (heights.end.0).min(first.0 + file.get_length()? / SLOT_BYTES as u64);
                 for height in (heights.start.max(first).0..end).rev().map(Height) {
                     let mut bytes = [0; SLOT_BYTES];
@@ -117,54 +111,20 @@ pub fn write_signatures(
     directory: &dyn FileSystem,
     signatures: &[SignedDigest],
 ) -> StorageResult<()> {
-    let get_name = |(digest, _): &SignedDigest| format_file_name(digest.record.height);
-    for signatures in signatures.chunk_by(|left, right| get_name(left) == get_name(right)) {
-        let write_slots = |file: &dyn File| {
-            signatures.iter().try_for_each(|signed| {
-                file.write_at(
-                    get_slot_offset(signed.0.record.height),
-                    &encode_slot(signed),
-                )
-            })
-        };
-        let name = get_name(&signatures[0]);
-        let mut file = directory.open_writable_file(&name)?;
-        let guard = file.is_none().then(|| CREATION_LOCK.lock());
-        if guard.is_some() {
-            file = directory.open_writable_file(&name)?;
-        }
-        match file {
-            Some(file) => {
-                ignore_corruption(check_header(&*file))?;
-                write_slots(&*file).and_then(|()| file.sync())?
-            }
-            None => replace_file(directory, &name, |file| {
-                file.append(&FORMAT.encode_header())?;
-                write_slots(file)
-            })?,
-        }
+    let get_number = |(digest, _): &SignedDigest| get_file_number(digest.record.height);
+    for signatures in signatures.chunk_by(|left, right| get_number(left) == get_number(right)) {
+        let slots = (signatures.iter())
+            .map(|signed| (get_slot_offset(signed.0.record.height), encode_slot(signed)));
+        FILES.write_slots(directory, get_number(&signatures[0]), &Vec::from_iter(slots))?;
     }
     Ok(())
 }
 
-/// Durably copies the slots of `source` that are empty in `destination`.
-fn fill_empty_slots(source: &dyn File, destination: &dyn File) -> StorageResult<()> {
-    let (source_bytes, stored_bytes) = (source.read_all()?, destination.read_all()?);
-    let is_used = |slot: &&[u8]| slot.iter().any(|byte| *byte != 0);
-    for offset in (HEADER_BYTES..source_bytes.len()).step_by(SLOT_BYTES) {
-        let slots = [&source_bytes, &stored_bytes]
-            .map(|bytes| bytes.get(offset..offset + SLOT_BYTES).filter(is_used));
-        if let [Some(slot), None] = slots {
-            destination.write_at(offset as u64, slot)?;
-        }
-    }
-    destination.sync()
-}
 
 /// Removes the files that have no slot from `height` on.
 pub fn prune_block_signatures(directory: &dyn FileSystem, height: Height) -> StorageResult<()> {
-    for name in directory.list_files_with_prefix(FILE_PREFIX)? {
-        let number = parse_file_number(&name, FILE_PREFIX, "");
+    for name in directory.list_files_with_prefix(FILES.prefix)? {
+        let number = parse_file_number(&name, FILES.prefix, "");
         if number.is_some_and(|number| number < height.0 / HEIGHTS_PER_FILE) {
             directory.remove_file(&name)?;
         }
@@ -183,18 +143,7 @@ pub struct SignatureWriter {
 impl SignatureWriter {
     /// Writes to `bulk`, and moves there the files from before it was separate from `data`.
     pub fn open(data: &dyn FileSystem, bulk: Arc<dyn FileSystem>) -> StorageResult<Self> {
-        if data.get_location() != bulk.get_location() {
-            for name in data.list_files_with_prefix(FILE_PREFIX)? {
-                if let (Some(source), Some(destination)) =
-                    (data.open_file(&name)?, bulk.open_writable_file(&name)?)
-                {
-                    ignore_corruption(fill_empty_slots(&*source, &*destination))?;
-                    data.remove_file(&name)?;
-                } else {
-                    move_file(data, &*bulk, &name)?;
-                }
-            }
-        }
+        FILES.move_files(data, &*bulk)?;
         Ok(Self {
             directory: bulk,
             pending: Vec::new(),
@@ -252,7 +201,7 @@ mod tests {
         let expected = include_bytes!("../../vidalia/tests/fixtures/block-signatures-000000");
         let (directory, signed) = (MemoryFileSystem::new(), build_signed_digest(2));
         write_signatures(&directory, &[signed])?;
-        let name = format_file_name(Height(2));
+        let name = FILES.format_name(0);
         let file = directory.open_file(&name)?.expect("the file exists");
         assert!(file.read_all()? == expected, "the format has changed");
         assert_eq!(read_block_signature(&directory, &signed.0), Some(signed.1));

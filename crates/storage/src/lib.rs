@@ -21,6 +21,7 @@ mod header;
 mod log;
 #[cfg(feature = "testing")]
 mod memory;
+mod slot_file;
 mod terms;
 
 pub use access_monitor::AccessMonitor;

@@ -119,6 +119,43 @@ fn keep_safety_state_and_voted_blocks_after_pruning() {
 }
 
 #[test]
+fn keep_block_records_of_pruned_segments() {
+    for is_disk_full in [false, true] {
+        let disks = Disks::default();
+        let (mut log, _) = disks.open_log().unwrap();
+        log.set_segment_blocks(10);
+        let build_leaf = |height| {
+            let mut execution = build_execution(height);
+            execution.frontier = (height % 64 == 1).then(|| vec![Hash([height as u8; 32])]);
+            execution
+        };
+        for height in 1..=150 {
+            let records = [build_commit(height), Record::Executed(build_leaf(height))];
+            log.append(&records, true).unwrap();
+        }
+        log.get_maintenance().move_below(Height(150)).unwrap();
+        (disks.bulk).set_capacity(is_disk_full.then(|| disks.bulk.get_used_bytes()));
+        log.prune_below(Height(150)).unwrap();
+        disks.lose_power(0);
+        let reader = disks.open_log().unwrap().0.get_reader();
+        for height in 1..=150 {
+            let actual = reader.read_block_leaf(Height(height)).unwrap();
+            assert_eq!(actual, Some(build_leaf(height).into()), "height {height}");
+        }
+        let name = "block-records-000000";
+        let bytes = disks.bulk.open_file(name).unwrap().unwrap().read_all();
+        assert_eq!(
+            hash_parts(&[&bytes.unwrap()]).to_string(),
+            "c533d375147d8070ce6e154293126f3fe20f29565e0a2b7ff28f0c4aa881c039",
+            "the format has changed"
+        );
+        assert!(disks.bulk.flip_bit(name, 8 * (16 + 12 * 124 + 9)));
+        let is_stored = |height| reader.read_block_leaf(Height(height)).unwrap().is_some();
+        assert_eq!([1, 2, 3, 151].map(is_stored), [true, false, true, false]);
+    }
+}
+
+#[test]
 fn bound_disk_usage_by_pruning() {
     let disks = Disks::default();
     let mut log = disks.write_rounds(20);
@@ -140,7 +177,7 @@ fn move_old_segments_to_bulk_directory() {
     let (mut log, _) = disks.open_log().unwrap();
     check_history(&log, 1..=58);
     log.prune_below(Height(50)).unwrap();
-    assert_eq!(disks.bulk.get_used_bytes(), 0);
+    assert_eq!(disks.bulk.list_files().unwrap(), ["block-records-000000"]);
 }
 
 #[test]

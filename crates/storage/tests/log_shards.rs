@@ -65,7 +65,7 @@ fn move_old_segments_out_of_listed_directory_and_prune_them() {
     log.get_maintenance().prune_below(Height(4_099)).unwrap();
     assert_eq!(
         (count_entries(), reader.get_first_height()),
-        (4, Height(4_099))
+        (5, Height(4_099))
     );
     assert!(!reader.has_damage());
 }

@@ -6,6 +6,7 @@ use vidalia_types::{Height, RegistryId};
 
 use super::{
     LogMaintenance, LogReader, Record, Recovered,
+    block_records::RECORD_FILES,
     catalog::Catalog,
     diverged_file::DivergedFile,
     frame::{Entry, FrameBuffer, SAFETY_TAGS},
@@ -112,6 +113,7 @@ impl BlockLog {
     ) -> StorageResult<(Self, Recovered)> {
         // A killed process may have left a rename that is visible but not durable.
         data.sync_directory()?;
+        RECORD_FILES.move_files(&*data, &*bulk)?;
         let diverged_file = DivergedFile::open(bulk.clone())?;
         let (mut shared, active_numbers) = Shared::open(data.clone(), bulk)?;
         let catalog = shared.catalog.get_mut();

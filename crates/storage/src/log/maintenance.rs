@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use vidalia_types::Height;
+use vidalia_types::{ExecutionRecord, Height};
 
 use super::{
     Record,
+    block_records::{BlockLeaf, write_leaves},
     catalog::SegmentCopy,
-    frame::{Entry, FrameBuffer},
-    index::{BACKFILL_NUMBER, SealedName},
+    frame::{Entry, FrameBuffer, read_indexed_entry},
+    index::{BACKFILL_NUMBER, SealedName, Table},
     manifest::{ManifestEntry, ManifestFile},
     sealed::{MaintenanceState, Shared},
     segment::{FRAMES_OFFSET, Uncommitted, append_index, write_segment},
@@ -65,7 +66,7 @@ impl LogMaintenance {
     }
 
     /// Removes the local sealed segments that hold only heights below `height`. The safety state
-    /// and uncommitted blocks are in the active segment, so they remain.
+    /// and uncommitted blocks are in the active segment, so they remain, as do the block records.
     pub fn prune_below(&self, height: Height) -> StorageResult<()> {
         while self.prune_oldest_segment(height)? {}
         Ok(())
@@ -86,10 +87,34 @@ impl LogMaintenance {
         let Some(name) = name else {
             return Ok(false);
         };
+        let leaves = self.read_leaves(name)?;
+        let result = write_leaves(&*self.shared.bulk, &leaves);
         let mut catalog = self.shared.catalog.write();
         (catalog.lost).retain(|(table, key)| !name.get_range(*table).contains(key));
         drop(catalog);
-        self.remove_local(name).map(|()| true)
+        self.remove_local(name)?;
+        // A full disk has room for the records only after the removal.
+        if let Err(error) = result.or_else(|_| write_leaves(&*self.shared.bulk, &leaves)) {
+            tracing::warn!(%error, segment = %name, "cannot store the block records");
+        }
+        Ok(true)
+    }
+
+    /// Returns the leaves of the intact and valid execution records in the local segment `name`.
+    fn read_leaves(&self, name: SealedName) -> StorageResult<Vec<BlockLeaf>> {
+        let segment = self.shared.open_segment(SegmentCopy::from_local(name));
+        let Some((file, index)) = ignore_corruption(segment)?.flatten() else {
+            return Ok(Vec::new());
+        };
+        let table = Table::Executions;
+        let is_valid = |key: &u64| {
+            name.is_backfilled() || !self.shared.catalog.read().is_diverged(Height(*key))
+        };
+        let executions = (name.get_range(table).filter(is_valid)).filter_map(|key| {
+            let span = index.find_span(table, key)?;
+            read_indexed_entry::<ExecutionRecord>(&*file, span, (table, key)).ok()
+        });
+        Ok(executions.map(BlockLeaf::from).collect())
     }
 
     fn remove_local(&self, name: SealedName) -> StorageResult<()> {

@@ -5,6 +5,7 @@
 //! one can be moved or removed by itself. A segment's blocks have consecutive heights.
 
 mod block_log;
+mod block_records;
 mod catalog;
 mod coverage;
 mod diverged_file;
@@ -23,6 +24,7 @@ mod shards;
 mod span_file;
 
 pub use block_log::*;
+pub use block_records::{BlockLeaf, STORED_FRONTIER_INTERVAL};
 pub use index::PREFIX as LOG_PREFIX;
 pub use inspection::{open_log_reader, sample_registry_ids};
 pub use maintenance::LogMaintenance;

@@ -11,6 +11,7 @@ use vidalia_types::{
 
 use super::{
     LogMaintenance,
+    block_records::{BlockLeaf, read_leaf},
     catalog::{Catalog, SegmentCopy},
     coverage::has_overlap,
     frame::{BlockEntry, CommitEntry, Entry, read_entry, read_indexed_entry},
@@ -134,6 +135,14 @@ impl LogReader {
                 Ok(record)
             },
         )
+    }
+
+    /// Returns the leaf of the blocks tree at `height`, also if that block is pruned.
+    pub fn read_block_leaf(&self, height: Height) -> StorageResult<Option<BlockLeaf>> {
+        match self.read_execution(height)? {
+            Some(execution) => Ok(Some(execution.into())),
+            None => read_leaf(&*self.shared.bulk, height),
+        }
     }
 
     pub fn read_checkpoint(&self, period: Period) -> StorageResult<Option<Checkpoint>> {
